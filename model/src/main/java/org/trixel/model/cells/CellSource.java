@@ -1,0 +1,36 @@
+package org.trixel.model.cells;
+
+import java.util.List;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.error.TrixelException;
+
+/**
+ * The cells of one file, with everything particular to its format resolved. They form {@code rows} by {@code columns}
+ * for each unit: in the order of {@link RectilinearGrid} for such a grid, and otherwise in the file's row-major order
+ * (a track has one column). Any band of rows can be read, so that a file of any size fits in bounded memory.
+ *
+ * <p>Not thread-safe. Reads throw {@link TrixelException} if the file turns out to be damaged.
+ */
+public interface CellSource extends AutoCloseable {
+    /** For messages. */
+    String name();
+
+    Schema schema();
+
+    /** The steps of a grid, in the file's order, or the one granule of a swath. */
+    List<Unit> units();
+
+    int rows();
+
+    int columns();
+
+    /** Row by row. {@code unit} is an index into {@link #units}. */
+    Values read(int unit, int layer, int firstRow, int rowCount);
+
+    /** Row by row. Only for curvilinear grids and swaths. */
+    Positions positions(int firstRow, int rowCount);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,32 @@
+package org.trixel.model.dataset;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.Map;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/**
+ * A named set of cells.
+ *
+ * @param halo what jobs may rely on
+ * @param ingestHalo what new ingests must store; wider than {@code halo} only while a widening is under way
+ * @param readerOptions how its files are to be read; only the readers give them a meaning
+ */
+public record Dataset(String name, Schema schema, Halo halo, Halo ingestHalo, Map<String, String> readerOptions) {
+    private static final java.util.regex.Pattern NAME = java.util.regex.Pattern.compile("[A-Za-z_]\\w{0,127}");
+
+    public Dataset {
+        if (!NAME.matcher(name).matches()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "'%s' cannot name a dataset. Use up to 128 letters, digits and _, and do not start with a digit.",
+                    name);
+        }
+        checkArgument(ingestHalo.covers(halo), "Ingests must store the halo that jobs rely on");
+    }
+
+    public Dataset(String name, Schema schema, Halo halo, Map<String, String> readerOptions) {
+        this(name, schema, halo, halo, readerOptions);
+    }
+}

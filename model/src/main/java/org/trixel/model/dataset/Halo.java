@@ -1,0 +1,31 @@
+package org.trixel.model.dataset;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import org.trixel.model.time.Calendar;
+import org.trixel.model.time.Durations;
+
+/** How far from a driving cell a job may look, or does look, in space and in time. */
+public record Halo(long millimetres, long millis) {
+    public static final Halo NONE = new Halo(0, 0);
+    public static final Halo DEFAULT = new Halo(0, Calendar.HOUR_MILLIS);
+
+    public Halo {
+        checkArgument(millimetres >= 0 && millis >= 0, "A halo cannot be negative");
+    }
+
+    public boolean covers(Halo reach) {
+        return millimetres >= reach.millimetres && millis >= reach.millis;
+    }
+
+    /** The narrowest halo that covers both. */
+    public Halo union(Halo other) {
+        return new Halo(Math.max(millimetres, other.millimetres), Math.max(millis, other.millis));
+    }
+
+    @Override
+    public String toString() {
+        return java.math.BigDecimal.valueOf(millimetres, 6).stripTrailingZeros().toPlainString() + " km and "
+                + Durations.format(millis);
+    }
+}

@@ -1,0 +1,39 @@
+package org.trixel.model.dataset;
+
+import java.util.List;
+import java.util.Optional;
+import org.trixel.model.time.Calendar;
+
+/**
+ * What all files of a dataset have in common. The values of a cell are numbered as <i>layers</i>: the variables in
+ * order, each with one layer for every combination of its further dimensions.
+ */
+public record Schema(Geometry geometry, Timing timing, Calendar calendar, List<Variable> variables) {
+
+    public enum Timing {
+        TIMELESS,
+        INSTANTS,
+        /** Every step has CF time bounds too. */
+        BOUNDED
+    }
+
+    public boolean isTimeless() {
+        return timing == Timing.TIMELESS;
+    }
+
+    public Optional<Variable> variable(String name) {
+        return variables.stream()
+                .filter(variable -> variable.name().equals(name))
+                .findFirst();
+    }
+
+    public int layerCount() {
+        return variables.stream().mapToInt(Variable::layerCount).sum();
+    }
+
+    public int firstLayer(Variable variable) {
+        return variables.subList(0, variables.indexOf(variable)).stream()
+                .mapToInt(Variable::layerCount)
+                .sum();
+    }
+}

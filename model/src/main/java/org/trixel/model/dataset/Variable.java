@@ -1,0 +1,17 @@
+package org.trixel.model.dataset;
+
+import java.util.List;
+
+/** A quantity that every cell of a dataset has. Its units are empty if the file names none. */
+public record Variable(String name, String units, List<Dimension> dimensions) {
+
+    /** A dimension beyond space and time, such as pressure level. Without a coordinate, its values are 0, 1, ... */
+    public record Dimension(String name, List<Double> values) {}
+
+    /** How many values a cell has: one for each combination of the further dimensions, in row-major order. */
+    public int layerCount() {
+        return dimensions.stream()
+                .mapToInt(dimension -> dimension.values().size())
+                .reduce(1, Math::multiplyExact);
+    }
+}

@@ -1,0 +1,45 @@
+package org.trixel.model.error;
+
+/** Why a request failed. The names are stable: they cross the wire, and scripts read them from {@code --json}. */
+public enum ErrorCode {
+    BAD_ARGUMENT(2),
+    BAD_FILE(2),
+    BAD_JOB(2),
+    BAD_TOKEN(2),
+    UNKNOWN_DATASET(2),
+    UNKNOWN_JOB(2),
+    UNKNOWN_SNAPSHOT(2),
+    DATASET_EXISTS(2),
+    /** A file's variables, units, grid or geometry differ from its dataset's. */
+    SCHEMA_MISMATCH(2),
+    HALO_TOO_NARROW(2),
+    LIMIT_EXCEEDED(2),
+    /** No node that holds some needed cells answered in time. */
+    DATA_UNAVAILABLE(3),
+    /** The catalog did not answer in time. A write that was under way has happened wholly or not at all. */
+    CATALOG_UNAVAILABLE(3),
+    /** Too few nodes are up to make the copies that an acknowledgement promises. */
+    TOO_FEW_COPIES(3),
+    NODE_UNREACHABLE(3),
+    /** The catalog refused a commit since its halo or its receipts are out of date. A new attempt may succeed. */
+    STALE_INGEST(1),
+    CORRUPT_DATA(1),
+    IO_FAILURE(1),
+    CANCELLED(1),
+    INTERNAL(1);
+
+    private final int exitStatus;
+
+    ErrorCode(int exitStatus) {
+        this.exitStatus = exitStatus;
+    }
+
+    public int exitStatus() {
+        return exitStatus;
+    }
+
+    /** Whether the request itself is at fault, so that every node would refuse it alike. */
+    public boolean isRefusal() {
+        return exitStatus == 2;
+    }
+}

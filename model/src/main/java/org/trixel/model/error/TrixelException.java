@@ -1,0 +1,29 @@
+package org.trixel.model.error;
+
+import com.google.errorprone.annotations.FormatMethod;
+
+/** A failure whose message is fit for a user: it says what is wrong and what to do. */
+public final class TrixelException extends RuntimeException {
+    private final ErrorCode code;
+
+    @FormatMethod
+    public TrixelException(ErrorCode code, String format, Object... arguments) {
+        super(format.formatted(arguments));
+        this.code = code;
+    }
+
+    /** For a thread that was interrupted, which is how all work is cancelled. Keeps the thread's flag set. */
+    public static TrixelException interrupted() {
+        Thread.currentThread().interrupt();
+        return new TrixelException(ErrorCode.CANCELLED, "The request was cancelled.");
+    }
+
+    public TrixelException causedBy(Throwable cause) {
+        initCause(cause);
+        return this;
+    }
+
+    public ErrorCode code() {
+        return code;
+    }
+}

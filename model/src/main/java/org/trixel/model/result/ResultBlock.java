@@ -1,0 +1,12 @@
+package org.trixel.model.result;
+
+/** Finished groups of a result: {@code values[entry][group]}, with NaN for missing. */
+public sealed interface ResultBlock {
+    double[][] values();
+
+    /** Consecutive groups, counted in row-major order over the result's axes. */
+    record Dense(long firstGroup, double[][] values) implements ResultBlock {}
+
+    /** Groups of a result by trixel, each with its index on the time axis (0 if there is none) and its id. */
+    record Sparse(int[] periods, long[] trixels, double[][] values) implements ResultBlock {}
+}

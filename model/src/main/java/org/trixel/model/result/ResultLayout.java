@@ -1,0 +1,21 @@
+package org.trixel.model.result;
+
+import java.util.List;
+
+/**
+ * Everything about a result but its values.
+ *
+ * @param axes in the order of the result's dimensions; none if the job does not group
+ * @param jobText the job as it was submitted
+ */
+public record ResultLayout(List<Axis> axes, List<Entry> entries, String jobText, long snapshot) {
+
+    /**
+     * One line of the job's {@code compute}.
+     *
+     * @param units empty unless they follow from the dataset's
+     * @param isCount whether it is a bare {@code count}, whose values are whole and never missing
+     * @param whenEmpty its value for a group without cells: NaN, unless it is made of counts alone
+     */
+    public record Entry(String name, String expression, String units, boolean isCount, double whenEmpty) {}
+}

@@ -1,0 +1,15 @@
+package org.trixel.model.tile;
+
+import org.trixel.model.dataset.Halo;
+
+/**
+ * Names immutable bytes: the cells that one batch gave one tile.
+ *
+ * @param rim {@link Halo#NONE} for the piece as it was ingested. Otherwise this names a <i>rim</i>: all of the batch's
+ *     cells that other tiles own within that halo, gathered later because the dataset's halo was widened.
+ */
+public record PieceKey(BatchId batch, Tile tile, Halo rim) {
+    public PieceKey(BatchId batch, Tile tile) {
+        this(batch, tile, Halo.NONE);
+    }
+}

@@ -1,0 +1,28 @@
+package org.trixel.model.tile;
+
+import java.util.Comparator;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.time.TimeRange;
+
+/**
+ * A trixel during a period: what is placed on nodes, with the cells of every dataset. The cells of timeless datasets
+ * lie in tiles of their own, whose period is {@link TimeRange#ALWAYS}.
+ */
+public record Tile(Trixel trixel, TimeRange period) implements Comparable<Tile> {
+    private static final Comparator<Tile> ORDER = Comparator.<Tile>comparingLong(tile -> tile.period.start())
+            .thenComparingLong(tile -> tile.period.end())
+            .thenComparing(Tile::trixel);
+
+    public static Tile timeless(Trixel trixel) {
+        return new Tile(trixel, TimeRange.ALWAYS);
+    }
+
+    public boolean isTimeless() {
+        return period.equals(TimeRange.ALWAYS);
+    }
+
+    @Override
+    public int compareTo(Tile other) {
+        return ORDER.compare(this, other);
+    }
+}

@@ -1,0 +1,43 @@
+package org.trixel.model.tile;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.Calendar;
+import org.trixel.model.time.Durations;
+import org.trixel.model.time.TimeRange;
+
+/** How the sphere and time are cut into tiles, alike for all datasets: trixels of one level, and buckets from 1970. */
+public record Tiling(int level, long bucketMillis) {
+    public static final Tiling DEFAULT = new Tiling(2, 4 * Calendar.DAY_MILLIS);
+
+    private static final int FINEST_LEVEL = 6;
+
+    public Tiling {
+        if (level < 0 || level > FINEST_LEVEL || bucketMillis < Calendar.HOUR_MILLIS) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "Tiles need a level from 0 to %d and a bucket of at least 1h, not level %d and %s.",
+                    FINEST_LEVEL,
+                    level,
+                    Durations.format(bucketMillis));
+        }
+    }
+
+    public TimeRange bucketOf(long time) {
+        long start = Math.floorDiv(time, bucketMillis) * bucketMillis;
+        return new TimeRange(start, start + bucketMillis);
+    }
+
+    /** The buckets that overlap a range, earliest first. */
+    public List<TimeRange> bucketsOver(TimeRange range) {
+        List<TimeRange> buckets = new ArrayList<>();
+        for (long time = range.start();
+                time < range.end();
+                time = buckets.getLast().end()) {
+            buckets.add(bucketOf(time));
+        }
+        return buckets;
+    }
+}

@@ -1,0 +1,36 @@
+package org.trixel.model.time;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+/** Milliseconds since 1970 in some {@link Calendar}; the start is included and the end excluded. */
+public record TimeRange(long start, long end) {
+    /** Holds every time that a cell can have, and is far enough from the limits of a long to be widened. */
+    public static final TimeRange ALWAYS = new TimeRange(-(1L << 60), 1L << 60);
+
+    public TimeRange {
+        checkArgument(start <= end, "The range from %s to %s runs backwards", start, end);
+    }
+
+    public boolean contains(long time) {
+        return time >= start && time < end;
+    }
+
+    public boolean overlaps(TimeRange other) {
+        return Math.max(start, other.start) < Math.min(end, other.end);
+    }
+
+    public TimeRange widenedBy(long millis) {
+        return new TimeRange(start - millis, end + millis);
+    }
+
+    /** Empty if the two do not overlap. */
+    public TimeRange intersection(TimeRange other) {
+        long from = Math.max(start, other.start);
+        return new TimeRange(from, Math.max(from, Math.min(end, other.end)));
+    }
+
+    /** The shortest range that holds both. */
+    public TimeRange span(TimeRange other) {
+        return new TimeRange(Math.min(start, other.start), Math.max(end, other.end));
+    }
+}

@@ -1,0 +1,93 @@
+package org.trixel.protocol;
+
+import com.google.common.primitives.Ints;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.time.Calendar;
+import org.trixel.protocol.v1.DatasetProto;
+
+/** Converts datasets to messages and back. */
+public final class DatasetWire {
+    private DatasetWire() {}
+
+    public static DatasetProto encode(Dataset dataset) {
+        Schema schema = dataset.schema();
+        DatasetProto.Builder message = DatasetProto.newBuilder()
+                .setName(dataset.name())
+                .setTiming(schema.timing().name())
+                .setCalendar(schema.calendar().name())
+                .setHalo(ModelWire.encode(dataset.halo()))
+                .setIngestHalo(ModelWire.encode(dataset.ingestHalo()))
+                .putAllReaderOptions(dataset.readerOptions());
+        schema.variables().forEach(variable -> message.addVariables(encode(variable)));
+        switch (schema.geometry()) {
+            case RectilinearGrid grid ->
+                message.getRectilinearBuilder()
+                        .addAllLatitudes(IntStream.range(0, grid.rows())
+                                .mapToObj(grid::latitude)
+                                .toList())
+                        .addAllLongitudes(IntStream.range(0, grid.columns())
+                                .mapToObj(grid::longitude)
+                                .toList());
+            case Geometry.CurvilinearGrid grid ->
+                message.getCurvilinearBuilder()
+                        .setRows(grid.rows())
+                        .setColumns(grid.columns())
+                        .setPositionsSha256(grid.positionsSha256());
+            case Geometry.Swath _ -> message.setSwath(DatasetProto.Swath.getDefaultInstance());
+        }
+        return message.build();
+    }
+
+    public static Dataset decode(DatasetProto message) {
+        Schema schema = new Schema(
+                geometry(message),
+                Schema.Timing.valueOf(message.getTiming()),
+                Calendar.valueOf(message.getCalendar()),
+                message.getVariablesList().stream().map(DatasetWire::decode).toList());
+        return new Dataset(
+                message.getName(),
+                schema,
+                ModelWire.decode(message.getHalo()),
+                ModelWire.decode(message.getIngestHalo()),
+                Map.copyOf(message.getReaderOptionsMap()));
+    }
+
+    private static Geometry geometry(DatasetProto message) {
+        return switch (message.getGeometryCase()) {
+            case RECTILINEAR ->
+                new RectilinearGrid(
+                        Ints.toArray(message.getRectilinear().getLatitudesList()),
+                        Ints.toArray(message.getRectilinear().getLongitudesList()));
+            case CURVILINEAR ->
+                new Geometry.CurvilinearGrid(
+                        message.getCurvilinear().getRows(),
+                        message.getCurvilinear().getColumns(),
+                        message.getCurvilinear().getPositionsSha256());
+            case SWATH -> new Geometry.Swath();
+            case GEOMETRY_NOT_SET -> throw new IllegalArgumentException("The dataset has no geometry");
+        };
+    }
+
+    private static DatasetProto.Variable encode(Variable variable) {
+        DatasetProto.Variable.Builder message =
+                DatasetProto.Variable.newBuilder().setName(variable.name()).setUnits(variable.units());
+        for (Variable.Dimension dimension : variable.dimensions()) {
+            message.addDimensionsBuilder().setName(dimension.name()).addAllValues(dimension.values());
+        }
+        return message.build();
+    }
+
+    private static Variable decode(DatasetProto.Variable message) {
+        List<Variable.Dimension> dimensions = message.getDimensionsList().stream()
+                .map(dimension -> new Variable.Dimension(dimension.getName(), List.copyOf(dimension.getValuesList())))
+                .toList();
+        return new Variable(message.getName(), message.getUnits(), dimensions);
+    }
+}

@@ -1,0 +1,75 @@
+package org.trixel.protocol;
+
+import java.util.UUID;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.v1.BatchIdProto;
+import org.trixel.protocol.v1.HaloProto;
+import org.trixel.protocol.v1.PieceKeyProto;
+import org.trixel.protocol.v1.TileProto;
+import org.trixel.protocol.v1.TimeRangeProto;
+
+/** Converts the model's small values to messages and back. */
+public final class ModelWire {
+    private ModelWire() {}
+
+    public static TimeRangeProto encode(TimeRange range) {
+        return TimeRangeProto.newBuilder()
+                .setStart(range.start())
+                .setEnd(range.end())
+                .build();
+    }
+
+    public static TimeRange decode(TimeRangeProto range) {
+        return new TimeRange(range.getStart(), range.getEnd());
+    }
+
+    public static HaloProto encode(Halo halo) {
+        return HaloProto.newBuilder()
+                .setMillimetres(halo.millimetres())
+                .setMillis(halo.millis())
+                .build();
+    }
+
+    public static Halo decode(HaloProto halo) {
+        return new Halo(halo.getMillimetres(), halo.getMillis());
+    }
+
+    public static TileProto encode(Tile tile) {
+        return TileProto.newBuilder()
+                .setTrixel(tile.trixel().id())
+                .setPeriod(encode(tile.period()))
+                .build();
+    }
+
+    public static Tile decode(TileProto tile) {
+        return new Tile(new Trixel(tile.getTrixel()), decode(tile.getPeriod()));
+    }
+
+    public static BatchIdProto encode(BatchId batch) {
+        return BatchIdProto.newBuilder()
+                .setIngest(batch.ingest().toString())
+                .setNumber(batch.number())
+                .build();
+    }
+
+    public static BatchId decode(BatchIdProto batch) {
+        return new BatchId(UUID.fromString(batch.getIngest()), batch.getNumber());
+    }
+
+    public static PieceKeyProto encode(PieceKey key) {
+        return PieceKeyProto.newBuilder()
+                .setBatch(encode(key.batch()))
+                .setTile(encode(key.tile()))
+                .setRim(encode(key.rim()))
+                .build();
+    }
+
+    public static PieceKey decode(PieceKeyProto key) {
+        return new PieceKey(decode(key.getBatch()), decode(key.getTile()), decode(key.getRim()));
+    }
+}

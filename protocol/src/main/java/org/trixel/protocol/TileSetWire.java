@@ -1,0 +1,70 @@
+package org.trixel.protocol;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.v1.TileSetProto;
+
+/** Sets of tiles as runs of trixel ids, so that a global footprint takes a few bytes. */
+public final class TileSetWire {
+    /** Bounds what a malformed message can make us allocate. */
+    private static final int MOST_TILES = 1 << 22;
+
+    private TileSetWire() {}
+
+    public static TileSetProto encode(Collection<Tile> tiles) {
+        TileSetProto.Builder set = TileSetProto.newBuilder();
+        TileSetProto.Period.Builder period = null;
+        Tile last = null;
+        for (Tile tile : new TreeSet<>(tiles)) {
+            boolean samePeriod = last != null && last.period().equals(tile.period());
+            if (!samePeriod) {
+                period = set.addPeriodsBuilder().setPeriod(ModelWire.encode(tile.period()));
+            }
+            if (samePeriod && tile.trixel().id() == last.trixel().id() + 1) {
+                int length = period.getRunsCount() - 1;
+                period.setRuns(length, period.getRuns(length) + 1);
+            } else {
+                period.addRuns(tile.trixel().id()).addRuns(1);
+            }
+            last = tile;
+        }
+        return set.build();
+    }
+
+    public static List<Tile> decode(TileSetProto set) {
+        List<Tile> tiles = new ArrayList<>();
+        for (TileSetProto.Period runs : set.getPeriodsList()) {
+            TimeRange period = ModelWire.decode(runs.getPeriod());
+            for (int run = 0; run + 1 < runs.getRunsCount(); run += 2) {
+                long length = runs.getRuns(run + 1);
+                checkArgument(length <= MOST_TILES - tiles.size(), "A set may have %s tiles at most", MOST_TILES);
+                for (long offset = 0; offset < length; offset++) {
+                    tiles.add(new Tile(new Trixel(runs.getRuns(run) + offset), period));
+                }
+            }
+        }
+        return tiles;
+    }
+
+    public static boolean contains(TileSetProto set, Tile tile) {
+        for (TileSetProto.Period runs : set.getPeriodsList()) {
+            if (!ModelWire.decode(runs.getPeriod()).equals(tile.period())) {
+                continue;
+            }
+            for (int run = 0; run + 1 < runs.getRunsCount(); run += 2) {
+                long offset = tile.trixel().id() - runs.getRuns(run);
+                if (offset >= 0 && offset < runs.getRuns(run + 1)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,11 @@
+package org.trixel.protocol.security;
+
+import java.nio.file.Path;
+
+/**
+ * A node's identity, as PEM files. Nodes accept as peers only those whose certificate the same authority signed.
+ *
+ * @param certificate the node's certificate, followed by the authority's
+ * @param key the node's private key, in PKCS #8
+ */
+public record Credentials(Path authority, Path certificate, Path key) {}

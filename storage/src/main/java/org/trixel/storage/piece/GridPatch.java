@@ -1,0 +1,19 @@
+package org.trixel.storage.piece;
+
+import org.trixel.model.dataset.RectilinearGrid;
+
+/**
+ * The cells of a {@link RectilinearGrid} that a tile has in one rectangle of {@link #ROWS} by {@link #COLUMNS}, whose
+ * corner is a multiple of that size. Cells are numbered row by row, and eastward within a row.
+ */
+public non-sealed interface GridPatch extends Patch {
+    int ROWS = 32;
+    int COLUMNS = Long.SIZE;
+
+    int firstRow();
+
+    int firstColumn();
+
+    /** Bit {@code i} is set if the patch has the cell at {@code firstRow() + row} and {@code firstColumn() + i}. */
+    long rowMask(int row);
+}

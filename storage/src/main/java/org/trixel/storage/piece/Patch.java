@@ -1,0 +1,41 @@
+package org.trixel.storage.piece;
+
+import org.trixel.mesh.Box;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.time.TimeRange;
+
+/**
+ * Cells of one piece that lie close together, at one or more steps: the grain at which values are read and checked.
+ * A patch is used by one thread at a time.
+ */
+public sealed interface Patch permits GridPatch, PointPatch {
+    /** Whether the tile holds these cells' centres and times. Only owned cells drive a job; the rest are its halo. */
+    boolean isOwned();
+
+    /** At each step. */
+    int cellCount();
+
+    /** In microdegrees. */
+    int latitude(int cell);
+
+    /** In microdegrees, wrapped into [-180, 180) degrees. */
+    int longitude(int cell);
+
+    /** Holds every cell's centre. Known without reading any position or value. */
+    Box extent();
+
+    /** Holds every cell's time, at every step. Known without reading any position or value. */
+    TimeRange times();
+
+    /** A patch of a swath has one step. */
+    int stepCount();
+
+    /** Steps are in order of time. */
+    Unit unit(int step);
+
+    long time(int step, int cell);
+
+    /** Reads a layer and verifies its checksum; throws {@link ErrorCode#CORRUPT_DATA} if it is damaged. */
+    Layer layer(int layer);
+}
