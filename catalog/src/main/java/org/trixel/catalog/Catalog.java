@@ -1,0 +1,76 @@
+package org.trixel.catalog;
+
+import io.grpc.BindableService;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.UUID;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.protocol.v1.DeleteRequest;
+import org.trixel.protocol.v1.IngestManifest;
+import org.trixel.protocol.v1.JobRecord;
+
+/**
+ * The federation's one record of datasets, commits and jobs, as one node sees it. Thread-safe.
+ *
+ * <p>Writes work from any node, may be repeated, and return only once this node's {@link #view()} includes them. After
+ * their timeout they fail with {@code CATALOG_UNAVAILABLE}; the write then happens wholly or not at all. One that is
+ * too large fails with {@code LIMIT_EXCEEDED}.
+ */
+public interface Catalog extends AutoCloseable {
+    /** Refuses a name that another request has taken ({@code DATASET_EXISTS}). */
+    void create(UUID request, Dataset dataset, Duration timeout);
+
+    /**
+     * Makes every later commit store at least this halo. Refuses one that does not cover the usable halo
+     * ({@code BAD_ARGUMENT}).
+     *
+     * @return a version after which every ingest has the halo; only those up to it may need rims
+     */
+    long beginWidening(String dataset, Halo halo, Duration timeout);
+
+    /** Lets jobs rely on a halo whose widening was begun. The usable halo becomes the union of the old and this. */
+    void finishWidening(String dataset, Halo halo, Duration timeout);
+
+    /**
+     * Returns the ingest's version, which is the same for a repeat. Refuses with {@code STALE_INGEST} if the halo is too
+     * narrow by now, or if the receipts from current disks break the copy rule for any tile.
+     */
+    long commit(IngestManifest manifest, Duration timeout);
+
+    /** Returns the delete's version, which is the same for a repeat. */
+    long delete(DeleteRequest request, Duration timeout);
+
+    /**
+     * Records a job and fixes its snapshot: the one asked for ({@code UNKNOWN_SNAPSHOT} if it is in the future), or else
+     * a version that holds all that was acknowledged before this call. A known id returns its first record.
+     */
+    JobRecord confirm(JobRecord job, OptionalLong snapshot, Duration timeout);
+
+    /** Returns when the view holds all that was acknowledged, through any node, before this call. */
+    void sync(Duration timeout);
+
+    /** Returns when the view has reached a version, without a write. */
+    void awaitVersion(long version, Duration timeout);
+
+    /** Whether this node has caught up since it started, and its disk is registered. */
+    boolean isReady();
+
+    /** This node's disk incarnation, for its receipts. It is drawn anew when the node starts on an empty folder. */
+    String disk();
+
+    /** Whether every voter's seat is held by its node's current disk. Says nothing of who is up. */
+    boolean votersHealthy();
+
+    /** Always the same object, which moves forward with the log. */
+    CatalogView view();
+
+    /** Calls back, on a catalog thread that must not be held up, after the version, a dataset or a disk has changed. */
+    void onChange(Runnable listener);
+
+    /** To be served on the node's port, to peers only. */
+    BindableService service();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,57 @@
+package org.trixel.catalog;
+
+import java.util.List;
+import java.util.Optional;
+import org.trixel.catalog.placement.CopyRule;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.federation.Member;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.v1.JobRecord;
+
+/**
+ * This node's copy of the catalog. It may be behind, but never goes back, and what it says about a snapshot at or
+ * before {@link #version()} is final. Thread-safe.
+ */
+public interface CatalogView {
+    /** The newest version of an ingest or a delete; 0 before the first. */
+    long version();
+
+    /** In order of name. */
+    List<Dataset> datasets();
+
+    Optional<Dataset> dataset(String name);
+
+    Optional<JobRecord> job(String id);
+
+    /** The disk incarnation that a node registered last. */
+    Optional<String> diskOf(Member member);
+
+    TileMap tileMap();
+
+    CopyRule copyRule();
+
+    /**
+     * The batches committed at or before a snapshot that have a unit visible at it, and whose times overlap a range;
+     * oldest commit first. A batch may also have halo pieces in tiles whose period its times do not overlap.
+     *
+     * @throws TrixelException {@code UNKNOWN_SNAPSHOT} if this view has not reached the snapshot
+     */
+    List<StoredBatch> batches(String dataset, TimeRange times, long snapshot);
+
+    /** The next ingests, in order, whether or not they have been replaced since. Deletes are left out. */
+    List<Ingest> ingestsAfter(long version, int limit);
+
+    /** What a dataset holds at the newest version. */
+    Summary summary(String dataset);
+
+    record Ingest(long version, String dataset, List<StoredBatch> batches) {}
+
+    /**
+     * @param times from the first live step to just past the last; for a swath, the times of the batches with a live
+     *     granule. Empty if the dataset is empty or timeless.
+     * @param cells of a partly replaced batch, its live units' share is counted, which for a swath is an estimate
+     * @param bytes one copy of the batches that have a live unit
+     */
+    record Summary(long units, Optional<TimeRange> times, long cells, long bytes) {}
+}

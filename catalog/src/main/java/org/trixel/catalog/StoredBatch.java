@@ -1,0 +1,38 @@
+package org.trixel.catalog;
+
+import java.util.List;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+
+/** One batch of a committed ingest. Thread-safe. */
+public interface StoredBatch {
+    BatchId id();
+
+    long version();
+
+    /** The halo that its pieces were cut with. */
+    Halo halo();
+
+    /** Holds every cell's time, and every step's bounds. */
+    TimeRange times();
+
+    long cells();
+
+    /** The size of one copy of all its pieces. */
+    long bytes();
+
+    /** Every tile for which it has a piece, be it only of halo cells. */
+    List<Tile> footprint();
+
+    /** Whether a tile is in the footprint. */
+    boolean has(Tile tile);
+
+    /** Whether a unit, named by its index in the ingest, is committed and neither replaced nor deleted at a snapshot. */
+    boolean isVisible(int unit, long snapshot);
+
+    /** The nodes that gave a receipt for a tile's piece, but are not its holders. */
+    List<Member> standIns(Tile tile);
+}

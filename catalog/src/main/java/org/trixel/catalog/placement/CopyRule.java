@@ -1,0 +1,70 @@
+package org.trixel.catalog.placement;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+
+/**
+ * Where a tile's copies must be before its ingest is acknowledged. At full size: three copies outside every single
+ * site. A smaller federation asks for as many as outlive the losses that its catalog outlives.
+ */
+public final class CopyRule {
+    private static final int MOST_NODES_LOST = 2;
+
+    private final boolean spansSites;
+    /** How many more voters may go, after a site if the rule spans sites. Negative if a site takes the majority along. */
+    private final int spareVoters;
+
+    private CopyRule(boolean spansSites, int spareVoters) {
+        this.spansSites = spansSites;
+        this.spareVoters = Math.min(MOST_NODES_LOST, spareVoters);
+    }
+
+    public static CopyRule of(Federation federation) {
+        List<Member> voters = Voters.of(federation);
+        boolean spansSites = federation.sites().size() >= Voters.SITES;
+        int left = spansSites ? outsideFullestSite(voters) : voters.size();
+        return new CopyRule(spansSites, left - (voters.size() / 2 + 1));
+    }
+
+    /** A node that is listed twice counts once. */
+    public boolean isMet(Collection<Member> copies) {
+        Set<Member> distinct = Set.copyOf(copies);
+        return (spansSites ? outsideFullestSite(distinct) : distinct.size()) > Math.max(0, spareVoters);
+    }
+
+    /** Whether the federation survives a site and two more nodes. */
+    public boolean isFullSize() {
+        return spansSites && spareVoters == MOST_NODES_LOST;
+    }
+
+    /** What an acknowledged ingest survives, as the object of "survives". */
+    public String description() {
+        if (spareVoters < 0) {
+            return "restarts, but not the loss of the site with the most nodes";
+        }
+        if (spansSites) {
+            return "the loss of one whole site"
+                    + List.of("", " and any one more node", " and any two more nodes")
+                            .get(spareVoters);
+        }
+        return List.of(
+                        "restarts, but not the loss of a node or a site",
+                        "the loss of any one node, but not of a site",
+                        "the loss of any two nodes, but not of a site")
+                .get(spareVoters);
+    }
+
+    private static int outsideFullestSite(Collection<Member> members) {
+        Map<String, Integer> bySite = new HashMap<>();
+        int fullest = 0;
+        for (Member member : members) {
+            fullest = Math.max(fullest, bySite.merge(member.site(), 1, Integer::sum));
+        }
+        return members.size() - fullest;
+    }
+}
