@@ -1,0 +1,62 @@
+package org.trixel.formats.read;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * How a file would be understood. It holds only strings, numbers and lists, so it serves as JSON as it is.
+ *
+ * @param geometry {@code rectilinear}, {@code curvilinear} or {@code swath}
+ * @param latitude the variable that gives it, and likewise {@code longitude} and {@code time} (empty if timeless)
+ * @param steps 1 for a swath or a timeless grid
+ * @param firstTime ISO 8601 in the calendar, and likewise {@code lastTime}; empty if timeless
+ * @param cells as an ingest would count them, and likewise {@code dropped}
+ */
+public record Inspection(
+        String file,
+        String format,
+        String geometry,
+        int rows,
+        int columns,
+        String latitude,
+        String longitude,
+        String time,
+        String calendar,
+        boolean timeBounds,
+        int steps,
+        String firstTime,
+        String lastTime,
+        long cells,
+        long dropped,
+        List<Used> variables,
+        List<LeftOut> leftOut) {
+
+    /** @param dimensions the further ones, such as {@code plev (17)} */
+    public record Used(String name, String units, String type, List<String> dimensions) {}
+
+    public record LeftOut(String name, String reason) {}
+
+    /** A few lines for people. */
+    public String describe() {
+        var lines = new ArrayList<String>();
+        lines.add("%s (%s)".formatted(file, format));
+        lines.add("geometry   %s, %d x %d, from %s and %s".formatted(geometry, rows, columns, latitude, longitude));
+        lines.add("time       " + describeTime());
+        lines.add("cells      %d (%d dropped)".formatted(cells, dropped));
+        for (Used used : variables) {
+            String further = used.dimensions.isEmpty() ? "" : ", by " + String.join(", ", used.dimensions);
+            lines.add("variable   %s [%s], %s%s".formatted(used.name, used.units, used.type, further));
+        }
+        leftOut.forEach(left -> lines.add("left out   %s: %s".formatted(left.name, left.reason)));
+        return String.join("\n", lines);
+    }
+
+    private String describeTime() {
+        if (time.isEmpty()) {
+            return "timeless";
+        }
+        String units = geometry.equals("swath") ? "one granule" : steps + (steps == 1 ? " step" : " steps");
+        return "%s%s, %s to %s, %s calendar, from %s"
+                .formatted(units, timeBounds ? " with bounds" : "", firstTime, lastTime, calendar, time);
+    }
+}
