@@ -10,6 +10,9 @@ import org.trixel.model.time.TimeRange;
  * A patch is used by one thread at a time.
  */
 public sealed interface Patch permits GridPatch, PointPatch {
+    int MAX_CELLS = 2048;
+    int MAX_STEPS = 32;
+
     /** Whether the tile holds these cells' centres and times. Only owned cells drive a job; the rest are its halo. */
     boolean isOwned();
 

@@ -1,0 +1,15 @@
+package org.trixel.storage.cut;
+
+import java.util.SortedMap;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+
+/**
+ * A part of an ingest that fits in memory.
+ *
+ * @param number counts the batches of an ingest from 0
+ * @param units the indexes in {@link Cutter#units} of those that have cells here, ascending
+ * @param times holds the time of every cell and the bounds of every step; {@link TimeRange#ALWAYS} if timeless
+ * @param cells those that the pieces own, which leaves out halo copies
+ */
+public record Batch(int number, SortedMap<Tile, byte[]> pieces, int[] units, TimeRange times, long cells) {}
