@@ -20,5 +20,9 @@
       <groupId>org.trixel</groupId>
       <artifactId>trixel-storage</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,36 @@
+package org.trixel.compute.exact;
+
+import org.trixel.compute.wire.WireReader;
+import org.trixel.compute.wire.WireWriter;
+
+/** One of {@link ExactSums}: a sum of finite values that is the same in any order. Not thread-safe. */
+public final class ExactSum {
+    private final ExactSums sum = new ExactSums(1);
+
+    /** The value must be finite. */
+    public void add(double value) {
+        sum.add(0, value);
+    }
+
+    public void merge(ExactSum other) {
+        sum.merge(0, other.sum, 0);
+    }
+
+    /** Adds a sum that was written. */
+    public void merge(WireReader in) {
+        sum.merge(0, in);
+    }
+
+    public void write(WireWriter out) {
+        sum.write(0, out);
+    }
+
+    public void clear() {
+        sum.clear(0);
+    }
+
+    /** The nearest float64, ties to even; infinite if the sum is too large. Zero is +0. */
+    public double round() {
+        return sum.round(0);
+    }
+}

@@ -1,0 +1,170 @@
+package org.trixel.compute.exact;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.wire.WireReader;
+import org.trixel.compute.wire.WireWriter;
+
+/**
+ * Numbered sums of finite float64 values that never round or overflow, so that no order of adding or merging changes
+ * the result. Each is two doubles, which hold about 106 bits: enough for almost all real data. A term that they cannot
+ * take exactly goes to a {@link WideSum}, made only then.
+ *
+ * <p>Not thread-safe.
+ */
+public final class ExactSums {
+    /** Above this, the rounding error of a product is itself a float64. */
+    private static final double LEAST_SAFE_PRODUCT = 0x1p-900;
+
+    private static final int HAS_LOW = 1;
+    private static final int HAS_WIDE = 2;
+
+    /** The high part of sum {@code i} at {@code 2 * i}, and its low part next to it. */
+    private double[] parts;
+
+    private @Nullable WideSum[] wide = {};
+    private long wideBytes;
+
+    public ExactSums(int capacity) {
+        parts = new double[2 * capacity];
+    }
+
+    /** New sums are zero. */
+    public void grow(int capacity) {
+        parts = Arrays.copyOf(parts, 2 * capacity);
+    }
+
+    public void add(int index, double value) {
+        double high = parts[2 * index];
+        double low = parts[2 * index + 1];
+        double newHigh = high + value;
+        double error = errorOfSum(high, value, newHigh);
+        double newLow = low + error;
+        // An overflow on the way gives NaN, and fails this test too.
+        if (errorOfSum(low, error, newLow) == 0) {
+            parts[2 * index] = newHigh;
+            parts[2 * index + 1] = newLow;
+        } else {
+            addWide(index, value, 1);
+        }
+    }
+
+    /** Adds the product as if it were never rounded, even if it is too large or too small for a float64. */
+    public void addProduct(int index, double left, double right) {
+        double product = left * right;
+        if (Math.abs(product) >= LEAST_SAFE_PRODUCT && Double.isFinite(product)) {
+            add(index, product);
+            double error = Math.fma(left, right, -product);
+            if (error != 0) {
+                add(index, error);
+            }
+        } else if (left != 0 && right != 0) {
+            addWide(index, left, right);
+        }
+    }
+
+    /** Knuth's two-sum: what {@code sum = a + b} lost by rounding. */
+    private static double errorOfSum(double a, double b, double sum) {
+        double fromB = sum - a;
+        return (a - (sum - fromB)) + (b - fromB);
+    }
+
+    private void addWide(int index, double left, double right) {
+        WideSum sum = wideAt(index);
+        long before = sum.bytesHeld();
+        if (right == 1) {
+            sum.add(left);
+        } else {
+            sum.addProduct(left, right);
+        }
+        wideBytes += sum.bytesHeld() - before;
+    }
+
+    private void changeWide(int index, Consumer<WideSum> change) {
+        WideSum sum = wideAt(index);
+        long before = sum.bytesHeld();
+        change.accept(sum);
+        wideBytes += sum.bytesHeld() - before;
+    }
+
+    private WideSum wideAt(int index) {
+        if (index >= wide.length) {
+            wide = Arrays.copyOf(wide, parts.length / 2);
+        }
+        if (wide[index] == null) {
+            wide[index] = new WideSum();
+            wideBytes += wide[index].bytesHeld();
+        }
+        return wide[index];
+    }
+
+    private boolean isWide(int index) {
+        return index < wide.length && wide[index] != null;
+    }
+
+    /** Adds one of other sums, which must not be the very same sum. */
+    public void merge(int index, ExactSums others, int otherIndex) {
+        add(index, others.parts[2 * otherIndex]);
+        add(index, others.parts[2 * otherIndex + 1]);
+        if (others.isWide(otherIndex)) {
+            changeWide(index, sum -> sum.add(others.wide[otherIndex]));
+        }
+    }
+
+    public void clear(int index) {
+        parts[2 * index] = 0;
+        parts[2 * index + 1] = 0;
+        if (isWide(index)) {
+            wideBytes -= wide[index].bytesHeld();
+            wide[index] = null;
+        }
+    }
+
+    /** The nearest float64, ties to even; infinite if the sum is too large. Zero is +0. */
+    public double round(int index) {
+        return (isWide(index) ? value(index).round() : parts[2 * index] + parts[2 * index + 1]) + 0.0;
+    }
+
+    /** The population variance of {@code count} values, rounded once; infinite if it is too large. */
+    public static double variance(ExactSums values, ExactSums squares, int index, long count) {
+        Dyadic sum = values.value(index);
+        Dyadic spread = squares.value(index).times(count).plus(sum.times(sum).times(-1));
+        return spread.roundDividedBy(BigInteger.valueOf(count).pow(2));
+    }
+
+    private Dyadic value(int index) {
+        Dyadic narrow = Dyadic.of(parts[2 * index]).plus(Dyadic.of(parts[2 * index + 1]));
+        return isWide(index) ? narrow.plus(wide[index].value()) : narrow;
+    }
+
+    public void write(int index, WireWriter out) {
+        boolean hasLow = parts[2 * index + 1] != 0;
+        out.writeUnsigned((hasLow ? HAS_LOW : 0) | (isWide(index) ? HAS_WIDE : 0));
+        out.writeDouble(parts[2 * index]);
+        if (hasLow) {
+            out.writeDouble(parts[2 * index + 1]);
+        }
+        if (isWide(index)) {
+            changeWide(index, sum -> sum.write(out));
+        }
+    }
+
+    /** Adds a sum that was written. */
+    public void merge(int index, WireReader in) {
+        long flags = in.readUnsigned();
+        for (int part = (flags & HAS_LOW) == 0 ? 1 : 2; part > 0; part--) {
+            double value = in.readDouble();
+            in.require(Double.isFinite(value));
+            add(index, value);
+        }
+        if ((flags & HAS_WIDE) != 0) {
+            changeWide(index, sum -> sum.merge(in));
+        }
+    }
+
+    public long bytesHeld() {
+        return (long) Double.BYTES * parts.length + (long) Integer.BYTES * wide.length + wideBytes;
+    }
+}
