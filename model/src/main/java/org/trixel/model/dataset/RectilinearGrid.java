@@ -1,6 +1,8 @@
 package org.trixel.model.dataset;
 
+import com.google.common.base.Suppliers;
 import java.util.Arrays;
+import java.util.function.Supplier;
 
 /**
  * Latitudes by longitudes, in microdegrees, in one order whatever the file's: rows run northward, and columns
@@ -9,6 +11,7 @@ import java.util.Arrays;
 public final class RectilinearGrid implements Geometry {
     private final int[] latitudes;
     private final int[] longitudes;
+    private final Supplier<GridExtents> extents = Suppliers.memoize(() -> new GridExtents(this));
 
     /** The axes must already be in this class's order. */
     public RectilinearGrid(int[] latitudes, int[] longitudes) {
@@ -30,6 +33,10 @@ public final class RectilinearGrid implements Geometry {
 
     public int longitude(int column) {
         return longitudes[column];
+    }
+
+    GridExtents extents() {
+        return extents.get();
     }
 
     @Override

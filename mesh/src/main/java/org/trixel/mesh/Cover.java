@@ -1,0 +1,83 @@
+package org.trixel.mesh;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Which trixels a shape may meet, across poles and the antimeridian. An answer may be yes too often, which costs
+ * bytes; it is never no when some position says yes, which would change a result. Answers are the same on every
+ * machine, and lists are in order of id.
+ */
+public final class Cover {
+    private Cover() {}
+
+    public static List<Trixel> ofBox(Box box, int level) {
+        return ofBox(box, 0, level);
+    }
+
+    /** The trixels within a distance of a box. */
+    public static List<Trixel> ofBox(Box box, long millimetres, int level) {
+        return descend(new Surroundings(box, millimetres)::mayMeet, level);
+    }
+
+    /** The trixels within a distance of a position. Too many only by 23 cm. */
+    public static List<Trixel> ofCap(int latitude, int longitude, long millimetres, int level) {
+        Reach reach = Reach.of(millimetres);
+        Vector centre = Vector.near(latitude, longitude);
+        return descend(shape -> shape.isWithin(reach, centre), level);
+    }
+
+    /** The trixels within a distance of a trixel of any level, itself and those that touch it included. */
+    public static List<Trixel> near(Trixel trixel, long millimetres, int level) {
+        Reach reach = Reach.of(millimetres);
+        Shape home = Shape.of(trixel);
+        return descend(shape -> shape.isWithin(reach, home), level);
+    }
+
+    public static boolean mayTouch(Trixel trixel, Box box) {
+        return mayBeWithin(trixel, box, 0);
+    }
+
+    public static boolean mayBeWithin(Trixel trixel, Box box, long millimetres) {
+        return new Surroundings(box, millimetres).mayMeet(Shape.of(trixel));
+    }
+
+    public static boolean mayBeWithin(Trixel trixel, int latitude, int longitude, long millimetres) {
+        return Shape.of(trixel).isWithin(Reach.of(millimetres), Vector.near(latitude, longitude));
+    }
+
+    /** Holds every position of the trixel. The owner of a pole gets all longitudes, since a pole may have any. */
+    public static Box bounds(Trixel trixel) {
+        return Shape.of(trixel).bounds();
+    }
+
+    /** Holds every position within a distance of a box. */
+    public static Box around(Box box, long millimetres) {
+        return Surroundings.widen(box, millimetres);
+    }
+
+    private static List<Trixel> descend(Predicate<Shape> mayMeet, int level) {
+        checkArgument(level >= 0 && level <= Trixel.MAX_LEVEL, "There is no HTM level %s", level);
+        List<Trixel> found = new ArrayList<>();
+        for (Shape root : Shape.roots()) {
+            descend(root, mayMeet, level, found);
+        }
+        return found;
+    }
+
+    private static void descend(Shape shape, Predicate<Shape> mayMeet, int level, List<Trixel> found) {
+        if (!mayMeet.test(shape)) {
+            return;
+        }
+        if (shape.level() == level) {
+            found.add(shape.trixel());
+            return;
+        }
+        for (int digit = 0; digit < 4; digit++) {
+            descend(shape.child(digit), mayMeet, level, found);
+        }
+    }
+}

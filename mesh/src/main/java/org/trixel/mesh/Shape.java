@@ -1,0 +1,186 @@
+package org.trixel.mesh;
+
+import static org.trixel.mesh.Microdegrees.QUARTER_TURN;
+
+import java.util.List;
+import java.util.function.Predicate;
+
+/** What covers need to know of a trixel. Coarse shapes are computed once and shared by all threads. */
+final class Shape {
+    /** The finest level of tiles. All shapes down to it take some 30 MB, but only those asked for are made. */
+    private static final int FINEST_KEPT = 6;
+
+    private static final List<Shape> ROOTS =
+            Triangle.ROOTS.stream().map(root -> new Shape(root, 0)).toList();
+
+    private final Triangle triangle;
+    private final int level;
+    private final Edge[] edges;
+    private final int south;
+    private final int north;
+
+    /** Leaves aside that a pole, which one trixel owns, can be given with any longitude. */
+    private final Box box;
+
+    /** Filled without a lock: shapes are immutable, and two threads would make equal ones. */
+    private final Shape[] children = new Shape[4];
+
+    /** {@code normal} points into the trixel; {@code forward} and {@code backward} point along it from either end. */
+    private record Edge(Vector start, Vector normal, Vector forward, Vector backward) {
+        static Edge of(Vector start, Vector end) {
+            Vector normal = start.cross(end.minus(start)).normalised();
+            return new Edge(start, normal, normal.cross(start), end.cross(normal));
+        }
+
+        boolean liesBeside(Vector point) {
+            return forward.dot(point) >= 0 && backward.dot(point) >= 0;
+        }
+    }
+
+    private Shape(Triangle triangle, int level) {
+        this.triangle = triangle;
+        this.level = level;
+        edges = new Edge[] {
+            Edge.of(triangle.a(), triangle.b()),
+            Edge.of(triangle.b(), triangle.c()),
+            Edge.of(triangle.c(), triangle.a())
+        };
+        int root = (int) (triangle.id() >> 2 * level);
+        boolean isNorthern = root >= 12;
+        int low = Math.max((int) lowestLatitude() - 1, isNorthern ? 0 : 1);
+        int high = Math.min((int) highestLatitude(isNorthern) + 2, QUARTER_TURN);
+        south = isNorthern ? low : -high;
+        north = isNorthern ? Math.min(high + 1, QUARTER_TURN) : 1 - low;
+        box = boxInQuadrant(isNorthern ? 15 - root : root - 8);
+    }
+
+    static List<Shape> roots() {
+        return ROOTS;
+    }
+
+    static Shape of(Trixel trixel) {
+        int shift = 2 * trixel.level();
+        Shape shape = ROOTS.get((int) (trixel.id() >> shift) - 8);
+        while (shift > 0) {
+            shift -= 2;
+            shape = shape.child((int) (trixel.id() >> shift) & 3);
+        }
+        return shape;
+    }
+
+    Trixel trixel() {
+        return new Trixel(triangle.id());
+    }
+
+    int level() {
+        return level;
+    }
+
+    Shape child(int digit) {
+        Shape child = children[digit];
+        if (child == null) {
+            child = new Shape(triangle.child(digit), level + 1);
+            if (level < FINEST_KEPT) {
+                children[digit] = child;
+            }
+        }
+        return child;
+    }
+
+    Box bounds() {
+        return mayOwnPole() ? new Box(south, north, Box.WORLD.west(), Box.WORLD.east()) : box;
+    }
+
+    boolean mayOverlap(Box other) {
+        boolean sharesPole = other.containsLatitude(north > 0 ? QUARTER_TURN : -QUARTER_TURN) && mayOwnPole();
+        return sharesPole || box.overlaps(other);
+    }
+
+    boolean allEdges(Predicate<Vector> testOfInwardNormal) {
+        for (Edge edge : edges) {
+            if (!testOfInwardNormal.test(edge.normal)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean isWithin(Reach reach, Vector point) {
+        boolean isInside = true;
+        for (Edge edge : edges) {
+            double height = edge.normal.dot(point);
+            if (height < -reach.sine()) {
+                return false;
+            }
+            isInside &= height >= 0;
+        }
+        return isInside || isBorderWithin(reach, point);
+    }
+
+    /** The edges of two trixels never cross, so they come closest at a corner of one. */
+    boolean isWithin(Reach reach, Shape other) {
+        for (int corner = 0; corner < 3; corner++) {
+            if (isWithin(reach, other.edges[corner].start) || other.isWithin(reach, edges[corner].start)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isBorderWithin(Reach reach, Vector point) {
+        for (Edge edge : edges) {
+            if (edge.start.chordSquaredTo(point) <= reach.chordSquared()
+                    || (edge.liesBeside(point) && Math.abs(edge.normal.dot(point)) <= reach.sine())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean mayOwnPole() {
+        return (south == -QUARTER_TURN || north == QUARTER_TURN) && box.west() >= 0 && box.west() < QUARTER_TURN;
+    }
+
+    /** Counted from the equator, as is the highest. Edges bulge poleward, so this one is at a corner. */
+    private double lowestLatitude() {
+        double lowest = QUARTER_TURN;
+        for (Edge edge : edges) {
+            lowest = Math.min(lowest, elevation(edge.start));
+        }
+        return lowest;
+    }
+
+    private double highestLatitude(boolean isNorthern) {
+        Vector pole = new Vector(0, 0, isNorthern ? 1 : -1);
+        double highest = 0;
+        for (Edge edge : edges) {
+            highest = Math.max(highest, elevation(edge.start));
+            if (edge.forward.dot(pole) > 0 && edge.backward.dot(pole) > 0) {
+                highest = Math.max(highest, QUARTER_TURN - elevation(edge.normal));
+            }
+        }
+        return highest;
+    }
+
+    /** The root's own meridians are exact, so the box needs no padding there. */
+    private Box boxInQuadrant(int quadrant) {
+        int origin = quadrant * QUARTER_TURN;
+        int west = QUARTER_TURN;
+        int east = 0;
+        for (Edge edge : edges) {
+            Vector corner = edge.start;
+            if (corner.x() != 0 || corner.y() != 0) {
+                long longitude = Math.round(StrictMath.atan2(corner.y(), corner.x()) / Microdegrees.RADIANS);
+                int offset = Microdegrees.wrap(longitude - origin);
+                west = Math.min(west, Math.max(offset - 2, 0));
+                east = Math.max(east, Math.min(offset + 3, QUARTER_TURN));
+            }
+        }
+        return Box.eastwardFrom(south, north, origin + west, east - west);
+    }
+
+    private static double elevation(Vector vector) {
+        double outward = Math.sqrt(vector.x() * vector.x() + vector.y() * vector.y());
+        return StrictMath.atan2(Math.abs(vector.z()), outward) / Microdegrees.RADIANS;
+    }
+}

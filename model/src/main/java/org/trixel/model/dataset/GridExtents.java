@@ -1,0 +1,156 @@
+package org.trixel.model.dataset;
+
+import static org.trixel.mesh.Microdegrees.FULL_TURN;
+import static org.trixel.mesh.Microdegrees.HALF_TURN;
+import static org.trixel.mesh.Microdegrees.QUARTER_TURN;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.trixel.mesh.Box;
+import org.trixel.mesh.Distance;
+import org.trixel.mesh.Microdegrees;
+
+/**
+ * The extents of a rectilinear grid's cells. They end midway between centres and half a step beyond the outer ones;
+ * south and west edges are included. An outer edge less than half its step from a pole reaches and includes the pole.
+ * If the seam is at most 1.5 times the larger end step, the grid closes midway across it. Immutable.
+ */
+public final class GridExtents {
+    private final int[] latitudes;
+
+    /** Rising from the first column's, and so past 180 degrees if need be. */
+    private final int[] longitudes;
+
+    /** In half microdegrees, since that is where midpoints fall. There is one more edge than there are centres. */
+    private final int[] rowEdges;
+
+    private final int[] columnEdges;
+    private final boolean wraps;
+    private final long largestRadiusMillimetres;
+
+    GridExtents(RectilinearGrid grid) {
+        int first = grid.longitude(0);
+        latitudes = IntStream.range(0, grid.rows()).map(grid::latitude).toArray();
+        longitudes = IntStream.range(0, grid.columns())
+                .map(column -> first + Microdegrees.eastward(first, grid.longitude(column)))
+                .toArray();
+        rowEdges = edges(latitudes);
+        if (rowEdges[0] + HALF_TURN < firstStep(latitudes)) {
+            rowEdges[0] = -HALF_TURN;
+        }
+        if (HALF_TURN - rowEdges[latitudes.length] < lastStep(latitudes)) {
+            rowEdges[latitudes.length] = HALF_TURN + 1;
+        }
+        columnEdges = edges(longitudes);
+        int seam = first + FULL_TURN - longitudes[longitudes.length - 1];
+        wraps = 2L * seam <= 3L * Math.max(firstStep(longitudes), lastStep(longitudes));
+        if (wraps) {
+            columnEdges[0] = 2 * first - seam;
+            columnEdges[longitudes.length] = columnEdges[0] + 2 * FULL_TURN;
+        }
+        largestRadiusMillimetres = largestRadius();
+    }
+
+    /** Computed once for each grid object. */
+    public static GridExtents of(RectilinearGrid grid) {
+        return grid.extents();
+    }
+
+    /** The row whose extent holds a latitude, or -1. */
+    public int rowOf(int latitude) {
+        return intervalOf(rowEdges, 2 * latitude);
+    }
+
+    /** The column whose extent holds a longitude, or -1. */
+    public int columnOf(int longitude) {
+        return intervalOf(columnEdges, columnEdges[0] + Math.floorMod(2 * longitude - columnEdges[0], 2 * FULL_TURN));
+    }
+
+    /** Whether the grid closes round the globe, so that its first column is east of its last. */
+    public boolean wraps() {
+        return wraps;
+    }
+
+    /** Rounded outward to whole microdegrees. */
+    public Box extent(int row, int column) {
+        return extent(row, row + 1, column, column + 1);
+    }
+
+    /** Of a rectangle of cells, ends excluded; rounded outward to whole microdegrees. */
+    public Box extent(int firstRow, int endRow, int firstColumn, int endColumn) {
+        int west = Math.floorDiv(columnEdges[firstColumn], 2);
+        return Box.eastwardFrom(
+                Math.floorDiv(rowEdges[firstRow], 2),
+                Math.min(Math.ceilDiv(rowEdges[endRow], 2), QUARTER_TURN),
+                west,
+                Math.ceilDiv(columnEdges[endColumn], 2) - west);
+    }
+
+    /** No point of a cell's extent is farther than this from its centre. */
+    public long largestRadiusMillimetres() {
+        return largestRadiusMillimetres;
+    }
+
+    /** The distance to the farthest partner of any cell, under a {@code window} of so many rows and columns. */
+    public long windowReachMillimetres(int rows, int columns) {
+        return new GridReach(latitudes, longitudes, wraps).ofWindow(rows, columns);
+    }
+
+    /** The distance to the farthest partner of any cell under an {@code offset}, or 0 if no cell has one. */
+    public long offsetReachMillimetres(int rows, int columns) {
+        return new GridReach(latitudes, longitudes, wraps).ofOffset(rows, columns);
+    }
+
+    private long largestRadius() {
+        int halfWidth = 0;
+        for (int column = 0; column < longitudes.length; column++) {
+            int centre = 2 * longitudes[column];
+            int wider = Math.max(centre - columnEdges[column], columnEdges[column + 1] - centre);
+            halfWidth = Math.max(halfWidth, Math.ceilDiv(wider, 2));
+        }
+        if (halfWidth > QUARTER_TURN) {
+            // Only in so wide a cell need the farthest point not be a corner.
+            return Distance.LONGEST;
+        }
+        long largest = 0;
+        for (int row = 0; row < latitudes.length; row++) {
+            Box extent = extent(row, 0);
+            largest = Math.max(largest, Distance.millimetres(latitudes[row], 0, extent.south(), halfWidth));
+            largest = Math.max(largest, Distance.millimetres(latitudes[row], 0, extent.north(), halfWidth));
+        }
+        return largest + 1;
+    }
+
+    private static int[] edges(int[] centres) {
+        int count = centres.length;
+        int[] edges = new int[count + 1];
+        edges[0] = 2 * centres[0] - firstStep(centres);
+        for (int index = 1; index < count; index++) {
+            edges[index] = centres[index - 1] + centres[index];
+        }
+        edges[count] = 2 * centres[count - 1] + lastStep(centres);
+        return edges;
+    }
+
+    private static int firstStep(int[] centres) {
+        return centres[1] - centres[0];
+    }
+
+    private static int lastStep(int[] centres) {
+        return centres[centres.length - 1] - centres[centres.length - 2];
+    }
+
+    private static int intervalOf(int[] edges, int value) {
+        int count = edges.length - 1;
+        if (value < edges[0] || value >= edges[count]) {
+            return -1;
+        }
+        // Most axes are evenly spaced, which saves the search.
+        int guess = (int) ((long) (value - edges[0]) * count / (edges[count] - edges[0]));
+        if (value >= edges[guess] && value < edges[guess + 1]) {
+            return guess;
+        }
+        int found = Arrays.binarySearch(edges, value);
+        return found >= 0 ? found : -found - 2;
+    }
+}
