@@ -1,0 +1,174 @@
+package org.trixel.job;
+
+import com.google.common.math.LongMath;
+import java.util.List;
+import java.util.Optional;
+import org.trixel.job.expression.Aggregate;
+import org.trixel.job.expression.Entry;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.expression.Formulas;
+import org.trixel.job.group.Chunk;
+import org.trixel.job.group.Grouping;
+import org.trixel.job.group.SpaceGroups;
+import org.trixel.job.group.TimeGroups;
+import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
+import org.trixel.job.join.Reduce;
+import org.trixel.mesh.Box;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.ResultLayout;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.Durations;
+import org.trixel.model.time.TimeRange;
+
+/** A job whose names are resolved, and which is known to make sense for its datasets. Immutable and thread-safe. */
+public final class Job {
+    private final String text;
+    private final Dataset driver;
+    private final List<Join> joins;
+    private final boolean exchangesHalos;
+    private final Formulas formulas;
+    private final Grouping grouping;
+
+    Job(String text, Dataset driver, List<Join> joins, boolean exchangesHalos, Formulas formulas, Grouping grouping) {
+        this.text = text;
+        this.driver = driver;
+        this.joins = List.copyOf(joins);
+        this.exchangesHalos = exchangesHalos;
+        this.formulas = formulas;
+        this.grouping = grouping;
+    }
+
+    /** Refuses a job that looks further than its partners' halos, unless it says {@code halo: exchange}. */
+    public void checkHalos() {
+        for (Join join : joins) {
+            Halo declared = join.dataset().halo();
+            if (!exchangesHalos && !declared.covers(join.reach())) {
+                Halo needed = declared.union(join.reach());
+                throw new TrixelException(
+                        ErrorCode.HALO_TOO_NARROW,
+                        "Join '%s' reaches %s, but dataset '%s' declares a halo of %s. Widen it with 'trixel dataset "
+                                + "alter %s --halo-km %d --halo-time %s', or add 'halo: exchange' to the job.",
+                        join.alias(),
+                        join.reach(),
+                        join.dataset().name(),
+                        declared,
+                        join.dataset().name(),
+                        Math.ceilDiv(needed.millimetres(), 1_000_000),
+                        Durations.format(needed.millis()));
+            }
+        }
+    }
+
+    public Dataset driver() {
+        return driver;
+    }
+
+    /** The driver's layers that the job uses, ascending. */
+    public int[] driverLayers() {
+        return formulas.layersOf(Expression.Value.DRIVER);
+    }
+
+    /** {@link TimeRange#ALWAYS} if the driver is timeless. */
+    public TimeRange time() {
+        return grouping.time().range();
+    }
+
+    public Box region() {
+        return grouping.region();
+    }
+
+    public List<Join> joins() {
+        return joins;
+    }
+
+    public boolean exchangesHalos() {
+        return exchangesHalos;
+    }
+
+    public Optional<Expression> where() {
+        return formulas.where();
+    }
+
+    /** Each once, however many entries use it. */
+    public List<Aggregate> aggregates() {
+        return formulas.aggregates();
+    }
+
+    public List<Entry> entries() {
+        return formulas.entries();
+    }
+
+    public TimeGroups timeGroups() {
+        return grouping.time();
+    }
+
+    public SpaceGroups spaceGroups() {
+        return grouping.space();
+    }
+
+    /** The same on every node, and in the result's order. The list is computed as it is read. */
+    public List<Chunk> chunks(Tiling tiling) {
+        return grouping.chunks(tiling);
+    }
+
+    /** The inverse of {@link Chunk#toLongs}. */
+    public Chunk chunk(long[] longs) {
+        return Chunk.of(grouping, longs);
+    }
+
+    /** The most groups that a chunk should have; a sparse one with more non-empty groups is to be halved. */
+    public int groupsPerChunk() {
+        return grouping.groupsPerChunk();
+    }
+
+    /** The size of the result's values. Only a result by trixel is bounded by the driving cells. Saturates. */
+    public long resultBytes(long drivingCellsAtMost) {
+        long groups = grouping.isSparse() ? Math.min(grouping.count(), drivingCellsAtMost) : grouping.count();
+        return LongMath.saturatedMultiply(
+                groups, (long) Double.BYTES * entries().size());
+    }
+
+    public ResultLayout layout(long snapshot) {
+        return new ResultLayout(
+                grouping.axes(), entries().stream().map(this::describe).toList(), text, snapshot);
+    }
+
+    private ResultLayout.Entry describe(Entry entry) {
+        Optional<Aggregate> bare = entry.expression() instanceof Expression.Aggregated(int index)
+                ? Optional.of(aggregates().get(index))
+                : Optional.empty();
+        return new ResultLayout.Entry(
+                entry.name(),
+                entry.text(),
+                bare.map(this::unitsOf).orElse(""),
+                bare.filter(Aggregate.Count.class::isInstance).isPresent(),
+                entry.evaluate(index -> aggregates().get(index) instanceof Aggregate.Count ? 0 : Double.NaN));
+    }
+
+    private String unitsOf(Aggregate aggregate) {
+        if (aggregate instanceof Aggregate.Count
+                || aggregate instanceof Aggregate.Variance
+                || !(aggregate.argument() instanceof Expression.Value value)) {
+            return "";
+        }
+        if (value.join() == Expression.Value.DRIVER) {
+            return unitsOf(driver.schema(), value.layer());
+        }
+        Join join = joins.get(value.join());
+        boolean counts = join.match() instanceof Match.Reducing match && match.reduce() == Reduce.COUNT;
+        return counts ? "" : unitsOf(join.dataset().schema(), value.layer());
+    }
+
+    private static String unitsOf(Schema schema, int layer) {
+        return schema.variables().reversed().stream()
+                .filter(variable -> schema.firstLayer(variable) <= layer)
+                .findFirst()
+                .orElseThrow()
+                .units();
+    }
+}

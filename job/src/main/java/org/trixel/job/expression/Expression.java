@@ -1,0 +1,89 @@
+package org.trixel.job.expression;
+
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * A formula with its names resolved. Values are finite, or NaN for missing. Equal formulas are equal records, and a
+ * chain such as {@code a < b < c} has become {@code a < b and b < c}. Trees are shallow enough to walk by recursion.
+ */
+public sealed interface Expression {
+    /** Evaluates it for one cell or group, asking {@code inputs} for what varies. The plain twin of faster kernels. */
+    default double evaluate(ToDoubleFunction<Input> inputs) {
+        return switch (this) {
+            case Constant(double value) -> value;
+            case Input input -> inputs.applyAsDouble(input);
+            case Unary(var operator, var x) -> operator.apply(x.evaluate(inputs));
+            case Binary(var operator, var x, var y) -> operator.apply(x.evaluate(inputs), y.evaluate(inputs));
+            case If(var test, var a, var b) -> If.apply(test.evaluate(inputs), a.evaluate(inputs), b.evaluate(inputs));
+            case Bits(var x, var first, var count) ->
+                Bits.apply(x.evaluate(inputs), first.evaluate(inputs), count.evaluate(inputs));
+        };
+    }
+
+    default List<Expression> operands() {
+        return switch (this) {
+            case Constant _, Input _ -> List.of();
+            case Unary(var _, var x) -> List.of(x);
+            case Binary(var _, var x, var y) -> List.of(x, y);
+            case If(var test, var a, var b) -> List.of(test, a, b);
+            case Bits(var x, var first, var count) -> List.of(x, first, count);
+        };
+    }
+
+    /** A leaf that varies from cell to cell, or from group to group. */
+    sealed interface Input extends Expression {}
+
+    record Constant(double value) implements Expression {}
+
+    /** Of the driving centre: microdegrees / 1e6. */
+    record Latitude() implements Input {}
+
+    record Longitude() implements Input {}
+
+    /**
+     * A layer of the driving cell, or of its partner.
+     *
+     * @param join an index into the job's joins, or {@link #DRIVER}
+     * @param layer as the dataset's schema numbers them
+     */
+    record Value(String alias, int join, int layer) implements Input {
+        public static final int DRIVER = -1;
+    }
+
+    /** An index into the job's aggregates. The only input that an {@link Entry} has, and found nowhere else. */
+    record Aggregated(int index) implements Input {}
+
+    record Unary(UnaryOperator operator, Expression operand) implements Expression {}
+
+    record Binary(BinaryOperator operator, Expression left, Expression right) implements Expression {}
+
+    record If(Expression condition, Expression then, Expression otherwise) implements Expression {
+        public static double apply(double condition, double then, double otherwise) {
+            if (Double.isNaN(condition)) {
+                return Double.NaN;
+            }
+            return condition != 0 ? then : otherwise;
+        }
+    }
+
+    record Bits(Expression value, Expression first, Expression count) implements Expression {
+        /** The field is read as unsigned, and rounded to the nearest double if it is wider than 53 bits. */
+        public static double apply(double value, double first, double count) {
+            if (!isWhole(value) || !isWhole(first) || !isWhole(count) || first < 0 || count < 1 || first + count > 64) {
+                return Double.NaN;
+            }
+            long field = (lowBits(value) >>> (int) first) & (-1L >>> (64 - (int) count));
+            // Halving keeps a sticky last bit, so that the conversion still rounds once.
+            return field >= 0 ? (double) field : (double) (field >>> 1 | field & 1) * 2;
+        }
+
+        private static boolean isWhole(double value) {
+            return value == Math.rint(value);
+        }
+
+        private static long lowBits(double whole) {
+            return Math.abs(whole) < 0x1p63 ? (long) whole : (long) (whole % 0x1p64 / 2) << 1;
+        }
+    }
+}

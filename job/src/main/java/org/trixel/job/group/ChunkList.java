@@ -1,0 +1,105 @@
+package org.trixel.job.group;
+
+import com.google.common.math.LongMath;
+import java.util.AbstractList;
+import java.util.Objects;
+import java.util.RandomAccess;
+import java.util.stream.IntStream;
+import org.trixel.mesh.Box;
+import org.trixel.model.tile.Tiling;
+
+/**
+ * Cuts a result into chunks, in row-major order, without holding them. A chunk is some whole periods if one period
+ * fits; otherwise a band of rows of one period, or at worst a part of a row. A tile is read once for each chunk that
+ * touches it, so cuts in time follow the buckets where they can.
+ */
+final class ChunkList extends AbstractList<Chunk> implements RandomAccess {
+    private final Grouping grouping;
+    private final int periodsPerChunk;
+    /** How many periods the first chunk lacks, because the job starts between two cuts. */
+    private final int periodsSkipped;
+    /** Space is cut into stretches of this length, and each stretch into parts. */
+    private final long stretchLength;
+
+    private final long partLength;
+    private final int partsPerStretch;
+    private final int chunksInSpace;
+
+    ChunkList(Grouping grouping, Tiling tiling) {
+        this.grouping = grouping;
+        int periods = grouping.time().count();
+        int fitting = periodsThatFit(grouping);
+        this.periodsPerChunk = fitting >= periods ? periods : alignedPeriods(fitting, tiling);
+        this.periodsSkipped = fitting < periods && grouping.time() instanceof Periods consecutive
+                ? Math.floorMod(consecutive.firstNumber(), periodsPerChunk)
+                : 0;
+
+        long spaceCount = grouping.space().count();
+        int most = grouping.groupsPerChunk();
+        if (grouping.space() instanceof SpaceGroups.Degrees degrees && spaceCount > most) {
+            this.stretchLength = (long) degrees.columns() * Math.max(1, most / degrees.columns());
+            this.partLength = Math.min(stretchLength, most);
+        } else {
+            this.stretchLength = spaceCount;
+            this.partLength = spaceCount;
+        }
+        this.partsPerStretch = (int) Math.ceilDiv(stretchLength, partLength);
+        this.chunksInSpace = Math.toIntExact(Math.ceilDiv(spaceCount, stretchLength) * partsPerStretch);
+    }
+
+    @Override
+    public int size() {
+        return Math.multiplyExact(
+                Math.ceilDiv(grouping.time().count() + periodsSkipped, periodsPerChunk), chunksInSpace);
+    }
+
+    @Override
+    public Chunk get(int index) {
+        Objects.checkIndex(index, size());
+        int firstPeriod = index / chunksInSpace * periodsPerChunk - periodsSkipped;
+        int inSpace = index % chunksInSpace;
+        long stretch = grouping.space().first() + inSpace / partsPerStretch * stretchLength;
+        long part = stretch + inSpace % partsPerStretch * partLength;
+        long endOfStretch = Math.min(stretch + stretchLength, grouping.space().end());
+        return new Chunk(
+                grouping,
+                Math.max(0, firstPeriod),
+                Math.min(firstPeriod + periodsPerChunk, grouping.time().count()),
+                part,
+                Math.min(part + partLength, endOfStretch));
+    }
+
+    /** A sparse chunk is sized by the region's area. It can be halved later if that proves too hopeful. */
+    private static int periodsThatFit(Grouping grouping) {
+        double groups = grouping.space().count() * (grouping.isSparse() ? shareOfSphere(grouping.region()) : 1);
+        return (int) Math.max(1, grouping.groupsPerChunk() / Math.max(1, groups));
+    }
+
+    private static double shareOfSphere(Box box) {
+        double width = box.east() - box.west() + (box.west() > box.east() ? 360e6 : 0);
+        double height =
+                StrictMath.sin(Math.toRadians(box.north() / 1e6)) - StrictMath.sin(Math.toRadians(box.south() / 1e6));
+        return width / 360e6 * height / 2;
+    }
+
+    /** The most periods, of those that fit, that make whole buckets or divide one evenly. */
+    private int alignedPeriods(int fitting, Tiling tiling) {
+        if (!(grouping.time() instanceof Periods periods)
+                || periods.step().millis().isEmpty()) {
+            return fitting;
+        }
+        long periodMillis = periods.step().millis().getAsLong();
+        long inStep = tiling.bucketMillis() / LongMath.gcd(tiling.bucketMillis(), periodMillis);
+        if (inStep <= fitting) {
+            return (int) (fitting - fitting % inStep);
+        }
+        if (grouping.isSparse()) {
+            // Fine trixels are mostly empty, so try a whole bucket before reading it once for each period.
+            return Math.clamp(tiling.bucketMillis() / periodMillis, fitting, periods.count());
+        }
+        return IntStream.iterate(fitting, count -> count > fitting / 2, count -> count - 1)
+                .filter(count -> inStep % count == 0)
+                .findFirst()
+                .orElse(fitting);
+    }
+}

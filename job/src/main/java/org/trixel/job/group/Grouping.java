@@ -1,0 +1,39 @@
+package org.trixel.job.group;
+
+import com.google.common.math.LongMath;
+import java.util.List;
+import java.util.stream.Stream;
+import org.trixel.mesh.Box;
+import org.trixel.model.result.Axis;
+import org.trixel.model.tile.Tiling;
+
+/**
+ * All the groups of a job.
+ *
+ * @param region the job's
+ * @param groupsPerChunk the most that a chunk should hold
+ */
+public record Grouping(TimeGroups time, SpaceGroups space, Box region, int groupsPerChunk) {
+    public Grouping {
+        if (!(space instanceof SpaceGroups.Trixels)) {
+            ResultLimits.checkGroups(time.count(), space.count());
+        }
+    }
+
+    public boolean isSparse() {
+        return space instanceof SpaceGroups.Trixels;
+    }
+
+    /** Empty groups included. Saturates. */
+    public long count() {
+        return LongMath.saturatedMultiply(time.count(), space.count());
+    }
+
+    public List<Axis> axes() {
+        return Stream.concat(time.axis().stream(), space.axes().stream()).toList();
+    }
+
+    public List<Chunk> chunks(Tiling tiling) {
+        return new ChunkList(this, tiling);
+    }
+}

@@ -1,0 +1,117 @@
+package org.trixel.job.group;
+
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.trixel.job.region.RegionIndex;
+import org.trixel.mesh.Box;
+import org.trixel.model.result.Axis;
+
+/**
+ * Numbers a job's groups in space, from {@link #first} up to, but not including, {@link #end}: from 0 in the order of
+ * the result's axes, except that a trixel's number is its id. Positions are in microdegrees. Immutable.
+ */
+public sealed interface SpaceGroups
+        permits SpaceGroups.Whole, SpaceGroups.Degrees, SpaceGroups.Trixels, SpaceGroups.Regions {
+    default long first() {
+        return 0;
+    }
+
+    long end();
+
+    default long count() {
+        return end() - first();
+    }
+
+    List<Axis> axes();
+
+    /** The job does not group in space. */
+    record Whole() implements SpaceGroups {
+        @Override
+        public long end() {
+            return 1;
+        }
+
+        @Override
+        public List<Axis> axes() {
+            return List.of();
+        }
+    }
+
+    /** Boxes of equal size in degrees. A group's number is {@code row * columns() + column}. */
+    record Degrees(DegreeRows latitudes, DegreeColumns longitudes) implements SpaceGroups {
+        public Degrees(int microdegrees, Box region) {
+            this(new DegreeRows(microdegrees, region), new DegreeColumns(microdegrees, region));
+        }
+
+        public int rows() {
+            return latitudes.count();
+        }
+
+        public int columns() {
+            return longitudes.count();
+        }
+
+        /** -1 outside the job's region. */
+        public int rowOf(int latitude) {
+            return latitudes.indexOf(latitude);
+        }
+
+        /** -1 outside the job's region. */
+        public int columnOf(int longitude) {
+            return longitudes.indexOf(longitude);
+        }
+
+        /** -1 outside the job's region. */
+        public long groupOf(int latitude, int longitude) {
+            int row = rowOf(latitude);
+            int column = columnOf(longitude);
+            return row < 0 || column < 0 ? -1 : (long) row * columns() + column;
+        }
+
+        @Override
+        public long end() {
+            return (long) rows() * columns();
+        }
+
+        @Override
+        public List<Axis> axes() {
+            return List.of(new Axis.Latitude(latitudes.centres()), new Axis.Longitude(longitudes.centres()));
+        }
+    }
+
+    /** The result is sparse: it has only the trixels that hold cells. */
+    record Trixels(int level) implements SpaceGroups {
+        @Override
+        public long first() {
+            return 8L << 2 * level;
+        }
+
+        @Override
+        public long end() {
+            return 16L << 2 * level;
+        }
+
+        @Override
+        public List<Axis> axes() {
+            return List.of(new Axis.Trixels(level));
+        }
+    }
+
+    /** The features of a GeoJSON file. A cell may lie in any number of them. Every chunk holds them all. */
+    record Regions(List<String> names, RegionIndex index) implements SpaceGroups {
+        /** Gives each region that holds the position, once. */
+        public void forEachAt(int latitude, int longitude, IntConsumer region) {
+            index.forEachAt(latitude, longitude, region);
+        }
+
+        @Override
+        public long end() {
+            return names.size();
+        }
+
+        @Override
+        public List<Axis> axes() {
+            return List.of(new Axis.Regions(names));
+        }
+    }
+}

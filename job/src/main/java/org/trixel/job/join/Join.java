@@ -1,0 +1,65 @@
+package org.trixel.job.join;
+
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.GridExtents;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.RectilinearGrid;
+
+/** One alias of a job: where and when it finds the partners of a driving cell. Immutable. */
+public final class Join {
+    private final String alias;
+    private final Dataset dataset;
+    private final Match match;
+    private final Eligibility eligibility;
+    private final int[] layers;
+
+    public Join(String alias, Dataset dataset, Match match, Eligibility eligibility, int[] layers) {
+        this.alias = alias;
+        this.dataset = dataset;
+        this.match = match;
+        this.eligibility = eligibility;
+        this.layers = layers.clone();
+    }
+
+    public String alias() {
+        return alias;
+    }
+
+    public Dataset dataset() {
+        return dataset;
+    }
+
+    public Match match() {
+        return match;
+    }
+
+    public Eligibility eligibility() {
+        return eligibility;
+    }
+
+    /** The layers of the dataset that the job uses, ascending. There may be none: the join still counts as unmatched. */
+    public int[] layers() {
+        return layers.clone();
+    }
+
+    /** How far it looks. For a window or an offset this walks the grid, so keep the answer. */
+    public Halo reach() {
+        long millimetres = switch (match) {
+            case Match.Cell _, Match.InTrixel _ -> 0;
+            case Match.Nearest nearest -> nearest.millimetres();
+            case Match.Radius radius -> radius.millimetres();
+            case Match.Window window -> extents().windowReachMillimetres(window.rows(), window.columns());
+            case Match.Offset offset -> extents().offsetReachMillimetres(offset.rows(), offset.columns());
+        };
+        return new Halo(millimetres, eligibility.reachMillis());
+    }
+
+    private GridExtents extents() {
+        return GridExtents.of((RectilinearGrid) dataset.schema().geometry());
+    }
+
+    @Override
+    public String toString() {
+        return alias;
+    }
+}

@@ -1,0 +1,88 @@
+package org.trixel.job.region;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * An outer ring less its holes, in microdegrees, with edges that are straight in latitude and longitude. A position on
+ * an edge belongs to the side east of it, or north of it if the edge is level.
+ */
+final class Polygon {
+    private final int region;
+    /** Four numbers an edge: latitude and longitude of its southern end, then of its northern end. None is level. */
+    private final int[] edges;
+
+    private final Bands byLatitude;
+    private final int south;
+    private final int north;
+    private final int west;
+    private final int east;
+
+    /** Each ring is latitudes and longitudes in turn, and closes by itself. */
+    Polygon(int region, List<int[]> rings) {
+        this.region = region;
+        this.edges = slopingEdges(rings);
+        this.byLatitude = new Bands(every(0, 4).toArray(), every(2, 4).toArray());
+        this.south = every(0, 4).min().orElse(0);
+        this.north = every(2, 4).max().orElse(0);
+        this.west = every(1, 2).min().orElse(0);
+        this.east = every(1, 2).max().orElse(0);
+    }
+
+    int region() {
+        return region;
+    }
+
+    int south() {
+        return south;
+    }
+
+    int north() {
+        return north;
+    }
+
+    boolean contains(int latitude, int longitude) {
+        if (longitude < west || longitude >= east) {
+            return false;
+        }
+        boolean inside = false;
+        for (int edge : byLatitude.candidatesAt(latitude)) {
+            inside ^= passesEastOf(4 * edge, latitude, longitude);
+        }
+        return inside;
+    }
+
+    /** An edge has its southern end but not its northern, and does not pass east of a position that lies on it. */
+    private boolean passesEastOf(int at, long latitude, long longitude) {
+        int fromLatitude = edges[at];
+        int fromLongitude = edges[at + 1];
+        int toLatitude = edges[at + 2];
+        int toLongitude = edges[at + 3];
+        return latitude >= fromLatitude
+                && latitude < toLatitude
+                && (longitude - fromLongitude) * (toLatitude - fromLatitude)
+                        < (latitude - fromLatitude) * (toLongitude - fromLongitude);
+    }
+
+    private IntStream every(int first, int stride) {
+        return IntStream.range(0, edges.length / stride).map(i -> edges[first + i * stride]);
+    }
+
+    private static int[] slopingEdges(List<int[]> rings) {
+        IntStream.Builder edges = IntStream.builder();
+        for (int[] ring : rings) {
+            for (int from = 0; from < ring.length; from += 2) {
+                int to = (from + 2) % ring.length;
+                if (ring[from] != ring[to]) {
+                    int southern = ring[from] < ring[to] ? from : to;
+                    int northern = from + to - southern;
+                    edges.add(ring[southern])
+                            .add(ring[southern + 1])
+                            .add(ring[northern])
+                            .add(ring[northern + 1]);
+                }
+            }
+        }
+        return edges.build().toArray();
+    }
+}
