@@ -2,7 +2,10 @@ package org.trixel.job;
 
 import com.google.common.math.LongMath;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.trixel.job.expression.Aggregate;
 import org.trixel.job.expression.Entry;
 import org.trixel.job.expression.Expression;
@@ -41,6 +44,16 @@ public final class Job {
         this.exchangesHalos = exchangesHalos;
         this.formulas = formulas;
         this.grouping = grouping;
+    }
+
+    /**
+     * Refuses whatever is wrong with a job, except its reach: see {@link #checkHalos}.
+     *
+     * @param regionsGeoJson the content of {@link JobSpec#regionsFile}; ignored if the job names none
+     */
+    public static Job bind(
+            JobSpec spec, @Nullable String regionsGeoJson, Function<String, Optional<Dataset>> datasets) {
+        return new Binder(spec, datasets).bind(Objects.requireNonNullElse(regionsGeoJson, ""));
     }
 
     /** Refuses a job that looks further than its partners' halos, unless it says {@code halo: exchange}. */

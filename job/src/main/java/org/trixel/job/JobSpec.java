@@ -1,0 +1,39 @@
+package org.trixel.job;
+
+import java.util.Optional;
+import org.trixel.job.text.Field;
+import org.trixel.job.text.JobText;
+
+/** A job as it was written, before it is {@link Job#bind bound} to datasets. Immutable. */
+public final class JobSpec {
+    private final String text;
+    private final Field root;
+
+    private JobSpec(String text, Field root) {
+        this.text = text;
+        this.root = root;
+    }
+
+    /** Takes YAML or JSON. Only its outline is checked here. */
+    public static JobSpec parse(String text) {
+        Field root = JobText.read(text)
+                .withKeys("from", "join", "select", "time", "region", "where", "group", "compute", "halo");
+        root.get("from").required("Name the driving dataset, as in 'from: rain'.");
+        root.get("compute").required("Say what to compute, as in 'compute: {total: sum(rain.rate)}'.");
+        root.get("group").withKeys("degrees", "trixel", "regions", "time");
+        return new JobSpec(text, root);
+    }
+
+    public String text() {
+        return text;
+    }
+
+    /** The GeoJSON file that it groups by, as written. The client reads that file and sends its content. */
+    public Optional<String> regionsFile() {
+        return root.get("group").get("regions").optional().map(Field::text);
+    }
+
+    Field get(String key) {
+        return root.get(key);
+    }
+}

@@ -1,0 +1,48 @@
+package org.trixel.job.expression;
+
+import java.nio.charset.StandardCharsets;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.trixel.job.text.Field;
+
+/** Reads a job's {@code where} and {@code compute}. */
+public final class FormulaReader {
+    private static final int MOST_ENTRIES = 1000;
+    private static final int MOST_AGGREGATES = 1000;
+    private static final int LONGEST_NAME_BYTES = 128;
+    /** What NetCDF, and a folder of a Zarr store, can be called. */
+    private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}_ .+@%()-]*(?<! )");
+
+    private FormulaReader() {}
+
+    public static Formulas read(Field where, Field compute, Scope scope) {
+        if (compute.members().isEmpty() || compute.members().size() > MOST_ENTRIES) {
+            throw compute.refusal("give from 1 to %d entries, as in 'total: sum(rain.rate)'.", MOST_ENTRIES);
+        }
+        List<Aggregate> aggregates = new ArrayList<>();
+        List<Entry> entries = new ArrayList<>();
+        compute.members().forEach((name, field) -> {
+            checkName(name, field.required("Give a formula, as in sum(rain.rate)."));
+            entries.add(new Entry(name, field.text(), new TreeBuilder(field, scope, aggregates).entry()));
+            if (aggregates.size() > MOST_AGGREGATES) {
+                throw compute.refusal("there are more than %d aggregates. Split the job.", MOST_AGGREGATES);
+            }
+        });
+        return new Formulas(
+                where.optional().map(field -> new TreeBuilder(field, scope, aggregates).condition()),
+                List.copyOf(aggregates),
+                List.copyOf(entries));
+    }
+
+    private static void checkName(String name, Field field) {
+        if (name.getBytes(StandardCharsets.UTF_8).length > LONGEST_NAME_BYTES
+                || !NAME.matcher(name).matches()
+                || !Normalizer.isNormalized(name, Normalizer.Form.NFC)) {
+            throw field.refusal(
+                    "a result file cannot hold a variable of this name. Use up to %d letters, digits and _.",
+                    LONGEST_NAME_BYTES);
+        }
+    }
+}

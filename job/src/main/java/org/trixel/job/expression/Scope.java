@@ -1,0 +1,98 @@
+package org.trixel.job.expression;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.trixel.job.text.Field;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
+
+/** Resolves {@code alias.variable} to a layer, with the job's {@code select} choosing along further dimensions. */
+public final class Scope {
+    private static final int MOST_LISTED = 30;
+
+    private final Map<String, Dataset> datasets;
+    private final List<String> aliases;
+    private final Field select;
+
+    /** @param datasets by alias: the driver first, then the joins in order */
+    public Scope(Map<String, Dataset> datasets, Field select) {
+        this.datasets = datasets;
+        this.aliases = List.copyOf(datasets.keySet());
+        this.select = select.withKeys(aliases.toArray(String[]::new));
+        select.members().forEach((alias, choices) -> checkChoices(datasets.get(alias), choices));
+    }
+
+    /** @param place where the name is used, for messages */
+    Expression.Value resolve(String alias, String name, Field place) {
+        Dataset dataset = datasets.get(alias);
+        if (dataset == null) {
+            throw place.refusal(
+                    "the alias '%s' is unknown. The job has %s; add others under 'join'.", alias, list(aliases));
+        }
+        Schema schema = dataset.schema();
+        Variable variable = schema.variable(name)
+                .orElseThrow(() -> place.refusal(
+                        "dataset '%s' has no variable '%s'. Use one of %s.",
+                        dataset.name(),
+                        name,
+                        list(schema.variables().stream().map(Variable::name).toList())));
+        int layer = 0;
+        for (Variable.Dimension dimension : variable.dimensions()) {
+            Field choice = select.get(alias)
+                    .get(dimension.name())
+                    .required("'%s.%s' has that dimension, so pick one of %s."
+                            .formatted(alias, name, list(dimension.values())));
+            layer = layer * dimension.values().size() + indexOf(choice, dimension);
+        }
+        return new Expression.Value(alias, aliases.indexOf(alias) - 1, schema.firstLayer(variable) + layer);
+    }
+
+    /** A mistake in {@code select} is refused even if no formula depends on it. */
+    private static void checkChoices(Dataset dataset, Field choices) {
+        Map<String, Variable.Dimension> dimensions = new LinkedHashMap<>();
+        dataset.schema().variables().stream()
+                .flatMap(variable -> variable.dimensions().stream())
+                .forEach(dimension -> dimensions.merge(dimension.name(), dimension, Scope::union));
+        if (dimensions.isEmpty() && !choices.members().isEmpty()) {
+            throw choices.refusal("dataset '%s' has no further dimensions. Remove this selection.", dataset.name());
+        }
+        choices.withKeys(dimensions.keySet().toArray(String[]::new))
+                .members()
+                .forEach((name, choice) -> indexOf(choice, dimensions.get(name)));
+    }
+
+    private static Variable.Dimension union(Variable.Dimension a, Variable.Dimension b) {
+        return a.equals(b)
+                ? a
+                : new Variable.Dimension(
+                        a.name(),
+                        Stream.concat(a.values().stream(), b.values().stream())
+                                .distinct()
+                                .toList());
+    }
+
+    private static int indexOf(Field choice, Variable.Dimension dimension) {
+        double wanted = choice.number();
+        List<Double> values = dimension.values();
+        return IntStream.range(0, values.size())
+                .filter(index -> values.get(index) == wanted || isFloatWrittenAs(values.get(index), wanted))
+                .findFirst()
+                .orElseThrow(() ->
+                        choice.refusal("the dimension has no value %s. Pick one of %s.", choice.text(), list(values)));
+    }
+
+    /** People see a float32 coordinate as its shortest decimal: 0.1, and not 0.10000000149011612. */
+    private static boolean isFloatWrittenAs(double coordinate, double written) {
+        return coordinate == (float) written && Double.parseDouble(Float.toString((float) written)) == written;
+    }
+
+    private static String list(List<?> items) {
+        return items.stream().limit(MOST_LISTED).map(String::valueOf).collect(Collectors.joining(", "))
+                + (items.size() > MOST_LISTED ? " and %d more".formatted(items.size() - MOST_LISTED) : "");
+    }
+}

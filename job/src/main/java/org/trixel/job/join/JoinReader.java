@@ -1,0 +1,160 @@
+package org.trixel.job.join;
+
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.trixel.job.text.Field;
+import org.trixel.mesh.Distance;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.time.Durations;
+
+/** Reads one join of a job's text, and checks that it suits the two datasets. */
+public final class JoinReader {
+    private static final int FARTHEST_KILOMETRES = 1_000_000_000;
+    private static final int FARTHEST_CELLS = 1_000_000_000;
+
+    private final Field field;
+    private final Dataset driver;
+    private final Dataset partner;
+
+    public JoinReader(Field field, Dataset driver, Dataset partner) {
+        this.field = field;
+        this.driver = driver;
+        this.partner = partner;
+    }
+
+    public Join read(String alias, int[] layers) {
+        Match match = match();
+        checkTimesAreComparable();
+        return new Join(alias, partner, match, eligibility(match), layers);
+    }
+
+    private Match match() {
+        String kind = field.get("match")
+                .required("Say how partners are found: cell, nearest, radius, trixel, window or offset.")
+                .oneOf("cell", "nearest", "radius", "trixel", "window", "offset");
+        return switch (kind) {
+            case "cell" -> {
+                allow();
+                checkPartnerIsRectilinear();
+                yield new Match.Cell();
+            }
+            case "nearest" -> {
+                allow("km");
+                yield new Match.Nearest(millimetres());
+            }
+            case "radius" -> {
+                allow("km", "reduce");
+                yield new Match.Radius(millimetres(), reduce());
+            }
+            case "trixel" -> {
+                allow("level", "reduce");
+                Field level = field.get("level").required("Give the trixels' level, as in 'level: 8'.");
+                yield new Match.InTrixel(level.wholeNumber(0, Trixel.MAX_LEVEL), reduce());
+            }
+            case "window" -> {
+                allow("rows", "columns", "reduce");
+                checkGridIsShared();
+                yield new Match.Window(cells("rows", 0), cells("columns", 0), reduce());
+            }
+            default -> {
+                allow("rows", "columns");
+                checkGridIsShared();
+                yield new Match.Offset(cells("rows", -FARTHEST_CELLS), cells("columns", -FARTHEST_CELLS));
+            }
+        };
+    }
+
+    private void allow(String... keysOfMatch) {
+        field.withKeys(Stream.concat(Stream.of("dataset", "match", "within", "direction"), Stream.of(keysOfMatch))
+                .toArray(String[]::new));
+    }
+
+    private long millimetres() {
+        Field km = field.get("km").required("Say how far to look, as in 'km: 25'.");
+        return Distance.ofKilometres(km.number(0, FARTHEST_KILOMETRES));
+    }
+
+    private int cells(String key, int least) {
+        return field.get(key)
+                .required("Give both 'rows' and 'columns'; either may be 0.")
+                .wholeNumber(least, FARTHEST_CELLS);
+    }
+
+    private Reduce reduce() {
+        String name = field.get("reduce")
+                .required("This match may find many partners. Choose count, sum, mean, min or max.")
+                .oneOf("count", "sum", "mean", "min", "max");
+        return Reduce.valueOf(name.toUpperCase(Locale.ROOT));
+    }
+
+    private Eligibility eligibility(Match match) {
+        Field within = field.get("within");
+        boolean isBackward = field.get("direction")
+                .optional()
+                .map(direction -> direction.oneOf("backward"))
+                .isPresent();
+        boolean usesBounds = within.isPresent() && within.text().equals("bounds");
+        long millis = within.isPresent() && !usesBounds
+                ? within.parsed(Durations::parse).toMillis()
+                : 0;
+        if (match instanceof Match.Offset && (usesBounds || millis > 0)) {
+            throw within.refusal("an offset's partner is always at the same step. Remove 'within'.");
+        }
+        if (usesBounds) {
+            if (isBackward) {
+                throw within.refusal("'bounds' cannot have a 'direction'. Remove one of the two.");
+            }
+            if (partner.schema().timing() != Schema.Timing.BOUNDED) {
+                throw within.refusal(
+                        "dataset '%s' has no time bounds. Give a length of time instead, as in 'within: 12h'.",
+                        partner.name());
+            }
+            return new Eligibility.Bounds();
+        }
+        return partner.schema().isTimeless() ? new Eligibility.Always() : new Eligibility.Within(millis, isBackward);
+    }
+
+    private void checkTimesAreComparable() {
+        if (partner.schema().isTimeless()) {
+            return;
+        }
+        if (driver.schema().isTimeless()) {
+            throw field.refusal(
+                    "the driver '%s' is timeless, but '%s' has times. Drive the job from '%s' instead.",
+                    driver.name(), partner.name(), partner.name());
+        }
+        if (driver.schema().calendar() != partner.schema().calendar()) {
+            throw field.refusal(
+                    "'%s' has the %s calendar, but '%s' has the %s. Join only datasets of one calendar, or timeless ones.",
+                    driver.name(),
+                    driver.schema().calendar().cfName(),
+                    partner.name(),
+                    partner.schema().calendar().cfName());
+        }
+    }
+
+    private void checkPartnerIsRectilinear() {
+        if (!(partner.schema().geometry() instanceof RectilinearGrid)) {
+            throw field.refusal(
+                    "'match: cell' needs a rectilinear grid, and '%s' is not one. Use 'match: nearest' with 'km'.",
+                    partner.name());
+        }
+    }
+
+    private void checkGridIsShared() {
+        if (!(driver.schema().geometry() instanceof RectilinearGrid grid)) {
+            throw field.refusal(
+                    "windows and offsets need a rectilinear driver, and '%s' is not one. Use 'radius' or 'nearest'.",
+                    driver.name());
+        }
+        if (!grid.equals(partner.schema().geometry())) {
+            throw field.refusal(
+                    "windows and offsets look into the driving grid, and '%s' has another. Write 'dataset: %s', or use "
+                            + "'radius' or 'nearest'.",
+                    partner.name(), driver.name());
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package org.trixel.job.region;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.google.common.base.Ascii;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.mesh.Microdegrees;
+
+/**
+ * What we need of any GeoJSON object. It is streamed, since a general JSON tree takes twenty times the file's size.
+ *
+ * @param children its features, its geometry or its geometries
+ * @param coordinates nested lists; a list of positions is an {@code int[]} of latitudes and longitudes in turn
+ */
+record GeoJson(
+        String type,
+        String name,
+        List<GeoJson> children,
+        @Nullable Object coordinates) {
+    private static final int MOST_PARTS = 500_000;
+    private static final int LONGEST_NAME = 128;
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .streamReadConstraints(
+                    StreamReadConstraints.builder().maxNestingDepth(64).build())
+            .build();
+
+    static GeoJson read(String text) throws IOException {
+        try (JsonParser parser = JSON.createParser(text.startsWith("\uFEFF") ? text.substring(1) : text)) {
+            parser.nextToken();
+            GeoJson root = new Reader(parser).object();
+            if (parser.nextToken() != null) {
+                throw new IOException("more text follows its first object");
+            }
+            return root;
+        }
+    }
+
+    private static final class Reader {
+        private final JsonParser parser;
+        private int parts;
+
+        Reader(JsonParser parser) {
+            this.parser = parser;
+        }
+
+        GeoJson object() throws IOException {
+            expect(JsonToken.START_OBJECT, "an object");
+            countPart();
+            String type = "";
+            String name = "";
+            String id = "";
+            List<GeoJson> children = new ArrayList<>();
+            Object coordinates = null;
+            while (parser.nextToken() == JsonToken.FIELD_NAME) {
+                String key = parser.currentName();
+                if (parser.nextToken() == JsonToken.VALUE_NULL) {
+                    continue;
+                }
+                switch (key) {
+                    case "type" -> type = label();
+                    case "id" -> id = label();
+                    case "properties" -> name = nameAmongProperties();
+                    case "geometry" -> children.add(object());
+                    case "features", "geometries" -> addObjects(children);
+                    case "coordinates" -> coordinates = coordinates();
+                    default -> parser.skipChildren();
+                }
+            }
+            return new GeoJson(type, name.isEmpty() ? id : name, children, coordinates);
+        }
+
+        private void addObjects(List<GeoJson> objects) throws IOException {
+            expect(JsonToken.START_ARRAY, "a list");
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                objects.add(object());
+            }
+        }
+
+        private String nameAmongProperties() throws IOException {
+            expect(JsonToken.START_OBJECT, "an object");
+            String name = "";
+            while (parser.nextToken() == JsonToken.FIELD_NAME) {
+                boolean isName = parser.currentName().equalsIgnoreCase("name");
+                parser.nextToken();
+                String label = label();
+                name = isName && name.isEmpty() ? label : name;
+            }
+            return name;
+        }
+
+        private String label() throws IOException {
+            parser.skipChildren();
+            return Ascii.truncate(parser.getValueAsString(""), LONGEST_NAME, "");
+        }
+
+        /** A position alone is a {@code double[]}. */
+        private Object coordinates() throws IOException {
+            expect(JsonToken.START_ARRAY, "a list");
+            if (parser.nextToken().isNumeric()) {
+                return position();
+            }
+            countPart();
+            List<Object> items = new ArrayList<>();
+            IntStream.Builder ring = IntStream.builder();
+            for (; parser.currentToken() != JsonToken.END_ARRAY; parser.nextToken()) {
+                Object item = coordinates();
+                if (item instanceof double[] position) {
+                    ring.add(Microdegrees.round(position[1])).add(Microdegrees.round(position[0]));
+                } else {
+                    items.add(item);
+                }
+            }
+            int[] positions = ring.build().toArray();
+            if (positions.length > 0 && !items.isEmpty()) {
+                throw problem("positions are mixed with lists");
+            }
+            return positions.length > 0 ? positions : items;
+        }
+
+        private double[] position() throws IOException {
+            double longitude = parser.getDoubleValue();
+            if (!parser.nextToken().isNumeric()) {
+                throw problem("a position needs a longitude and a latitude");
+            }
+            double latitude = parser.getDoubleValue();
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                parser.skipChildren(); // Heights do not matter.
+            }
+            // A little slack, since outlines are often drawn past a pole so as to hold it.
+            if (Math.abs(longitude) > 540 || Math.abs(latitude) > 91) {
+                throw problem("[%s, %s] is not [longitude, latitude]".formatted(longitude, latitude));
+            }
+            return new double[] {longitude, latitude};
+        }
+
+        private void countPart() throws IOException {
+            if (++parts > MOST_PARTS) {
+                throw problem("it passes the limit of %,d features, polygons and rings".formatted(MOST_PARTS));
+            }
+        }
+
+        private void expect(JsonToken token, String description) throws IOException {
+            if (parser.currentToken() != token) {
+                throw problem("expected " + description);
+            }
+        }
+
+        private IOException problem(String what) {
+            return new IOException(what + " at line " + parser.currentLocation().getLineNr());
+        }
+    }
+}
