@@ -1,0 +1,54 @@
+"""What is left of a file once it has been read."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from .geometry.grid import Grid
+from .geometry.sphere import Positions
+
+
+@dataclass(eq=False)
+class Unit:
+    """What an ingest adds or replaces: a time step, a granule, or the whole of a timeless dataset."""
+
+    key: int | str | None  # the step's time, the granule's name, or None
+    positions: Positions
+    times: np.ndarray | None  # one for each cell
+    bounds: tuple[int, int] | None
+    values: dict[str, np.ndarray]  # cells first, then further dimensions; missing is NaN
+
+    @cached_property
+    def span(self):
+        return int(self.times.min()), int(self.times.max())
+
+
+@dataclass
+class Description:
+    """A variable, apart from its values."""
+
+    units: str | None
+    further: dict[str, tuple]  # each further dimension's coordinate values
+
+
+@dataclass
+class Schema:
+    """What all the files of a dataset have in common."""
+
+    geometry: str  # rectilinear, curvilinear or swath
+    calendar: object  # None if timeless
+    variables: dict[str, Description]
+    grid: Grid | None = None  # if rectilinear
+    positions: Positions | None = None  # unless a swath
+
+    @property
+    def timeless(self):
+        return self.calendar is None
+
+
+@dataclass
+class Contents:
+    schema: Schema
+    units: list[Unit]
+    dropped: int

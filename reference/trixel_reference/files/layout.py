@@ -1,0 +1,141 @@
+"""Recognises a file's geometry and cuts it into units."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from ..calendars import parse_duration
+from ..cells import Contents, Description, Schema, Unit
+from ..errors import require
+from ..geometry.grid import Grid
+from ..geometry.sphere import POLE, Positions, microdegrees, wrap
+from .coordinates import find_position, find_times, named, without_bounds
+from .formats import open_variables
+from .values import decode
+
+
+@dataclass
+class Hints:
+    """The options of `dataset create` that say how to read a file."""
+
+    variables: list[str] | None = None
+    latitude: str | None = None
+    longitude: str | None = None
+    time: list[str] | None = None
+    accumulation: str | None = None
+
+
+def read_contents(path, hints):
+    with open_variables(path, hints.accumulation and parse_duration(hints.accumulation)) as variables:
+        layout = _Layout(variables, hints)
+        return layout.granule(path.name) if layout.is_swath else layout.steps()
+
+
+class _Layout:
+    """Arranges every array as (step, cell, further dimensions...), with the cells in the file's row-major order."""
+
+    def __init__(self, variables, hints):
+        self.variables = variables
+        self.latitude = find_position(variables, hints.latitude, "latitude", "north")
+        self.longitude = find_position(variables, hints.longitude, "longitude", "east")
+        self.times = find_times(variables, hints.time)
+        self.sizes = {}
+        for position in (self.latitude, self.longitude):
+            self.sizes.update(zip(position.dimensions, position.load().shape, strict=True))
+        time_dimensions = self.times.dimensions if self.times else ()
+        self.is_swath = any(name in self.sizes for name in time_dimensions)
+        self.step_dimensions = [name for name in time_dimensions if name not in self.sizes]
+        self.data = [named(variables, name) for name in hints.variables or ()] or self._data_variables()
+        require(self.data, "the file has no variable at its positions")
+        for variable in self.data:
+            require(self._spans_cells(variable), f"{variable.name} is not given for every cell")
+        self.cell_dimensions = [name for name in self.data[0].dimensions if name in self.sizes]
+
+    def granule(self, name):
+        latitude, longitude = self._positions(decode)
+        times = self._arrange(self.times.milliseconds, self.times.dimensions)
+        require(len(times) == 1, "a swath has one time for each cell")
+        kept = (np.abs(latitude) <= POLE) & np.isfinite(longitude) & np.isfinite(times[0])
+        values = {name: array[0][kept] for name, array in self._values().items()}
+        positions = Positions(latitude[kept], longitude[kept])
+        unit = Unit(name, positions, times[0][kept].astype(np.int64), None, values)
+        return Contents(Schema("swath", self.times.calendar, self._descriptions()), [unit], int((~kept).sum()))
+
+    def steps(self):
+        grid = self._grid()
+        latitude, longitude = self._positions(_decode_axis if grid else decode)
+        placed = (np.abs(latitude) <= POLE) & np.isfinite(longitude)
+        # A rectilinear grid's cells are put in its own order, whatever the file's.
+        cells = np.argsort(grid.locate(Positions(latitude, longitude))) if grid else np.flatnonzero(placed)
+        positions = Positions(latitude[cells], longitude[cells])
+        values = self._values()
+        units = []
+        for step, (time, bounds) in enumerate(self._step_times()):
+            times = None if time is None else np.broadcast_to(time, len(cells))
+            units.append(Unit(time, positions, times, bounds, {name: v[step][cells] for name, v in values.items()}))
+        calendar = self.times.calendar if self.times else None
+        schema = Schema("rectilinear" if grid else "curvilinear", calendar, self._descriptions(), grid, positions)
+        return Contents(schema, units, int((~placed).sum()) * len(units))
+
+    def _step_times(self):
+        if not self.times:
+            return [(None, None)]
+        times, bounds = self.times.milliseconds.ravel(), self.times.bounds
+        require(np.isfinite(times).all(), "a step has no time")
+        return [(int(t), None if bounds is None else tuple(sorted(map(int, bounds[i])))) for i, t in enumerate(times)]
+
+    def _grid(self):
+        if not (len(self.latitude.dimensions) == len(self.longitude.dimensions) == 1 and len(self.sizes) == 2):
+            return None
+        rows, columns = microdegrees(_decode_axis(self.latitude)), wrap(microdegrees(_decode_axis(self.longitude)))
+        require((np.abs(rows) <= POLE).all() and np.isfinite(columns).all(), "an axis leaves the globe")
+        distinct = all(2 <= len(axis) == len(set(axis)) for axis in (rows, columns))
+        return Grid(rows.astype(np.int64), columns.astype(np.int64)) if distinct else None
+
+    def _positions(self, read):
+        latitude, longitude = (self._arrange(read(v), v.dimensions)[0] for v in (self.latitude, self.longitude))
+        return microdegrees(latitude), wrap(microdegrees(longitude))
+
+    def _values(self):
+        return {variable.name: self._arrange(decode(variable), variable.dimensions) for variable in self.data}
+
+    def _arrange(self, array, dimensions):
+        further = self._further(dimensions)
+        order = [*self.step_dimensions, *self.cell_dimensions, *further]
+        sizes = dict(zip(dimensions, array.shape, strict=True))
+        array = array.transpose([dimensions.index(name) for name in order if name in sizes])
+        array = array.reshape([sizes.get(name, 1) for name in order])
+        array = np.broadcast_to(array, [self.sizes.get(name, sizes.get(name, 1)) for name in order])
+        return array.reshape(-1, int(np.prod(list(self.sizes.values()))), *(sizes[name] for name in further))
+
+    def _further(self, dimensions):
+        return [name for name in dimensions if name not in self.sizes and name not in self.step_dimensions]
+
+    def _spans_cells(self, variable):
+        return {*self.sizes, *self.step_dimensions} <= set(variable.dimensions)
+
+    def _data_variables(self):
+        coordinates = [self.latitude, self.longitude, *(self.times.sources if self.times else [])]
+        return [v for v in without_bounds(self.variables) if v not in coordinates and self._spans_cells(v)]
+
+    def _descriptions(self):
+        return {
+            v.name: Description(v.text("units") or None, {d: self._levels(v, d) for d in self._further(v.dimensions)})
+            for v in self.data
+        }
+
+    def _levels(self, variable, dimension):
+        """A dimension without a coordinate variable is counted from 0."""
+        for candidate in self.variables:
+            if candidate.name == dimension and candidate.dimensions == (dimension,):
+                return tuple(_decode_axis(candidate).tolist())
+        return tuple(range(variable.load().shape[variable.dimensions.index(dimension)]))
+
+
+def _decode_axis(variable):
+    """A float32 axis is read as its shortest decimals."""
+    values = decode(variable)
+    is_float32 = variable.dtype.kind == "f" and variable.dtype.itemsize == 4
+    if is_float32 and not {"scale_factor", "add_offset"} & set(variable.attributes):
+        return np.array([float(str(value)) for value in values.astype(np.float32)])
+    return values

@@ -1,0 +1,1 @@
+"""Positions in whole microdegrees: distances, trixels, grids and polygons."""

@@ -1,0 +1,76 @@
+"""Rectilinear grids: extents, the seam, and neighbours by row and column."""
+
+import numpy as np
+
+from .sphere import POLE, TURN, Positions, distance
+
+NOWHERE = -1
+
+
+class Grid:
+    """Rows run north, and columns east from the seam. A cell's number is row * width + column.
+
+    Edges lie midway between centres, so they are kept doubled, which makes them whole numbers.
+    """
+
+    def __init__(self, latitudes, longitudes):
+        self.rows = np.sort(latitudes)
+        longitudes = np.sort(longitudes)
+        gaps_to_west = (longitudes - np.roll(longitudes, 1)) % TURN
+        first = np.argmax(gaps_to_west)
+        self.columns = np.concatenate([longitudes[first:], longitudes[:first] + TURN])
+        steps, seam = np.diff(self.columns), gaps_to_west[first]
+        self.closed = bool(2 * seam <= 3 * max(steps[0], steps[-1]))
+        self.column_edges = _doubled_edges(self.columns, *((seam, seam) if self.closed else (steps[0], steps[-1])))
+        self.row_edges = self._doubled_row_edges()
+        self.height, self.width = len(self.rows), len(self.columns)
+
+    def __eq__(self, other):
+        return bool(other) and np.array_equal(self.rows, other.rows) and np.array_equal(self.columns, other.columns)
+
+    def locate(self, positions):
+        """The cell whose extent holds each position, or NOWHERE."""
+        west = self.column_edges[0]
+        row = np.searchsorted(self.row_edges, 2 * positions.latitude, side="right") - 1
+        column = np.searchsorted(self.column_edges, west + (2 * positions.longitude - west) % (2 * TURN), "right") - 1
+        return self._number(row, column)
+
+    def shifted(self, cells, north, east):
+        row, column = cells // self.width + north, cells % self.width + east
+        return self._number(row, column % self.width if self.closed else column)
+
+    def window(self, rows, columns):
+        """The shifts that reach each cell of a window once, even if it is wider than the globe."""
+        rows, columns = min(rows, self.height - 1), min(columns, self.width - 1)
+        eastward = range(-columns, columns + 1)
+        if self.closed:
+            eastward = {east % self.width for east in eastward}
+        return [(north, east) for north in range(-rows, rows + 1) for east in eastward]
+
+    def reach(self, shifts):
+        """Millimetres from any cell to its farthest partner."""
+        cells = np.arange(self.height * self.width)
+        centres = Positions(self.rows[cells // self.width], self.columns[cells % self.width])
+        farthest = 0
+        for shift in shifts:
+            partners = self.shifted(cells, *shift)
+            found = partners != NOWHERE
+            farthest = distance(centres[found], centres[partners[found]]).max(initial=farthest)
+        return farthest
+
+    def _number(self, row, column):
+        inside = (row >= 0) & (row < self.height) & (column >= 0) & (column < self.width)
+        return np.where(inside, row * self.width + column, NOWHERE)
+
+    def _doubled_row_edges(self):
+        steps = np.diff(self.rows)
+        edges = _doubled_edges(self.rows, steps[0], steps[-1])
+        if edges[0] + 2 * POLE < steps[0]:
+            edges[0] = -2 * POLE
+        if 2 * POLE - edges[-1] < steps[-1]:
+            edges[-1] = 2 * POLE + 1  # a north edge is excluded, but the pole is not
+        return edges
+
+
+def _doubled_edges(centres, first_step, last_step):
+    return np.concatenate([[2 * centres[0] - first_step], centres[:-1] + centres[1:], [2 * centres[-1] + last_step]])

@@ -1,0 +1,1 @@
+"""A job, from its text to its result."""

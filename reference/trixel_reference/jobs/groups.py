@@ -1,0 +1,141 @@
+"""Groupings. Each has `dimensions` with their coordinates, and `assign`, which numbers the cells' groups."""
+
+import numpy as np
+
+from ..calendars import DAY, HOUR
+from ..errors import require
+from ..geometry.htm import trixel_ids
+from ..geometry.polygons import contains, read_regions
+from ..geometry.sphere import HALF_TURN, POLE, TURN, microdegrees
+from .fields import mapping, number, whole
+
+_PERIODS = ("hour", "day", "month", "year")
+_CYCLES = {"hour_of_day": range(24), "day_of_year": range(1, 367), "month_of_year": range(1, 13)}
+
+
+def parse_groups(document, time, calendar, region, folder):
+    """Returns the groupings in time and in space."""
+    mapping(document, "group", optional=("time", "degrees", "trixel", "regions"))
+    require(len(document.keys() - {"time"}) <= 1, "there can be only one grouping in space")
+    return _in_time(document.get("time"), time, calendar), _in_space(document, region, folder)
+
+
+def _in_time(name, time, calendar):
+    if name is None:
+        return AllTimes()
+    require(name in (*_PERIODS, *_CYCLES), f"there is no time grouping {name!r}")
+    require(time, "a timeless driver has no time groups")
+    return Periods(name, calendar, *time) if name in _PERIODS else Cycle(name, calendar)
+
+
+def _in_space(document, region, folder):
+    if "degrees" in document:
+        size = int(microdegrees(number(document["degrees"], "degrees")))
+        require(size > 0, "degrees must be positive")
+        return Degrees(size, region)
+    if "trixel" in document:
+        return Trixels(whole(document["trixel"], "trixel", 0, 20))
+    return Regions(read_regions(folder / document["regions"])) if "regions" in document else Everywhere()
+
+
+class AllTimes:
+    dimensions = {}
+
+    def assign(self, times):
+        return 0
+
+
+class Periods:
+    def __init__(self, name, calendar, start, end):
+        self.name, self.calendar = name, calendar
+        self.first = self._number(start)
+        self.dimensions = {"time": self._start(np.arange(self.first, self._number(end - 1) + 1))}
+
+    def assign(self, times):
+        return self._number(times) - self.first
+
+    def _number(self, times):
+        if self.name in ("hour", "day"):
+            return times // (HOUR if self.name == "hour" else DAY)
+        year, month, _ = self.calendar.date(times // DAY)
+        return year if self.name == "year" else 12 * year + month - 1
+
+    def _start(self, numbers):
+        if self.name in ("hour", "day"):
+            return numbers * (HOUR if self.name == "hour" else DAY)
+        year, month = (numbers, 1) if self.name == "year" else (numbers // 12, numbers % 12 + 1)
+        return self.calendar.days(year, month, 1) * DAY
+
+
+class Cycle:
+    def __init__(self, name, calendar):
+        self.name, self.calendar = name, calendar
+        self.dimensions = {name: np.array(_CYCLES[name])}
+
+    def assign(self, times):
+        if self.name == "hour_of_day":
+            return times % DAY // HOUR
+        year, month, _ = self.calendar.date(times // DAY)
+        return month - 1 if self.name == "month_of_year" else times // DAY - self.calendar.days(year, 1, 1)
+
+
+# In space a cell may be in no group or in several, so `assign` returns pairs: cells, and their groups.
+
+
+class Everywhere:
+    dimensions = {}
+
+    def assign(self, positions):
+        return np.arange(len(positions)), np.zeros(len(positions), np.int64)
+
+
+class Degrees:
+    def __init__(self, size, region):
+        self.size = size
+        self.rows = np.arange(self._row(region.south), self._row(region.north - 1) + 1)
+        self.round_the_globe = self._column(HALF_TURN - 1) + 1
+        if region.west < region.east:
+            before, past = self._columns(region.west, region.east), np.arange(0)
+        else:
+            before = self._columns(region.west, HALF_TURN)
+            past = np.setdiff1d(self._columns(-HALF_TURN, region.east), before)
+        self.columns = np.concatenate([before, past])
+        longitudes = np.concatenate([(before + 0.5) * size, (past + 0.5) * size + TURN]) - HALF_TURN
+        self.dimensions = {"lat": ((self.rows + 0.5) * size - POLE) / 1e6, "lon": longitudes / 1e6}
+
+    def assign(self, positions):
+        row = self._row(np.minimum(positions.latitude, POLE - 1)) - self.rows[0]
+        column = (self._column(positions.longitude) - self.columns[:1].sum()) % self.round_the_globe
+        return np.arange(len(positions)), row * len(self.columns) + column
+
+    def _row(self, latitude):
+        return (latitude + POLE) // self.size
+
+    def _column(self, longitude):
+        return (longitude + HALF_TURN) // self.size
+
+    def _columns(self, west, east):
+        return np.arange(self._column(west), self._column(east - 1) + 1) if west < east else np.arange(0)
+
+
+class Trixels:
+    """Its groups are ids, and its coordinate is known only once the cells have been seen."""
+
+    dimensions = {"trixel": None}
+
+    def __init__(self, level):
+        self.level = level
+
+    def assign(self, positions):
+        return np.arange(len(positions)), trixel_ids(positions, self.level)
+
+
+class Regions:
+    def __init__(self, regions):
+        require(regions, "the file has no features")
+        self.regions = regions
+        self.dimensions = {"region": np.arange(len(regions))}
+
+    def assign(self, positions):
+        groups, cells = np.nonzero([contains(region, positions) for region in self.regions])
+        return cells, groups

@@ -1,0 +1,111 @@
+"""Reads a job and checks it against the datasets."""
+
+import re
+from dataclasses import dataclass
+from pathlib import Path
+
+import yaml
+
+from ..calendars import parse_instant
+from ..errors import Refused, require
+from .expressions import Aggregate, Variable, evaluate, leaves, parse_expression
+from .fields import mapping, number
+from .groups import parse_groups
+from .join import Join, parse_join, wants_exchange
+from .region import Region, parse_region
+
+_OPTIONAL_KEYS = ("join", "time", "region", "where", "group", "select", "halo")
+
+
+@dataclass
+class Job:
+    driver_alias: str
+    driver: object
+    joins: dict[str, Join]
+    time: tuple[int, int] | None
+    region: Region
+    where: object
+    time_groups: object
+    space_groups: object
+    entries: dict[str, object]
+    aggregates: list[Aggregate]
+    levels: dict[Variable, tuple]  # for each variable used, its indexes along further dimensions
+
+
+def parse_job(source, find_dataset):
+    document = mapping(_load(source), "the job", required=("from", "compute"), optional=_OPTIONAL_KEYS)
+    alias = str(document["from"])
+    driver = find_dataset(alias)
+    joins = _parse_joins(document, driver, find_dataset)
+    time = _parse_time(document.get("time"), driver.schema.calendar)
+    region = parse_region(document.get("region", {}))
+    folder = source.parent if isinstance(source, Path) else Path()
+    groups = parse_groups(document.get("group", {}), time, driver.schema.calendar, region, folder)
+    where = parse_expression(document.get("where", "1"))
+    entries = {name: parse_expression(text) for name, text in mapping(document["compute"], "compute").items()}
+    aggregates = _checked_aggregates(entries, [name for group in groups for name in group.dimensions])
+    schemas = {alias: driver.schema} | {name: join.dataset.schema for name, join in joins.items()}
+    per_cell = [where, *(argument for aggregate in aggregates for argument in aggregate.arguments)]
+    levels = _resolve_variables(per_cell, schemas, mapping(document.get("select", {}), "select", optional=schemas))
+    return Job(alias, driver, joins, time, region, where, *groups, entries, aggregates, levels)
+
+
+def _load(source):
+    if isinstance(source, dict):
+        return source
+    try:
+        # Every scalar stays text: 2015-02-30 is a date in some calendars, but not in YAML's.
+        return yaml.load(source.read_text() if isinstance(source, Path) else source, yaml.BaseLoader)
+    except (OSError, yaml.YAMLError) as error:
+        raise Refused(f"cannot read the job: {error}") from error
+
+
+def _parse_joins(document, driver, find_dataset):
+    joins = {}
+    for alias, options in mapping(document.get("join", {}), "join").items():
+        require(re.fullmatch(r"[A-Za-z_]\w*", alias, re.ASCII), f"{alias!r} is not a valid alias")
+        require(alias != document["from"], "a self-join needs an alias of its own")
+        joins[alias] = parse_join(alias, options, driver, find_dataset, wants_exchange(document))
+    return joins
+
+
+def _parse_time(document, calendar):
+    if calendar is None:
+        return None
+    require(isinstance(document, list | tuple) and len(document) == 2, "time must be [start, end]")
+    start, end = (parse_instant(text, calendar) for text in document)
+    require(start < end, "the start must be before the end")
+    return start, end
+
+
+def _checked_aggregates(entries, dimensions):
+    require(entries, "compute is empty")
+    for name, entry in entries.items():
+        require(name not in dimensions, f"{name!r} is a dimension of the result")
+        require(leaves(entry), f"{name!r} has no aggregate")
+        for leaf in leaves(entry):
+            require(isinstance(leaf, Aggregate), f"{name!r} has a variable outside an aggregate")
+            if leaf.name == "quantile":
+                q = leaf.arguments[1]
+                require(not leaves(q) and 0 <= evaluate(q, None) <= 1, "q must be a constant in [0, 1]")
+    return list(dict.fromkeys(leaf for entry in entries.values() for leaf in leaves(entry)))
+
+
+def _resolve_variables(expressions, schemas, select):
+    for alias, chosen in select.items():
+        further = [name for variable in schemas[alias].variables.values() for name in variable.further]
+        mapping(chosen, f"select for {alias!r}", optional=further)
+    levels = {}
+    for leaf in (leaf for expression in expressions for leaf in leaves(expression)):
+        require(isinstance(leaf, Variable), "an aggregate is inside another, or in 'where'")
+        if leaf.alias is not None:
+            require(leaf.alias in schemas and leaf.name in schemas[leaf.alias].variables, f"there is no {leaf}")
+            further = schemas[leaf.alias].variables[leaf.name].further
+            chosen = mapping(select.get(leaf.alias, {}), f"select for {leaf.alias!r}", required=further)
+            levels[leaf] = tuple(_level(values, number(chosen[name], name)) for name, values in further.items())
+    return levels
+
+
+def _level(values, chosen):
+    require(chosen in values, f"{chosen} is not one of {values}")
+    return values.index(chosen)

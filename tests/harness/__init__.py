@@ -1,0 +1,1 @@
+"""Tools for tests that know the system only by its commands."""
