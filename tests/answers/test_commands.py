@@ -1,0 +1,167 @@
+"""The main job on a full three-site federation: outputs, versions, detached jobs and byte counters."""
+
+import json
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+from harness.fields import rate
+from harness.files import write_grid
+from harness.mirror import each_of
+from trixel_reference import compare
+
+MAIN_JOB = """\
+from: rain                          # the driving dataset
+join:
+  cloud: {match: cell, within: 30m}
+time: [2016-01-01, 2016-01-07]
+region: {south: -90, north: 90, west: -180, east: 180}
+where: cloud.mask == 0
+group: {degrees: 10, time: day}
+compute:
+  clear_rain: mean(rain.rate)
+  samples: count(rain.rate)
+"""
+HOURS = np.arange(0, 120, 6)
+
+
+@pytest.fixture(scope="module")
+def cluster_options():
+    return {"sites": 3, "nodes_per_site": 5, "heap": "384m"}
+
+
+@pytest.fixture(scope="module", autouse=True)
+def rain_and_cloud(mirror, seed):
+    random, sites = np.random.default_rng(seed), mirror.cluster.sites()
+    rain = np.arange(-89.5, 90), np.arange(-179.5, 180), HOURS, {"rate": rate(random, (20, 180, 360))}
+    mask = random.integers(0, 2, (20, 61, 120)).astype(np.int8)
+    cloud = np.arange(90, -91, -3), np.arange(0, 360, 3), HOURS - 0.5, {"mask": mask}
+    mirror.load("rain", write_grid(mirror.folder / "rain.nc", *rain), site=sites[0])
+    mirror.load("cloud", write_grid(mirror.folder / "cloud.nc", *cloud), site=sites[1])
+
+
+def small_grid(path, random, hours):
+    shape = (6, 8) if hours is None else (len(hours), 6, 8)
+    return write_grid(path, np.arange(-75, 90, 30), np.arange(8) * 45 + 1, hours, {"x": random.random(shape)})
+
+
+def test_status(mirror):
+    mirror.cluster.await_full_replication()
+    status = mirror.cluster.status()
+    assert (status["nodes_up"], status["nodes_down"]) == (15, 0)
+    assert status["version"] >= mirror.reference.version
+
+
+@pytest.mark.parametrize("suffix", [".nc", ".zarr"])
+def test_results_open_in_xarray(mirror, suffix):
+    report = mirror.check(MAIN_JOB, suffix)
+    result = xr.load_dataset(report["output"], engine={".nc": "netcdf4", ".zarr": "zarr"}[suffix])
+    assert result.clear_rain.dims == ("time", "lat", "lon")
+    assert (result.time == pd.date_range("2016-01-01", periods=6)).all()
+    assert (result.lat.units, result.lon.units) == ("degrees_north", "degrees_east")
+    assert (result.attrs["job"], int(result.attrs["snapshot"])) == (MAIN_JOB, report["snapshot"])
+    for name, values in report["expected"].values.items():
+        np.testing.assert_array_equal(result[name], values)
+
+
+def test_results_open_in_pandas(mirror):
+    report = mirror.check(MAIN_JOB, ".csv")
+    table = pd.read_csv(report["output"], parse_dates=["time"], float_precision="round_trip")
+    assert list(table.columns) == ["time", "lat", "lon", "clear_rain", "samples"]
+    assert (table.time.dt.day.min(), table.clear_rain.dtype) == (1, np.float64)
+    assert table.samples.sum() == report["expected"].values["samples"].sum()
+
+
+def test_every_shape_of_result_in_every_format(mirror):
+    job = {"from": "cloud", "time": ["2016-01-02", "2016-01-03"], "compute": {"x": "mean(cloud.mask / 3)"}}
+    pacific = {"south": 1, "north": 8, "west": 170.5, "east": -171}
+    jobs = [
+        job,
+        job | {"group": {"time": "hour_of_day"}},
+        job | {"group": {"degrees": 2}, "region": pacific},
+        job | {"group": {"trixel": 20, "time": "day"}, "region": pacific | {"east": 179}},
+        job | {"group": {"trixel": 3}, "where": "0"},
+    ]
+    each_of([(job, suffix) for job in jobs for suffix in (".nc", ".zarr", ".csv")], lambda case: mirror.check(*case))
+
+
+def test_a_job_may_be_json(mirror):
+    job = {"from": "cloud", "time": ["2016-01-02", "2016-01-03"], "compute": {"x": "sum(cloud.mask)"}}
+    mirror.check(json.dumps(job))
+
+
+def test_only_small_partial_results_move(mirror):
+    for report in each_of(mirror.cluster.sites(), lambda site: mirror.check(MAIN_JOB, site=site)):
+        counters = report["bytes"]
+        for counted in counters.values():
+            assert counted.keys() >= {"raw", "halo", "partial", "result", "control"}
+            assert counted["raw"] == counted["halo"] == 0
+        assert sum(counted["partial"] + counted["result"] for counted in counters.values()) > 0
+        assert sum(counted["control"] for counted in counters.values()) > 0
+        assert sum(counters["cross_site"].values()) < report["cells_scanned"]
+        assert report["retried_tasks"] >= 0 and report["seconds"] > 0
+
+
+def test_exchanged_halos_are_counted(mirror):
+    join = {"p": {"dataset": "cloud", "match": "window", "rows": 1, "columns": 1, "reduce": "sum"}}
+    job = {"from": "cloud", "join": join, "time": ["2016-01-02", "2016-01-03"], "compute": {"x": "var(p.mask)"}}
+    counters = mirror.check(job | {"halo": "exchange"})["bytes"]
+    assert counters["within_site"]["halo"] > counters["cross_site"]["halo"]
+
+
+def test_a_quantile_keeps_raw_values_within_their_site(mirror):
+    job = {"from": "rain", "time": ["2016-01-01", "2016-01-07"], "compute": {"q": "quantile(rain.rate, 0.9)"}}
+    report = mirror.check(job)
+    assert sum(report["bytes"]["cross_site"].values()) < report["cells_scanned"]
+
+
+def test_each_version_keeps_its_answer(mirror, tmp_path, random):
+    east, west = mirror.cluster.sites()[:2]
+    versions = [
+        mirror.load("kept", small_grid(tmp_path / "a.nc", random, [0, 24, 200])),
+        mirror.ingest("kept", small_grid(tmp_path / "b.nc", random, [24, 48]), site=east),
+        mirror.delete("kept", time=("2016-01-01", "2016-01-03"), site=west),
+        mirror.delete("kept", time=("1990-01-01", "1991-01-01")),
+        mirror.ingest("kept", tmp_path / "a.nc", site=west),
+    ]
+    assert versions == sorted(set(versions))
+    job = {"from": "kept", "time": ["2016-01-01", "2016-02-01"], "compute": {"x": "sum(kept.x)"}}
+    reports = each_of(versions, lambda version: mirror.check(job, snapshot=version))
+    assert [report["cells_scanned"] // 48 for report in reports] == [3, 4, 2, 2, 4]
+    mirror.refuses(job, snapshot=versions[-1] + 1000)
+
+
+def test_a_timeless_dataset_is_replaced_whole(mirror, tmp_path, random):
+    versions = [mirror.load("relief", small_grid(tmp_path / "a.nc", random, None))]
+    versions.append(mirror.ingest("relief", small_grid(tmp_path / "b.nc", random, None)))
+    job = {"from": "cloud", "join": {"relief": {"match": "cell"}}, "time": ["2016-01-01", "2016-01-07"]}
+    each_of(versions, lambda version: mirror.check(job | {"compute": {"x": "sum(relief.x)"}}, snapshot=version))
+
+
+def test_a_submitted_job_keeps_its_snapshot_and_is_fetched_through_any_node(mirror, tmp_path, random):
+    cluster = mirror.cluster
+    acknowledged = mirror.load("later", small_grid(tmp_path / "a.nc", random, [0]))
+    job = mirror.write({"from": "later", "time": ["2016-01-01", "2016-01-02"], "compute": {"x": "sum(later.x)"}})
+    confirmation = cluster.json("submit", job, node=cluster.names()[0])
+    assert acknowledged <= confirmation["snapshot"] < mirror.ingest("later", small_grid(tmp_path / "b.nc", random, [0]))
+
+    def fetch(node):
+        report = cluster.json("result", confirmation["job"], "-o", tmp_path / f"{node}.nc", node=node)
+        assert (report["job"], report["snapshot"]) == (confirmation["job"], confirmation["snapshot"])
+        compare(tmp_path / f"{node}.nc", mirror.reference.run(job, acknowledged))
+
+    each_of(cluster.names()[::4], fetch)
+    cluster.call("result", "no-such-job", "-o", tmp_path / "none.nc", json=True).failed()
+
+
+def test_concurrent_ingests_each_get_a_version_of_their_own(mirror, tmp_path, random):
+    files = [small_grid(tmp_path / f"{n}.nc", random, [0, 100 + n]) for n in range(6)]
+    mirror.create("raced", files[0])
+    job = {"from": "raced", "time": ["2016-01-01", "2016-02-01"], "compute": {"x": "sum(raced.x)"}}
+    mirror.check(job)
+    sites = mirror.cluster.sites()
+    versions = each_of(range(6), lambda n: mirror.ingest("raced", files[n], site=sites[n % 3]))
+    assert len(set(versions)) == 6
+    each_of(versions, lambda version: mirror.check(job, snapshot=version))

@@ -1,0 +1,51 @@
+import os
+
+import numpy as np
+import pytest
+
+from harness.cluster import REPOSITORY, Cluster
+from harness.mirror import Mirror
+
+SEED = int(os.environ.get("TRIXEL_TEST_SEED", "1"))
+
+
+def pytest_terminal_summary(terminalreporter):
+    terminalreporter.write_line(f"Random data and jobs came from TRIXEL_TEST_SEED={SEED}")
+
+
+@pytest.fixture(scope="session")
+def seed():
+    return SEED
+
+
+@pytest.fixture
+def random():
+    return np.random.default_rng(SEED)
+
+
+@pytest.fixture(scope="session")
+def job_count():
+    """How many jobs each random test draws."""
+    return int(os.environ.get("TRIXEL_TEST_JOBS", "24"))
+
+
+@pytest.fixture(scope="module")
+def cluster_options():
+    """Small, so that several fit on a laptop. A module overrides this fixture to get another shape."""
+    return {"sites": 2, "nodes_per_site": 2}
+
+
+@pytest.fixture(scope="module")
+def mirror(tmp_path_factory, cluster_options):
+    """One federation for each module. Tests keep apart by using datasets of their own."""
+    folder = tmp_path_factory.mktemp("federation")
+    with Cluster(folder / "cluster", **cluster_options) as cluster:
+        yield Mirror(cluster, folder)
+
+
+@pytest.fixture(scope="session")
+def real_files():
+    folder = REPOSITORY.parent / "shared" / "data" / "real"
+    if not folder.is_dir():
+        pytest.skip("the real files in ../shared/data/real are absent")
+    return folder
