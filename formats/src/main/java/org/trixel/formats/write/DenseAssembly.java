@@ -1,0 +1,106 @@
+package org.trixel.formats.write;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.trixel.model.result.ResultBlock;
+import org.trixel.model.result.ResultLayout;
+
+/** Writes a block at once if it is next in order. A block that comes early waits in a file of its own. */
+final class DenseAssembly implements Assembly {
+    private final Path scratch;
+    private final int entries;
+    private final long groupCount;
+    private final TableWriter writer;
+    /** The length of each waiting block, by its first group. */
+    private final TreeMap<Long, Integer> waiting = new TreeMap<>();
+
+    private long written;
+
+    DenseAssembly(ResultLayout layout, Path scratch, Opener opener) throws IOException {
+        List<Dimension> dimensions = layout.axes().stream().map(Dimension::of).toList();
+        this.scratch = scratch;
+        this.entries = layout.entries().size();
+        this.groupCount = Table.groupCount(dimensions);
+        this.writer = opener.open(dimensions);
+    }
+
+    @Override
+    public void add(ResultBlock block) throws IOException {
+        long first = ((ResultBlock.Dense) block).firstGroup();
+        int length = block.values()[0].length;
+        checkArgument(
+                block.values().length == entries && first >= 0 && first + length <= groupCount,
+                "A block of %s groups from %s does not fit the result",
+                length,
+                first);
+        if (first <= written) {
+            write(first, block.values());
+            writeWaiting();
+        } else if (length > waiting.getOrDefault(first, 0)) {
+            save(first, block.values());
+            waiting.put(first, length);
+        }
+    }
+
+    @Override
+    public void finish() throws IOException {
+        checkState(written == groupCount, "Group %s of the result's %s never came", written, groupCount);
+        writer.finish();
+    }
+
+    @Override
+    public void close() throws IOException {
+        writer.close();
+    }
+
+    private void write(long first, double[][] values) throws IOException {
+        if (first + values[0].length > written) {
+            writer.append(values, (int) (written - first));
+            written = first + values[0].length;
+        }
+    }
+
+    private void writeWaiting() throws IOException {
+        while (!waiting.isEmpty() && waiting.firstKey() <= written) {
+            Map.Entry<Long, Integer> block = waiting.pollFirstEntry();
+            write(block.getKey(), load(block.getKey(), block.getValue()));
+        }
+    }
+
+    private void save(long first, double[][] values) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(values[0].length * Double.BYTES);
+        try (OutputStream file = Files.newOutputStream(fileOf(first))) {
+            for (double[] entry : values) {
+                bytes.asDoubleBuffer().put(entry);
+                file.write(bytes.array());
+            }
+        }
+    }
+
+    private double[][] load(long first, int length) throws IOException {
+        double[][] values = new double[entries][length];
+        try (InputStream file = Files.newInputStream(fileOf(first), StandardOpenOption.DELETE_ON_CLOSE)) {
+            for (double[] entry : values) {
+                ByteBuffer.wrap(file.readNBytes(length * Double.BYTES))
+                        .asDoubleBuffer()
+                        .get(entry);
+            }
+        }
+        return values;
+    }
+
+    private Path fileOf(long first) {
+        return scratch.resolve("block-" + first);
+    }
+}

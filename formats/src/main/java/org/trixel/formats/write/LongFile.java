@@ -1,0 +1,56 @@
+package org.trixel.formats.write;
+
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** A list of longs that may outgrow the heap: it is added to, then sealed, then read. */
+final class LongFile implements Closeable {
+    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
+
+    private final Path path;
+    private final DataOutputStream out;
+    private final Arena arena = Arena.ofShared();
+    private MemorySegment mapped = MemorySegment.NULL;
+    private long size;
+
+    LongFile(Path path) throws IOException {
+        this.path = path;
+        this.out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(path), 1 << 16));
+    }
+
+    void add(long value) throws IOException {
+        out.writeLong(value);
+        size++;
+    }
+
+    long size() {
+        return size;
+    }
+
+    void seal() throws IOException {
+        out.close();
+        try (FileChannel channel = FileChannel.open(path)) {
+            mapped = channel.map(FileChannel.MapMode.READ_ONLY, 0, size * Long.BYTES, arena);
+        }
+    }
+
+    long get(long index) {
+        return mapped.getAtIndex(LONG, index);
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (arena) {
+            out.close();
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package org.trixel.formats.write;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.Axis;
+import org.trixel.model.result.ResultBlock;
+import org.trixel.model.result.ResultLayout;
+import org.trixel.model.result.ResultSink;
+
+/**
+ * Writes a result of any size in bounded memory, as NetCDF, Zarr or CSV. The file appears when {@link #finish} returns;
+ * until then, and after {@link #close} without it, whatever was at the path stays as it was.
+ */
+public final class ResultFile implements ResultSink, AutoCloseable {
+    private final Path path;
+    private final Format format;
+    private final Staging staging;
+    private @Nullable Assembly assembly;
+
+    private ResultFile(Path path, Format format, Staging staging) {
+        this.path = path;
+        this.format = format;
+        this.staging = staging;
+    }
+
+    /** The path's ending chooses the format. A path that cannot be written is refused now, before any work is done. */
+    public static ResultFile create(Path path) {
+        Format format = Format.of(path);
+        return new ResultFile(path, format, Staging.beside(path, format));
+    }
+
+    @Override
+    public void begin(ResultLayout layout) {
+        checkState(assembly == null, "The result has already begun");
+        Assembly.Opener opener = dimensions -> format.open(staging.output(), new Table(layout, dimensions));
+        attempt(() -> assembly = layout.axes().stream().anyMatch(Axis.Trixels.class::isInstance)
+                ? new SparseAssembly(layout, staging.scratch(), opener)
+                : new DenseAssembly(layout, staging.scratch(), opener));
+    }
+
+    @Override
+    public void accept(ResultBlock block) {
+        attempt(() -> begun().add(block));
+    }
+
+    @Override
+    public void finish() {
+        attempt(() -> {
+            begun().finish();
+            staging.publish();
+        });
+    }
+
+    @Override
+    public void close() {
+        attempt(() -> {
+            try (staging;
+                    Assembly _ = assembly) {
+                assembly = null;
+            }
+        });
+    }
+
+    private Assembly begun() {
+        checkState(assembly != null, "The result has not begun, or is closed");
+        return assembly;
+    }
+
+    private void attempt(Work work) {
+        try {
+            work.run();
+        } catch (IOException | UncheckedIOException e) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw TrixelException.interrupted();
+            }
+            throw new TrixelException(
+                            ErrorCode.IO_FAILURE,
+                            "Could not write '%s': %s. Check that its disk has room, and fetch the result again.",
+                            path,
+                            e.getMessage())
+                    .causedBy(e);
+        }
+    }
+
+    private interface Work {
+        void run() throws IOException;
+    }
+}

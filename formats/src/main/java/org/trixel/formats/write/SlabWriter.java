@@ -1,0 +1,90 @@
+package org.trixel.formats.write;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * Regroups appended values into <i>slabs</i>: rectangles of one shape that follow each other in row-major order, which
+ * is what array libraries take. The last slab along a dimension may be short.
+ */
+final class SlabWriter {
+    private static final int VALUES_IN_MEMORY = 1 << 22;
+    private static final int LARGEST_SLAB = 1 << 19;
+
+    private final int[] shape;
+    private final int[] slabShape;
+    private final int[] origin;
+    private final double[][] buffers;
+    private final Target target;
+    private int filled;
+
+    interface Target {
+        /** {@code values[entry]} has the length of a whole slab. A short slab fills only its start. */
+        void write(int[] origin, int[] extent, double[][] values) throws IOException;
+    }
+
+    SlabWriter(int[] shape, int entries, Target target) {
+        this.shape = shape;
+        this.slabShape = slabShape(shape, entries);
+        this.origin = new int[shape.length];
+        this.buffers = new double[entries][size(slabShape)];
+        this.target = target;
+    }
+
+    static int[] slabShape(int[] shape, int entries) {
+        int[] slab = new int[shape.length];
+        int room = Math.min(LARGEST_SLAB, VALUES_IN_MEMORY / entries);
+        for (int dimension = shape.length - 1; dimension >= 0; dimension--) {
+            slab[dimension] = Math.clamp(room, 1, shape[dimension]);
+            room /= shape[dimension];
+        }
+        return slab;
+    }
+
+    static int size(int[] shape) {
+        return Arrays.stream(shape).reduce(1, Math::multiplyExact);
+    }
+
+    /** Gives the coordinate values of a dimension to a target, in slabs. */
+    static void writeCoordinate(Dimension dimension, Target target) throws IOException {
+        SlabWriter slabs = new SlabWriter(new int[] {dimension.length()}, 1, target);
+        for (long first = 0; first < dimension.length(); first += LARGEST_SLAB) {
+            int end = (int) Math.min(first + LARGEST_SLAB, dimension.length());
+            slabs.append(
+                    new double[][] {
+                        IntStream.range((int) first, end)
+                                .mapToDouble(dimension.values())
+                                .toArray()
+                    },
+                    0);
+        }
+    }
+
+    void append(double[][] values, int from) throws IOException {
+        for (int next = from; next < values[0].length; ) {
+            int[] extent = new int[shape.length];
+            Arrays.setAll(extent, d -> Math.min(slabShape[d], shape[d] - origin[d]));
+            int count = Math.min(size(extent) - filled, values[0].length - next);
+            for (int entry = 0; entry < buffers.length; entry++) {
+                System.arraycopy(values[entry], next, buffers[entry], filled, count);
+            }
+            next += count;
+            filled += count;
+            if (filled == size(extent)) {
+                target.write(origin.clone(), extent, buffers);
+                advance(extent);
+            }
+        }
+    }
+
+    private void advance(int[] extent) {
+        filled = 0;
+        for (int dimension = shape.length - 1; dimension >= 0; dimension--) {
+            origin[dimension] = (origin[dimension] + extent[dimension]) % shape[dimension];
+            if (origin[dimension] != 0) {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package org.trixel.formats.write;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.luben.zstd.Zstd;
+import dev.zarr.zarrjava.ZarrException;
+import dev.zarr.zarrjava.core.Attributes;
+import dev.zarr.zarrjava.v3.Array;
+import dev.zarr.zarrjava.v3.DataType;
+import dev.zarr.zarrjava.v3.Group;
+import dev.zarr.zarrjava.v3.GroupMetadata;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.trixel.model.result.ResultLayout;
+
+/** Writes a Zarr version 3 store, with a zstd-compressed chunk for each slab. */
+final class ZarrWriter implements TableWriter {
+    private static final String METADATA = "zarr.json";
+    private static final int ZSTD_LEVEL = 1;
+
+    private final Group group;
+    private final List<Array> entries = new ArrayList<>();
+    private final SlabWriter slabs;
+
+    private ZarrWriter(Path path, Table table) throws IOException, ZarrException {
+        this.group = Group.create(path, new GroupMetadata(attributes(table.attributes())));
+        this.slabs =
+                new SlabWriter(table.shape(), table.entries().size(), (origin, _, values) -> writeSlab(origin, values));
+    }
+
+    static ZarrWriter open(Path path, Table table) throws IOException {
+        try {
+            ZarrWriter writer = new ZarrWriter(path, table);
+            writer.start(table);
+            consolidate(path);
+            return writer;
+        } catch (ZarrException e) {
+            throw new IOException(e);
+        }
+    }
+
+    @Override
+    public void append(double[][] values, int from) throws IOException {
+        slabs.append(values, from);
+    }
+
+    /** Each chunk was written whole, so nothing is left to do. */
+    @Override
+    public void finish() {}
+
+    @Override
+    public void close() {}
+
+    private void start(Table table) throws IOException, ZarrException {
+        for (Dimension dimension : table.dimensions()) {
+            Map<String, Object> attributes = new LinkedHashMap<>(dimension.attributes());
+            if (dimension.name().equals(Dimension.REGION)) {
+                table.regionNames().ifPresent(names -> attributes.put("names", names));
+            }
+            DataType type = dimension.type() == Dimension.Type.DOUBLE ? DataType.FLOAT64 : DataType.INT64;
+            Array array = define(dimension.name(), type, List.of(dimension), 1, attributes);
+            SlabWriter.writeCoordinate(dimension, (origin, _, values) -> write(array, origin, values[0]));
+        }
+        for (ResultLayout.Entry entry : table.entries()) {
+            entries.add(define(
+                    entry.name(),
+                    DataType.FLOAT64,
+                    table.dimensions(),
+                    table.entries().size(),
+                    Table.attributes(entry)));
+        }
+    }
+
+    private Array define(
+            String name, DataType type, List<Dimension> dimensions, int arraysInSlab, Map<String, Object> attributes)
+            throws IOException, ZarrException {
+        int[] shape = dimensions.stream().mapToInt(Dimension::length).toArray();
+        return group.createArray(
+                name,
+                Array.metadataBuilder()
+                        .withShape(Arrays.stream(shape).asLongStream().toArray())
+                        .withChunkShape(SlabWriter.slabShape(shape, arraysInSlab))
+                        .withDimensionNames(
+                                dimensions.stream().map(Dimension::name).toArray(String[]::new))
+                        .withDataType(type)
+                        .withFillValue(type == DataType.FLOAT64 ? "NaN" : 0)
+                        .withCodecs(codecs -> codecs.withZstd(ZSTD_LEVEL))
+                        .withAttributes(attributes(attributes))
+                        .build());
+    }
+
+    private void writeSlab(int[] origin, double[][] values) {
+        IntStream.range(0, values.length).parallel().forEach(entry -> write(entries.get(entry), origin, values[entry]));
+    }
+
+    private static void write(Array array, int[] origin, double[] values) {
+        int[] shape = array.metadata().chunkShape();
+        long[] chunk = IntStream.range(0, shape.length)
+                .mapToLong(d -> origin[d] / shape[d])
+                .toArray();
+        try {
+            if (array.metadata().dataType == DataType.INT64) {
+                writeWholeNumbers(array, chunk, values);
+            } else {
+                array.writeChunk(chunk, ucar.ma2.Array.factory(ucar.ma2.DataType.DOUBLE, shape, values));
+            }
+        } catch (ZarrException | RuntimeException e) {
+            // The library wraps a full disk in a plain RuntimeException.
+            throw new UncheckedIOException(e.getMessage(), new IOException(e));
+        }
+    }
+
+    /** The library encodes integers by a method that our version of cdm lacks. */
+    private static void writeWholeNumbers(Array array, long[] chunk, double[] values) {
+        ByteBuffer bytes = ByteBuffer.allocate(values.length * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        Arrays.stream(values).forEach(value -> bytes.putLong((long) value));
+        array.storeHandle
+                .resolve(array.metadata().chunkKeyEncoding().encodeChunkKey(chunk))
+                .set(ByteBuffer.wrap(Zstd.compress(bytes.array(), ZSTD_LEVEL)));
+    }
+
+    /** Copies each array's metadata into the group's, where xarray looks first. The library cannot do this. */
+    private static void consolidate(Path store) throws IOException {
+        ObjectMapper json = new ObjectMapper();
+        ObjectNode root = (ObjectNode) json.readTree(store.resolve(METADATA).toFile());
+        ObjectNode arrays = root.putObject("consolidated_metadata")
+                .put("kind", "inline")
+                .put("must_understand", false)
+                .putObject("metadata");
+        try (Stream<Path> folders = Files.list(store)) {
+            for (Path array : folders.filter(Files::isDirectory).sorted().toList()) {
+                arrays.set(
+                        array.getFileName().toString(),
+                        json.readTree(array.resolve(METADATA).toFile()));
+            }
+        }
+        json.writeValue(store.resolve(METADATA).toFile(), root);
+    }
+
+    private static Attributes attributes(Map<String, Object> values) {
+        Attributes attributes = new Attributes();
+        attributes.putAll(values);
+        return attributes;
+    }
+}
