@@ -53,6 +53,12 @@ public final class TileSetWire {
         return tiles;
     }
 
+    public static TileSetProto union(TileSetProto a, TileSetProto b) {
+        List<Tile> tiles = decode(a);
+        tiles.addAll(decode(b));
+        return encode(tiles);
+    }
+
     public static boolean contains(TileSetProto set, Tile tile) {
         for (TileSetProto.Period runs : set.getPeriodsList()) {
             if (!ModelWire.decode(runs.getPeriod()).equals(tile.period())) {

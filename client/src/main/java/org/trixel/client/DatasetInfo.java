@@ -1,0 +1,26 @@
+package org.trixel.client;
+
+import java.util.Optional;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.DatasetDescription;
+
+/**
+ * A dataset and what it holds at the newest version.
+ *
+ * @param units steps or granules
+ * @param times empty if the dataset is empty or timeless
+ * @param bytes of one copy
+ */
+public record DatasetInfo(Dataset dataset, long units, Optional<TimeRange> times, long cells, long bytes) {
+    static DatasetInfo of(DatasetDescription message) {
+        return new DatasetInfo(
+                DatasetWire.decode(message.getDataset()),
+                message.getUnits(),
+                message.hasTimes() ? Optional.of(ModelWire.decode(message.getTimes())) : Optional.empty(),
+                message.getCells(),
+                message.getBytes());
+    }
+}

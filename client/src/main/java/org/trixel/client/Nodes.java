@@ -1,0 +1,195 @@
+package org.trixel.client;
+
+import io.grpc.ChannelCredentials;
+import io.grpc.MethodDescriptor;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.Connection;
+import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.security.Tls;
+import org.trixel.protocol.security.Token;
+import org.trixel.protocol.v1.Pong;
+
+/** The nodes that a client knows. It stays with one while that answers, and moves on when it does not. Thread-safe. */
+final class Nodes implements AutoCloseable {
+    /** The longest that one node may wait for the catalog or for copies: it may be the one that is cut off. */
+    private static final Duration LONGEST_TRY = Duration.ofSeconds(10);
+    /** How long the first choice may take to answer a ping before the next is asked too. */
+    private static final Duration HEAD_START = Duration.ofMillis(600);
+
+    private static final Duration PAUSE = Duration.ofMillis(200);
+
+    private final List<URI> urls;
+    private final ChannelCredentials credentials;
+    private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
+    private final ReentrantLock choosing = new ReentrantLock();
+    private int current;
+    private boolean currentAnswers;
+
+    Nodes(List<String> urls, Token token) {
+        this.urls = urls.stream().map(Nodes::parse).toList();
+        this.credentials = Tls.forClient(token);
+    }
+
+    private static URI parse(String text) {
+        try {
+            URI url = new URI(text.contains("://") ? text : "https://" + text);
+            if (url.getScheme().equals("https")
+                    && url.getHost() != null
+                    && url.getPort() > 0
+                    && url.getPort() < 1 << 16) {
+                return url;
+            }
+        } catch (URISyntaxException _) {
+            // Reported below, like every other malformed address.
+        }
+        throw new TrixelException(
+                ErrorCode.BAD_ARGUMENT, "'%s' in TRIXEL_URL is not of the form https://HOST:PORT.", text);
+    }
+
+    /** @param request made anew for each try, from the milliseconds that the node may wait */
+    <Q, R> R call(MethodDescriptor<Q, R> method, java.util.function.LongFunction<Q> request, Duration timeout) {
+        Patience patience = new Patience(timeout);
+        List<R> replies = new ArrayList<>();
+        withFailover(patience, node -> node.stream(method, request.apply(millisForTry(patience)), replies::add));
+        return replies.getLast();
+    }
+
+    static long millisForTry(Patience patience) {
+        return Math.clamp(patience.left().toMillis(), 1, LONGEST_TRY.toMillis());
+    }
+
+    /** Repeats an attempt, at one node after another, for as long as its failures may be that node's own. */
+    void withFailover(Patience patience, Consumer<Connection> attempt) {
+        TrixelException mostTelling = null;
+        boolean overdue = false;
+        while (true) {
+            int node = -1;
+            try {
+                node = choose();
+                attempt.accept(connection(node));
+                return;
+            } catch (TrixelException e) {
+                if (!mayDifferElsewhere(e.code())) {
+                    throw e;
+                }
+                mostTelling = mostTelling == null || e.code() != ErrorCode.NODE_UNREACHABLE ? e : mostTelling;
+                // Time spent queued at a node that then died should not cost the request its turn at another.
+                if (patience.isOver() && (overdue || node < 0)) {
+                    throw mostTelling;
+                }
+                overdue = patience.isOver();
+                leave(node);
+                Waits.sleep(PAUSE);
+            }
+        }
+    }
+
+    private static boolean mayDifferElsewhere(ErrorCode code) {
+        return code == ErrorCode.NODE_UNREACHABLE
+                || code == ErrorCode.CATALOG_UNAVAILABLE
+                || code == ErrorCode.TOO_FEW_COPIES;
+    }
+
+    /** Pings the nodes that are listed, all of them. */
+    List<CompletableFuture<Pong>> pingAll() {
+        return IntStream.range(0, urls.size())
+                .mapToObj(node -> connection(node).ping())
+                .toList();
+    }
+
+    private int choose() {
+        choosing.lock();
+        try {
+            if (!currentAnswers) {
+                current = firstToAnswer();
+                currentAnswers = true;
+            }
+            return current;
+        } finally {
+            choosing.unlock();
+        }
+    }
+
+    private void leave(int node) {
+        choosing.lock();
+        try {
+            if (node == current && currentAnswers) {
+                current = (current + 1) % urls.size();
+                currentAnswers = false;
+            }
+        } finally {
+            choosing.unlock();
+        }
+    }
+
+    private record Pinged(
+            int node, @Nullable Pong pong, @Nullable Throwable failure) {}
+
+    /** Asks in the order listed, ever more at once while they are silent. Prefers a node that has caught up. */
+    private int firstToAnswer() {
+        BlockingQueue<Pinged> outcomes = new LinkedBlockingQueue<>();
+        List<Pinged> passedOver = new ArrayList<>();
+        int asked = 0;
+        int more = 1;
+        while (passedOver.size() < urls.size()) {
+            for (int last = Math.min(urls.size(), asked + more); asked < last; asked++) {
+                int node = (current + asked) % urls.size();
+                var _ = connection(node)
+                        .ping()
+                        .whenComplete((pong, failure) -> outcomes.add(new Pinged(node, pong, failure)));
+            }
+            Pinged outcome = Waits.poll(outcomes, HEAD_START);
+            more = outcome == null ? 2 * asked : 1;
+            if (outcome != null && outcome.pong() != null && outcome.pong().getReady()) {
+                return outcome.node();
+            } else if (outcome != null) {
+                passedOver.add(outcome);
+            }
+        }
+        return passedOver.stream()
+                .filter(outcome -> outcome.pong() != null)
+                .findFirst()
+                .orElseThrow(() -> noneAnswered(passedOver))
+                .node();
+    }
+
+    private TrixelException noneAnswered(List<Pinged> outcomes) {
+        for (Pinged outcome : outcomes) {
+            if (outcome.failure() instanceof TrixelException e && e.code().isRefusal()) {
+                return e;
+            }
+        }
+        return new TrixelException(
+                ErrorCode.NODE_UNREACHABLE,
+                "None of the %d nodes in TRIXEL_URL answers. %s Check that the federation is running, and can be reached from here.",
+                urls.size(),
+                outcomes.getFirst().failure().getMessage());
+    }
+
+    private Connection connection(int node) {
+        URI url = urls.get(node);
+        return connections.computeIfAbsent(
+                node, _ -> new Connection(url.getAuthority(), url.getHost(), url.getPort(), credentials, () -> {}));
+    }
+
+    @Override
+    public void close() {
+        connections.values().forEach(Connection::close);
+    }
+}

@@ -1,0 +1,220 @@
+package org.trixel.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.ResultSink;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.security.Token;
+import org.trixel.protocol.v1.AlterRequest;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Confirmation;
+import org.trixel.protocol.v1.CreateRequest;
+import org.trixel.protocol.v1.DatasetList;
+import org.trixel.protocol.v1.DeleteRequest;
+import org.trixel.protocol.v1.DescribeRequest;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.Explanation;
+import org.trixel.protocol.v1.FederationStatus;
+import org.trixel.protocol.v1.Pong;
+import org.trixel.protocol.v1.SubmitRequest;
+
+/**
+ * A federation, as its users see it. Any node takes any request, and dead or frozen ones are skipped. Thread-safe.
+ * Failures are {@link TrixelException}s.
+ */
+public final class TrixelClient implements AutoCloseable {
+    /** An ingest starts again if a halo was widened or a disk was lost under it, which seldom happens twice. */
+    private static final int MOST_INGEST_ATTEMPTS = 5;
+
+    private final Nodes nodes;
+    private final Duration timeout;
+
+    /** @param timeout how long any request may wait without progress */
+    public TrixelClient(List<String> urls, Token token, Duration timeout) {
+        checkArgument(!urls.isEmpty(), "A client needs at least one node");
+        this.nodes = new Nodes(urls, token);
+        this.timeout = timeout;
+    }
+
+    /** From {@code TRIXEL_URL} and {@code TRIXEL_TOKEN}. */
+    public static TrixelClient fromEnvironment(Duration timeout) {
+        List<String> urls = Splitter.on(',')
+                .trimResults()
+                .omitEmptyStrings()
+                .splitToList(System.getenv().getOrDefault("TRIXEL_URL", ""));
+        if (urls.isEmpty()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "TRIXEL_URL is not set. Set it to one or more nodes, comma-separated; for a local cluster, run:"
+                            + " eval \"$(./trixel cluster env --dir DIR)\"");
+        }
+        return new TrixelClient(urls, Token.parse(System.getenv().getOrDefault("TRIXEL_TOKEN", "")), timeout);
+    }
+
+    /** Whether every listed node answers now. Takes a few seconds at most. */
+    public boolean answers() {
+        return allPongs(_ -> true);
+    }
+
+    /** Whether every listed node answers now, and has caught up with the catalog. Takes a few seconds at most. */
+    public boolean isReady() {
+        return allPongs(Pong::getReady);
+    }
+
+    private boolean allPongs(Predicate<Pong> test) {
+        return nodes.pingAll().stream()
+                .allMatch(ping -> Waits.join(ping.handle((pong, _) -> pong != null && test.test(pong))));
+    }
+
+    public FederationStatus status() {
+        return nodes.call(ClientsGrpc.getStatusMethod(), _ -> Empty.getDefaultInstance(), timeout);
+    }
+
+    public void createDataset(Dataset dataset) {
+        CreateRequest.Builder request =
+                CreateRequest.newBuilder().setId(newId()).setDataset(DatasetWire.encode(dataset));
+        nodes.call(
+                ClientsGrpc.getCreateDatasetMethod(),
+                millis -> request.setTimeoutMillis(millis).build(),
+                timeout);
+    }
+
+    /** Widens a halo in space, in time or in both, and returns when jobs can use it. */
+    public void widenHalo(String dataset, OptionalLong millimetres, OptionalLong millis, ProgressListener progress) {
+        AlterRequest.Builder request = AlterRequest.newBuilder().setDataset(dataset);
+        millimetres.ifPresent(request::setHaloMillimetres);
+        millis.ifPresent(request::setHaloMillis);
+        Patience patience = new Patience(timeout);
+        nodes.withFailover(
+                patience,
+                node -> node.stream(
+                        ClientsGrpc.getAlterDatasetMethod(),
+                        request.setTimeoutMillis(Nodes.millisForTry(patience)).build(),
+                        reply -> {
+                            patience.progressed();
+                            progress.reached(reply.getFraction());
+                        }));
+    }
+
+    public List<DatasetInfo> datasets() {
+        return describe("").getDatasetsList().stream().map(DatasetInfo::of).toList();
+    }
+
+    public DatasetInfo dataset(String name) {
+        return DatasetInfo.of(describeOne(name).getDatasets(0));
+    }
+
+    /**
+     * Stores the files' cells as one version, wholly or not at all.
+     *
+     * @param files each opens one file for the given dataset; they are opened one at a time, and maybe more than once
+     */
+    public IngestReport ingest(String dataset, List<Function<Dataset, CellSource>> files, ProgressListener progress) {
+        for (int attempt = 1; ; attempt++) {
+            DatasetList list = describeOne(dataset);
+            Tiling tiling = new Tiling(list.getTileLevel(), list.getBucketMillis());
+            try (Upload upload =
+                    new Upload(nodes, DatasetWire.decode(list.getDatasets(0).getDataset()), tiling, timeout)) {
+                return upload.run(files, progress);
+            } catch (TrixelException e) {
+                if (e.code() != ErrorCode.STALE_INGEST || attempt == MOST_INGEST_ATTEMPTS) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Returns the version from which the steps are gone. */
+    public long deleteSteps(String dataset, TimeRange times) {
+        return delete(DeleteRequest.newBuilder().setDataset(dataset).setSteps(ModelWire.encode(times)));
+    }
+
+    /** Returns the version from which the granule is gone. */
+    public long deleteGranule(String dataset, String granule) {
+        return delete(DeleteRequest.newBuilder().setDataset(dataset).setGranule(granule));
+    }
+
+    private long delete(DeleteRequest.Builder request) {
+        request.setId(newId());
+        return nodes.call(
+                        ClientsGrpc.getDeleteMethod(),
+                        millis -> request.setTimeoutMillis(millis).build(),
+                        timeout)
+                .getVersion();
+    }
+
+    public Explanation explain(JobText job, OptionalLong snapshot) {
+        SubmitRequest.Builder request = submission(job, snapshot);
+        return nodes.call(
+                ClientsGrpc.getExplainMethod(),
+                millis -> request.setTimeoutMillis(millis).build(),
+                timeout);
+    }
+
+    /** Returns once the job's snapshot is fixed. The federation then computes the result, for {@link #result}. */
+    public Confirmation submit(JobText job, OptionalLong snapshot) {
+        return confirm(submission(job, snapshot).setDetached(true));
+    }
+
+    public JobReport result(String job, ResultSink sink, ProgressListener progress) {
+        return new Download(job, sink, progress, timeout).from(nodes);
+    }
+
+    public JobReport run(JobText job, OptionalLong snapshot, ResultSink sink, ProgressListener progress) {
+        return result(confirm(submission(job, snapshot)).getJob(), sink, progress);
+    }
+
+    private Confirmation confirm(SubmitRequest.Builder request) {
+        return nodes.call(
+                ClientsGrpc.getSubmitMethod(),
+                millis -> request.setTimeoutMillis(millis).build(),
+                timeout);
+    }
+
+    private static SubmitRequest.Builder submission(JobText job, OptionalLong snapshot) {
+        SubmitRequest.Builder request =
+                SubmitRequest.newBuilder().setId(newId()).setText(job.text()).setRegions(job.regions());
+        snapshot.ifPresent(request::setSnapshot);
+        return request;
+    }
+
+    private DatasetList describeOne(String dataset) {
+        if (dataset.isEmpty()) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "The dataset's name is empty.");
+        }
+        return describe(dataset);
+    }
+
+    private DatasetList describe(String dataset) {
+        DescribeRequest.Builder request = DescribeRequest.newBuilder().setDataset(dataset);
+        return nodes.call(
+                ClientsGrpc.getDescribeDatasetsMethod(),
+                millis -> request.setTimeoutMillis(millis).build(),
+                timeout);
+    }
+
+    private static String newId() {
+        return UUID.randomUUID().toString();
+    }
+
+    @Override
+    public void close() {
+        nodes.close();
+    }
+}

@@ -1,0 +1,151 @@
+package org.trixel.client;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.UnsafeByteOperations;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.v1.BatchManifest;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.CommitRequest;
+import org.trixel.protocol.v1.Committed;
+import org.trixel.protocol.v1.IngestManifest;
+import org.trixel.protocol.v1.Parcel;
+import org.trixel.protocol.v1.Receipt;
+import org.trixel.protocol.v1.Receipts;
+import org.trixel.protocol.v1.ReplicateRequest;
+import org.trixel.protocol.v1.TileSetProto;
+import org.trixel.storage.cut.Batch;
+import org.trixel.storage.cut.Cutter;
+
+/** One attempt at an ingest: cuts files into batches, has their pieces replicated meanwhile, and commits. */
+final class Upload implements AutoCloseable {
+    private static final long BATCH_BYTES =
+            Math.min(160L << 20, Runtime.getRuntime().maxMemory() / 6);
+    private static final int PARCEL_BYTES = 4 << 20;
+    private static final int PARCELS_IN_FLIGHT = 6;
+
+    private final Nodes nodes;
+    private final Dataset dataset;
+    private final Tiling tiling;
+    private final Duration timeout;
+    private final UUID id = UUID.randomUUID();
+    private final Crew senders = new Crew(PARCELS_IN_FLIGHT);
+    private final List<SentBatch> batches = new ArrayList<>();
+
+    Upload(Nodes nodes, Dataset dataset, Tiling tiling, Duration timeout) {
+        this.nodes = nodes;
+        this.dataset = dataset;
+        this.tiling = tiling;
+        this.timeout = timeout;
+    }
+
+    IngestReport run(List<Function<Dataset, CellSource>> files, ProgressListener progress) {
+        Cutter cutter = new Cutter(dataset, tiling, BATCH_BYTES, this::send);
+        for (int file = 0; file < files.size(); file++) {
+            int filesDone = file;
+            try (CellSource source = files.get(file).apply(dataset)) {
+                cutter.add(
+                        new WatchedSource(source, fraction -> progress.reached((filesDone + fraction) / files.size())));
+            }
+        }
+        cutter.finish();
+        senders.awaitAll();
+        CommitRequest.Builder request = CommitRequest.newBuilder().setManifest(manifest(cutter.units()));
+        Committed commit = nodes.call(
+                ClientsGrpc.getCommitMethod(),
+                millis -> request.setTimeoutMillis(millis).build(),
+                timeout);
+        return new IngestReport(commit.getVersion(), cutter.cells(), cutter.dropped());
+    }
+
+    private void send(Batch batch) {
+        checkState(batch.number() == batches.size(), "Batches must come in order");
+        SentBatch sent = new SentBatch(batch);
+        batches.add(sent);
+        Parcel.Builder parcel = Parcel.newBuilder().setBatch(ModelWire.encode(new BatchId(id, batch.number())));
+        long bytes = 0;
+        for (Map.Entry<Tile, byte[]> piece : batch.pieces().entrySet()) {
+            parcel.addPiecesBuilder()
+                    .setTile(ModelWire.encode(piece.getKey()))
+                    .setPiece(UnsafeByteOperations.unsafeWrap(piece.getValue()));
+            bytes += piece.getValue().length;
+            if (bytes >= PARCEL_BYTES || piece.getKey().equals(batch.pieces().lastKey())) {
+                ReplicateRequest.Builder request = ReplicateRequest.newBuilder().setParcel(parcel.build());
+                senders.start(() -> sent.add(nodes.call(
+                        ClientsGrpc.getReplicateMethod(),
+                        millis -> request.setTimeoutMillis(millis).build(),
+                        timeout)));
+                parcel.clearPieces();
+                bytes = 0;
+            }
+        }
+    }
+
+    private IngestManifest manifest(List<Unit> units) {
+        IngestManifest.Builder manifest = IngestManifest.newBuilder()
+                .setIngest(id.toString())
+                .setDataset(dataset.name())
+                .setHalo(ModelWire.encode(dataset.ingestHalo()));
+        for (Unit unit : units) {
+            switch (unit) {
+                case Unit.Step step -> manifest.addSteps(step.time());
+                case Unit.Granule granule -> manifest.addGranules(granule.name());
+            }
+        }
+        batches.forEach(batch -> manifest.addBatches(batch.manifest()));
+        return manifest.build();
+    }
+
+    @Override
+    public void close() {
+        senders.close();
+    }
+
+    /** What the commit needs to know of a batch, without its bytes. */
+    private static final class SentBatch {
+        private final BatchManifest description;
+        /** One receipt for each node and disk, keyed by itself without tiles. */
+        private final Map<Receipt, TileSetProto> receipts = new HashMap<>();
+
+        SentBatch(Batch batch) {
+            description = BatchManifest.newBuilder()
+                    .setFootprint(TileSetWire.encode(batch.pieces().keySet()))
+                    .addAllUnits(Ints.asList(batch.units()))
+                    .setTimes(ModelWire.encode(batch.times()))
+                    .setCells(batch.cells())
+                    .setBytes(batch.pieces().values().stream()
+                            .mapToLong(piece -> piece.length)
+                            .sum())
+                    .build();
+        }
+
+        synchronized void add(Receipts more) {
+            for (Receipt receipt : more.getReceiptsList()) {
+                receipts.merge(receipt.toBuilder().clearTiles().build(), receipt.getTiles(), TileSetWire::union);
+            }
+        }
+
+        synchronized BatchManifest manifest() {
+            BatchManifest.Builder manifest = description.toBuilder();
+            receipts.forEach(
+                    (receipt, tiles) -> manifest.addReceipts(receipt.toBuilder().setTiles(tiles)));
+            return manifest.build();
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package org.trixel.client;
+
+import java.util.List;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.Positions;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.Values;
+import org.trixel.model.dataset.Schema;
+
+/** Reports how much of a file has been read. */
+final class WatchedSource implements CellSource {
+    private final CellSource source;
+    private final ProgressListener progress;
+    private final double rowsInAll;
+    private long rowsRead;
+
+    WatchedSource(CellSource source, ProgressListener progress) {
+        this.source = source;
+        this.progress = progress;
+        rowsInAll =
+                (double) source.rows() * source.units().size() * source.schema().layerCount();
+    }
+
+    @Override
+    public Values read(int unit, int layer, int firstRow, int rowCount) {
+        rowsRead += rowCount;
+        progress.reached(Math.min(1, rowsRead / rowsInAll));
+        return source.read(unit, layer, firstRow, rowCount);
+    }
+
+    @Override
+    public Positions positions(int firstRow, int rowCount) {
+        return source.positions(firstRow, rowCount);
+    }
+
+    @Override
+    public String name() {
+        return source.name();
+    }
+
+    @Override
+    public Schema schema() {
+        return source.schema();
+    }
+
+    @Override
+    public List<Unit> units() {
+        return source.units();
+    }
+
+    @Override
+    public int rows() {
+        return source.rows();
+    }
+
+    @Override
+    public int columns() {
+        return source.columns();
+    }
+
+    @Override
+    public void close() {
+        source.close();
+    }
+}

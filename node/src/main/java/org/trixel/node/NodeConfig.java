@@ -1,0 +1,145 @@
+package org.trixel.node;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.Durations;
+import org.trixel.protocol.security.Credentials;
+import org.trixel.protocol.security.Token;
+
+/**
+ * All that one node is told. {@code docs/operations.md} describes the file.
+ *
+ * @param dir where it keeps its data, and nothing else
+ * @param listen the address that it binds
+ * @param tokenSha256 see {@link Token#sha256}
+ * @param allowSmall whether it may start in a federation that cannot survive the loss of a site and two more nodes
+ */
+public record NodeConfig(
+        String name,
+        Path dir,
+        String listen,
+        Federation federation,
+        Credentials credentials,
+        String tokenSha256,
+        Limits limits,
+        boolean allowSmall) {
+
+    private static final ObjectMapper YAML = YAMLMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+            .build();
+
+    /** The file's own shape. Its paths may be relative to its folder. */
+    record File(
+            String name,
+            String dir,
+            @Nullable String listen,
+            String authority,
+            String certificate,
+            String key,
+            String tokenSha256,
+            @Nullable Integer tileLevel,
+            @Nullable String bucket,
+            @Nullable Long maxResultBytes,
+            @Nullable Long maxCrossSiteBytes,
+            boolean allowSmall,
+            List<Member> nodes) {}
+
+    public NodeConfig {
+        List<Member> members = federation.members();
+        for (Member member : members) {
+            if (member.name() == null
+                    || member.site() == null
+                    || member.host() == null
+                    || member.port() <= 0
+                    || member.raftPort() <= 0) {
+                throw new TrixelException(
+                        ErrorCode.BAD_ARGUMENT,
+                        "Each of 'nodes' needs a name, site, host, port and raft_port; '%s' lacks one.",
+                        member.name());
+            }
+        }
+        if (members.stream().map(Member::name).distinct().count() < members.size()) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Two of 'nodes' have the same name. Give each its own.");
+        }
+        federation.member(name);
+    }
+
+    public Member self() {
+        return federation.member(name);
+    }
+
+    public static NodeConfig read(Path path) {
+        File file = parse(path);
+        Path folder = path.toAbsolutePath().getParent();
+        Tiling tiling = new Tiling(
+                Objects.requireNonNullElse(file.tileLevel(), Tiling.DEFAULT.level()),
+                file.bucket() == null
+                        ? Tiling.DEFAULT.bucketMillis()
+                        : Durations.parse(file.bucket()).toMillis());
+        return new NodeConfig(
+                required("name", file.name()),
+                folder.resolve(required("dir", file.dir())),
+                Objects.requireNonNullElse(file.listen(), "127.0.0.1"),
+                new Federation(List.copyOf(required("nodes", file.nodes())), tiling),
+                new Credentials(
+                        folder.resolve(required("authority", file.authority())),
+                        folder.resolve(required("certificate", file.certificate())),
+                        folder.resolve(required("key", file.key()))),
+                required("token_sha256", file.tokenSha256()),
+                new Limits(
+                        Objects.requireNonNullElse(file.maxResultBytes(), Limits.DEFAULT.resultBytes()),
+                        Objects.requireNonNullElse(file.maxCrossSiteBytes(), Limits.DEFAULT.crossSiteBytes())),
+                file.allowSmall());
+    }
+
+    public void write(Path path) throws IOException {
+        YAML.writeValue(
+                path.toFile(),
+                new File(
+                        name,
+                        dir.toString(),
+                        listen,
+                        credentials.authority().toString(),
+                        credentials.certificate().toString(),
+                        credentials.key().toString(),
+                        tokenSha256,
+                        federation.tiling().level(),
+                        Durations.format(federation.tiling().bucketMillis()),
+                        limits.resultBytes(),
+                        limits.crossSiteBytes(),
+                        allowSmall,
+                        federation.members()));
+    }
+
+    private static File parse(Path path) {
+        try {
+            return required("name", YAML.readValue(path.toFile(), File.class));
+        } catch (JacksonException e) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "%s is not a node's configuration: %s", path, e.getOriginalMessage());
+        } catch (IOException e) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Cannot read the configuration: %s", e.getMessage());
+        }
+    }
+
+    private static <T> T required(String key, @Nullable T value) {
+        if (value == null) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "The node's configuration lacks '%s'.", key);
+        }
+        return value;
+    }
+}

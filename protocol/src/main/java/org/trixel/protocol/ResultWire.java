@@ -1,0 +1,131 @@
+package org.trixel.protocol;
+
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.function.Consumer;
+import org.trixel.model.result.Axis;
+import org.trixel.model.result.ResultBlock;
+import org.trixel.model.result.ResultLayout;
+import org.trixel.model.time.Calendar;
+import org.trixel.protocol.v1.BlockProto;
+import org.trixel.protocol.v1.LayoutProto;
+
+/** Converts results to messages and back. */
+public final class ResultWire {
+    /** Small enough for flow control to bound what a slow client holds up, large enough to cost little. */
+    private static final int BLOCK_BYTES = 512 << 10;
+
+    private ResultWire() {}
+
+    public static LayoutProto encode(ResultLayout layout) {
+        LayoutProto.Builder message =
+                LayoutProto.newBuilder().setJobText(layout.jobText()).setSnapshot(layout.snapshot());
+        layout.axes().forEach(axis -> encode(axis, message.addAxesBuilder()));
+        for (ResultLayout.Entry entry : layout.entries()) {
+            message.addEntriesBuilder()
+                    .setName(entry.name())
+                    .setExpression(entry.expression())
+                    .setUnits(entry.units())
+                    .setIsCount(entry.isCount())
+                    .setWhenEmpty(entry.whenEmpty());
+        }
+        return message.build();
+    }
+
+    public static ResultLayout decode(LayoutProto message) {
+        List<ResultLayout.Entry> entries = message.getEntriesList().stream()
+                .map(entry -> new ResultLayout.Entry(
+                        entry.getName(),
+                        entry.getExpression(),
+                        entry.getUnits(),
+                        entry.getIsCount(),
+                        entry.getWhenEmpty()))
+                .toList();
+        List<Axis> axes = message.getAxesList().stream().map(ResultWire::decode).toList();
+        return new ResultLayout(axes, entries, message.getJobText(), message.getSnapshot());
+    }
+
+    /** Gives the block as a series of small messages. */
+    public static void encode(ResultBlock block, Consumer<BlockProto> messages) {
+        int groups = block.values()[0].length;
+        int stride = Math.max(1, BLOCK_BYTES / Double.BYTES / block.values().length);
+        for (int from = 0; from < groups; from += stride) {
+            messages.accept(slice(block, from, Math.min(groups, from + stride)));
+        }
+    }
+
+    public static ResultBlock decode(BlockProto message) {
+        double[][] values = new double[message.getValuesCount()][];
+        for (int entry = 0; entry < values.length; entry++) {
+            ByteBuffer bytes = message.getValues(entry).asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+            values[entry] = new double[bytes.remaining() / Double.BYTES];
+            bytes.asDoubleBuffer().get(values[entry]);
+        }
+        return message.getTrixelsCount() == 0
+                ? new ResultBlock.Dense(message.getFirstGroup(), values)
+                : new ResultBlock.Sparse(
+                        Ints.toArray(message.getPeriodsList()), Longs.toArray(message.getTrixelsList()), values);
+    }
+
+    private static BlockProto slice(ResultBlock block, int from, int to) {
+        BlockProto.Builder message = BlockProto.newBuilder();
+        switch (block) {
+            case ResultBlock.Dense dense -> message.setFirstGroup(dense.firstGroup() + from);
+            case ResultBlock.Sparse sparse -> {
+                for (int group = from; group < to; group++) {
+                    message.addPeriods(sparse.periods()[group]).addTrixels(sparse.trixels()[group]);
+                }
+            }
+        }
+        for (double[] values : block.values()) {
+            ByteBuffer bytes = ByteBuffer.allocate((to - from) * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+            bytes.asDoubleBuffer().put(values, from, to - from);
+            message.addValues(UnsafeByteOperations.unsafeWrap(bytes.array()));
+        }
+        return message.build();
+    }
+
+    private static void encode(Axis axis, LayoutProto.Axis.Builder message) {
+        switch (axis) {
+            case Axis.Time time ->
+                message.getTimeBuilder().setCalendar(time.calendar().name()).addAllStarts(Longs.asList(time.starts()));
+            case Axis.Cycle cycle ->
+                message.getCycleBuilder()
+                        .setName(cycle.name())
+                        .setFirst(cycle.first())
+                        .setLength(cycle.length());
+            case Axis.Latitude latitude ->
+                message.getLatitudeBuilder().addAllValues(Doubles.asList(latitude.degrees()));
+            case Axis.Longitude longitude ->
+                message.getLongitudeBuilder().addAllValues(Doubles.asList(longitude.degrees()));
+            case Axis.Regions regions -> message.getRegionsBuilder().addAllNames(regions.names());
+            case Axis.Trixels trixels -> message.setTrixelLevel(trixels.level());
+        }
+    }
+
+    private static Axis decode(LayoutProto.Axis axis) {
+        return switch (axis.getKindCase()) {
+            case TIME ->
+                new Axis.Time(
+                        Calendar.valueOf(axis.getTime().getCalendar()),
+                        Longs.toArray(axis.getTime().getStartsList()));
+            case CYCLE ->
+                new Axis.Cycle(
+                        axis.getCycle().getName(),
+                        axis.getCycle().getFirst(),
+                        axis.getCycle().getLength());
+            case LATITUDE ->
+                new Axis.Latitude(Doubles.toArray(axis.getLatitude().getValuesList()));
+            case LONGITUDE ->
+                new Axis.Longitude(Doubles.toArray(axis.getLongitude().getValuesList()));
+            case REGIONS -> new Axis.Regions(List.copyOf(axis.getRegions().getNamesList()));
+            case TRIXEL_LEVEL -> new Axis.Trixels(axis.getTrixelLevel());
+            case KIND_NOT_SET -> throw new IllegalArgumentException("The result has an axis of an unknown kind");
+        };
+    }
+}

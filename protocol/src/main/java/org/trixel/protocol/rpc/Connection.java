@@ -1,0 +1,179 @@
+package org.trixel.protocol.rpc;
+
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ChannelCredentials;
+import io.grpc.ClientCall;
+import io.grpc.Grpc;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.Pong;
+
+/**
+ * Blocking calls to one node. Calls have no deadline, since work may take any time. Instead a quiet call pings the
+ * node, and fails if that goes unanswered: a frozen node is noticed in seconds, and an idle federation sends nothing.
+ */
+public final class Connection implements AutoCloseable {
+    public static final int LARGEST_MESSAGE_BYTES = 64 << 20;
+    public static final int LARGEST_HEADERS_BYTES = 64 << 10;
+
+    private static final Duration QUIET = Duration.ofMillis(500);
+    private static final Duration PING_DEADLINE = Duration.ofMillis(2500);
+
+    private final String node;
+    private final ManagedChannel calls;
+    /** Pings have their own socket, so that they do not queue behind megabytes on a slow link. */
+    private final ManagedChannel pings;
+
+    private final Runnable onDoubt;
+
+    private volatile long lastHeardNanos = System.nanoTime() - PING_DEADLINE.toNanos();
+    private @Nullable CompletableFuture<Pong> ping;
+
+    /** @param onDoubt told when the node is slow to answer a ping, before it is given up on */
+    public Connection(String node, String host, int port, ChannelCredentials credentials, Runnable onDoubt) {
+        this.node = node;
+        this.onDoubt = onDoubt;
+        calls = open(host, port, credentials);
+        pings = open(host, port, credentials);
+    }
+
+    private static ManagedChannel open(String host, int port, ChannelCredentials credentials) {
+        return Grpc.newChannelBuilderForAddress(host, port, credentials)
+                .maxInboundMessageSize(LARGEST_MESSAGE_BYTES)
+                .maxInboundMetadataSize(LARGEST_HEADERS_BYTES)
+                .keepAliveTime(15, TimeUnit.SECONDS)
+                .keepAliveTimeout(45, TimeUnit.SECONDS)
+                .idleTimeout(10, TimeUnit.MINUTES)
+                .proxyDetector(address -> null)
+                .disableRetry()
+                .build();
+    }
+
+    /** For services that bring their own deadlines. */
+    public Channel channel() {
+        return calls;
+    }
+
+    /**
+     * Hands each reply to {@code replies} on this thread, which sets the sender's pace. If this throws, or the thread
+     * is interrupted, the call is cancelled at the other end too.
+     */
+    public <Q, R> void stream(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        Exchange<Q, R> exchange = new Exchange<>(calls, method, CallOptions.DEFAULT, request);
+        try {
+            exchange.drain(replies, new Watch());
+        } finally {
+            exchange.call.cancel("The caller is done", null);
+        }
+    }
+
+    /** Shares a ping that is under way. Fails with a {@link TrixelException} within a few seconds. */
+    public synchronized CompletableFuture<Pong> ping() {
+        if (ping == null || ping.isDone()) {
+            CompletableFuture<Pong> answer = new CompletableFuture<>();
+            ping = answer;
+            Thread.startVirtualThread(() -> sendPing(answer));
+        }
+        return ping;
+    }
+
+    private void sendPing(CompletableFuture<Pong> answer) {
+        CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(PING_DEADLINE.toMillis(), TimeUnit.MILLISECONDS);
+        try {
+            new Exchange<>(pings, ClientsGrpc.getPingMethod(), options, Empty.getDefaultInstance())
+                    .drain(answer::complete, onDoubt);
+        } catch (RuntimeException e) {
+            answer.completeExceptionally(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        calls.shutdownNow();
+        pings.shutdownNow();
+    }
+
+    /** Runs each time a call has been quiet for a while. */
+    private final class Watch implements Runnable {
+        private @Nullable CompletableFuture<Pong> asked;
+
+        @Override
+        public void run() {
+            long silentNanos = System.nanoTime() - lastHeardNanos;
+            if (silentNanos < QUIET.toNanos()) {
+                return;
+            }
+            if (asked != null && asked.isCompletedExceptionally() && silentNanos > PING_DEADLINE.toNanos()) {
+                throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s has stopped answering.", node);
+            }
+            asked = ping();
+        }
+    }
+
+    /** One call, whose events are passed from gRPC's threads to the caller's. */
+    private final class Exchange<Q, R> extends ClientCall.Listener<R> {
+        private sealed interface Event<R> {}
+
+        private record Reply<R>(R message) implements Event<R> {}
+
+        private record Closed<R>(Status status, Metadata trailers) implements Event<R> {}
+
+        private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
+        private final ClientCall<Q, R> call;
+
+        Exchange(ManagedChannel channel, MethodDescriptor<Q, R> method, CallOptions options, Q request) {
+            // Callers pace their own retries. gRPC's backoff would go on refusing for minutes after a node is back.
+            if (channel.getState(false) == io.grpc.ConnectivityState.TRANSIENT_FAILURE) {
+                channel.enterIdle();
+            }
+            call = channel.newCall(method, options);
+            call.start(this, new Metadata());
+            call.request(2);
+            call.sendMessage(request);
+            call.halfClose();
+        }
+
+        @Override
+        public void onMessage(R message) {
+            lastHeardNanos = System.nanoTime();
+            events.add(new Reply<>(message));
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            events.add(new Closed<>(status, trailers));
+        }
+
+        void drain(Consumer<R> replies, Runnable whenQuiet) {
+            while (true) {
+                switch (Waits.poll(events, QUIET)) {
+                    case null -> whenQuiet.run();
+                    case Reply<R>(R message) -> {
+                        replies.accept(message);
+                        call.request(1);
+                    }
+                    case Closed<R>(Status status, Metadata trailers) -> {
+                        if (status.isOk()) {
+                            return;
+                        }
+                        throw Failures.decode(node, status, trailers);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package org.trixel.protocol.rpc;
+
+import java.util.Collection;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.trixel.model.error.TrixelException;
+
+/**
+ * Work that runs side by side on virtual threads and ends together: the first failure is thrown to the owner, and
+ * closing interrupts what still runs. Only the owning thread may call it.
+ */
+public final class Crew implements AutoCloseable {
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorCompletionService<Boolean> finished = new ExecutorCompletionService<>(threads);
+    private final int width;
+    private int running;
+
+    /** @param width how many tasks may run at once */
+    public Crew(int width) {
+        this.width = width;
+    }
+
+    /** Runs the action for all items at once, and waits for them. */
+    public static <T> void forEach(Collection<T> items, Consumer<T> action) {
+        try (Crew crew = new Crew(Integer.MAX_VALUE)) {
+            items.forEach(item -> crew.start(() -> action.accept(item)));
+            crew.awaitAll();
+        }
+    }
+
+    /** Waits for room first. */
+    public void start(Runnable task) {
+        if (running == width) {
+            awaitOne();
+        }
+        var _ = finished.submit(task, true);
+        running++;
+    }
+
+    public void awaitAll() {
+        while (running > 0) {
+            awaitOne();
+        }
+    }
+
+    private void awaitOne() {
+        try {
+            Future<Boolean> task = finished.take();
+            running--;
+            Waits.join(task);
+        } catch (InterruptedException e) {
+            throw TrixelException.interrupted();
+        }
+    }
+
+    /** Returns when no task runs any more. */
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        threads.close();
+    }
+}

@@ -1,0 +1,126 @@
+package org.trixel.protocol.security;
+
+import com.google.common.net.InetAddresses;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Date;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
+
+/** A federation's own certificate authority. Its key lives only in this object: nodes never see it. */
+public final class Authority {
+    private static final X500Name NAME = commonName("Trixel federation");
+    private static final Duration VALIDITY = Duration.ofDays(3650);
+    /** Certificates start this far back, so that a node whose clock is behind accepts them. */
+    private static final Duration CLOCK_SLACK = Duration.ofDays(365);
+
+    private final KeyPair keys = newKeys();
+    private final byte[] certificate = sign(
+            NAME,
+            keys.getPublic(),
+            builder -> builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
+
+    public Token newToken() {
+        return Token.random(PinnedTrust.fingerprint(certificate));
+    }
+
+    /**
+     * Writes a node's credentials into a folder.
+     *
+     * @param hosts every name or address by which clients and peers reach the node
+     */
+    public Credentials issue(String node, Collection<String> hosts, Path folder) throws IOException {
+        GeneralName[] names = hosts.stream()
+                .distinct()
+                .map(host -> new GeneralName(
+                        InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+                .toArray(GeneralName[]::new);
+        KeyPair nodeKeys = newKeys();
+        byte[] nodeCertificate = sign(
+                commonName(node),
+                nodeKeys.getPublic(),
+                builder -> builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                        .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names)));
+
+        Credentials files = new Credentials(
+                folder.resolve("authority.pem"), folder.resolve(node + ".pem"), folder.resolve(node + ".key"));
+        Files.createDirectories(folder);
+        Files.writeString(files.authority(), pem("CERTIFICATE", certificate));
+        Files.writeString(files.certificate(), pem("CERTIFICATE", nodeCertificate) + pem("CERTIFICATE", certificate));
+        Files.deleteIfExists(files.key());
+        Files.createFile(
+                files.key(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(files.key(), pem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()));
+        return files;
+    }
+
+    private interface Extensions {
+        void addTo(X509v3CertificateBuilder builder) throws IOException;
+    }
+
+    private byte[] sign(X500Name subject, PublicKey key, Extensions extensions) {
+        Instant now = Instant.now();
+        X509v3CertificateBuilder builder = new JcaX509v3CertificateBuilder(
+                NAME,
+                new BigInteger(127, new SecureRandom()),
+                Date.from(now.minus(CLOCK_SLACK)),
+                Date.from(now.plus(VALIDITY)),
+                subject,
+                key);
+        try {
+            extensions.addTo(builder);
+            return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()))
+                    .getEncoded();
+        } catch (IOException | OperatorCreationException e) {
+            throw new IllegalStateException("Cannot sign a certificate for " + subject, e);
+        }
+    }
+
+    private static KeyPair newKeys() {
+        try {
+            KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+            generator.initialize(new ECGenParameterSpec("secp256r1"));
+            return generator.generateKeyPair();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("This JDK cannot make P-256 keys", e);
+        }
+    }
+
+    private static X500Name commonName(String name) {
+        return new X500NameBuilder().addRDN(BCStyle.CN, name).build();
+    }
+
+    private static String pem(String type, byte[] content) throws IOException {
+        StringWriter text = new StringWriter();
+        try (PemWriter writer = new PemWriter(text)) {
+            writer.writeObject(new PemObject(type, content));
+        }
+        return text.toString();
+    }
+}

@@ -1,0 +1,50 @@
+package org.trixel.protocol.security;
+
+import io.grpc.CallCredentials;
+import io.grpc.ChannelCredentials;
+import io.grpc.CompositeChannelCredentials;
+import io.grpc.Metadata;
+import io.grpc.ServerCredentials;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.TlsServerCredentials;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+
+/** How each party proves who it is. There is no plain-text mode. */
+public final class Tls {
+    public static final Metadata.Key<String> AUTHORIZATION =
+            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+    public static final String BEARER = "Bearer ";
+
+    private Tls() {}
+
+    /** Clients and peers share a port, so a certificate is optional here and demanded for each peer's call. */
+    public static ServerCredentials forServer(Credentials node) throws IOException {
+        return TlsServerCredentials.newBuilder()
+                .keyManager(node.certificate().toFile(), node.key().toFile())
+                .trustManager(node.authority().toFile())
+                .clientAuth(TlsServerCredentials.ClientAuth.OPTIONAL)
+                .build();
+    }
+
+    public static ChannelCredentials forPeer(Credentials node) throws IOException {
+        return TlsChannelCredentials.newBuilder()
+                .keyManager(node.certificate().toFile(), node.key().toFile())
+                .trustManager(node.authority().toFile())
+                .build();
+    }
+
+    public static ChannelCredentials forClient(Token token) {
+        ChannelCredentials tls = TlsChannelCredentials.newBuilder()
+                .trustManager(new PinnedTrust(token.authority()))
+                .build();
+        return CompositeChannelCredentials.create(tls, new CallCredentials() {
+            @Override
+            public void applyRequestMetadata(RequestInfo request, Executor executor, MetadataApplier applier) {
+                Metadata headers = new Metadata();
+                headers.put(AUTHORIZATION, BEARER + token.text());
+                applier.apply(headers);
+            }
+        });
+    }
+}
