@@ -1,0 +1,184 @@
+package org.trixel.compute;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.trixel.compute.eval.Entries;
+import org.trixel.compute.quantile.Question;
+import org.trixel.compute.quantile.Selection;
+import org.trixel.compute.quantile.Window;
+import org.trixel.compute.state.GroupTable;
+import org.trixel.compute.state.Moments;
+import org.trixel.compute.state.StatePlan;
+import org.trixel.compute.state.Tally;
+import org.trixel.compute.wire.WireReader;
+import org.trixel.job.Job;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.group.Chunk;
+import org.trixel.model.result.ResultBlock;
+
+/**
+ * Merges the partials of one chunk, in any order, and finishes its groups. Used by one thread at a time:
+ *
+ * <pre>{@code
+ * do {
+ *     byte[] question = merge.question();
+ *     // Have every tile of the chunk scanned with that question, and add partials that cover each exactly once.
+ * } while (merge.nextPass());
+ * ResultBlock block = merge.finish();
+ * }</pre>
+ *
+ * Only quantiles need more than one pass. If any method throws, the merge must be discarded.
+ */
+public final class ChunkMerge {
+    private static final int TABLE_BYTES_PER_GROUP = 48;
+
+    private final Job job;
+    private final Chunk chunk;
+    private final StatePlan plan;
+    private final Map<Expression, Moments> moments;
+    private final List<Selection> selections;
+    private final Tally tally;
+    /** Only for a sparse chunk. In a dense one, a group's slot is its key. */
+    private final GroupTable sparseGroups;
+
+    private Question question = Question.FIRST;
+
+    public ChunkMerge(Job job, Chunk chunk) {
+        this.job = job;
+        this.chunk = chunk;
+        plan = new StatePlan(job.aggregates());
+        moments = plan.newMoments();
+        selections = plan.quantiles().stream()
+                .map(quantile -> new Selection(quantile.q()))
+                .toList();
+        tally = new Tally(job.joins().size());
+        sparseGroups = new GroupTable(chunk, this::grow);
+        if (!chunk.isSparse()) {
+            grow(GroupTable.mostGroups(chunk));
+        }
+    }
+
+    /** The memory of a merge and its block. Sums of values that span over 2^100 can take more: up to 1 kB each. */
+    public static long bytesNeeded(Job job, Chunk chunk) {
+        StatePlan plan = new StatePlan(job.aggregates());
+        int groups = GroupTable.mostGroups(chunk);
+        long bytesPerGroup = plan.momentBytesPerGroup()
+                + (long) Double.BYTES * job.entries().size()
+                + (chunk.isSparse() ? TABLE_BYTES_PER_GROUP : 0);
+        return groups * bytesPerGroup
+                + Question.bytesNeeded(groups, plan.quantiles().size());
+    }
+
+    private void grow(int capacity) {
+        moments.values().forEach(state -> state.grow(capacity));
+        selections.forEach(selection -> selection.grow(capacity));
+    }
+
+    /** What the scans of this pass must be given. Empty in the first pass. */
+    public byte[] question() {
+        return question.toBytes();
+    }
+
+    public void add(Partial partial) {
+        add(partial.bytes());
+    }
+
+    /** Takes the bytes of a {@link Partial} of this pass. Throws {@link TooManyGroups} if the chunk must be halved. */
+    public void add(byte[] partial) {
+        WireReader in = new WireReader(partial);
+        in.require(in.readUnsigned() == question.pass());
+        // Later passes scan the same cells again.
+        (question.isFirst() ? tally : new Tally(job.joins().size())).merge(in);
+        Moments[] merged = question.isFirst() ? moments.values().toArray(Moments[]::new) : new Moments[0];
+        int bucketLimit = question.bucketLimit(GroupTable.mostGroups(chunk), selections.size());
+        long groupCount = chunk.groupCount();
+        long key = 0;
+        while (!in.isAtEnd()) {
+            key += in.readSigned();
+            in.require(key >= 0 && key < groupCount);
+            int slot = chunk.isSparse() ? sparseGroups.add(key) : (int) key;
+            for (Moments state : merged) {
+                state.merge(slot, in);
+            }
+            for (Selection selection : selections) {
+                selection.merge(slot, in, bucketLimit);
+            }
+        }
+    }
+
+    /** Ends a pass, and says whether another is needed. */
+    public boolean nextPass() {
+        if (selections.isEmpty()) {
+            return false;
+        }
+        selections.forEach(Selection::narrow);
+        int[] open = IntStream.range(0, slotCount())
+                .filter(slot -> selections.stream().anyMatch(selection -> selection.window(slot) != null))
+                .toArray();
+        Window[][] windows = selections.stream()
+                .map(selection ->
+                        Arrays.stream(open).mapToObj(selection::window).toArray(Window[]::new))
+                .toArray(Window[][]::new);
+        question = new Question(
+                question.pass() + 1, Arrays.stream(open).mapToLong(this::keyOf).toArray(), windows);
+        return open.length > 0;
+    }
+
+    /** Only after {@link #nextPass} has returned false. A sparse block has the groups with any value, in order. */
+    public ResultBlock finish() {
+        checkState(selections.isEmpty() || (!question.isFirst() && question.keys().length == 0), "Quantiles are open");
+        if (!chunk.isSparse()) {
+            return new ResultBlock.Dense(
+                    chunk.firstGroup(),
+                    entriesOf(IntStream.range(0, slotCount()).toArray()));
+        }
+        long[] keys =
+                IntStream.range(0, slotCount()).mapToLong(this::keyOf).sorted().toArray();
+        return new ResultBlock.Sparse(
+                Arrays.stream(keys)
+                        .mapToInt(key -> chunk.firstPeriod() + (int) (key / chunk.spaceCount()))
+                        .toArray(),
+                Arrays.stream(keys)
+                        .map(key -> chunk.firstSpace() + key % chunk.spaceCount())
+                        .toArray(),
+                entriesOf(Arrays.stream(keys).mapToInt(sparseGroups::find).toArray()));
+    }
+
+    private double[][] entriesOf(int[] slots) {
+        List<IntToDoubleFunction> selected = selections.stream()
+                .<IntToDoubleFunction>map(selection -> selection::answer)
+                .toList();
+        List<IntToDoubleFunction> aggregates = job.aggregates().stream()
+                .map(aggregate -> plan.finisher(aggregate, moments, selected))
+                .toList();
+        return Entries.evaluate(job.entries(), aggregates, slots);
+    }
+
+    private int slotCount() {
+        return chunk.isSparse() ? sparseGroups.size() : GroupTable.mostGroups(chunk);
+    }
+
+    private long keyOf(int slot) {
+        return chunk.isSparse() ? sparseGroups.key(slot) : slot;
+    }
+
+    /** The chunk's driving cells. */
+    public long cellsScanned() {
+        return tally.cellsScanned();
+    }
+
+    /** For every alias, in the job's order, how many of the chunk's driving cells had no partner. */
+    public Map<String, Long> unmatched() {
+        Map<String, Long> unmatched = new LinkedHashMap<>();
+        for (int join = 0; join < job.joins().size(); join++) {
+            unmatched.put(job.joins().get(join).alias(), tally.unmatched(join));
+        }
+        return unmatched;
+    }
+}

@@ -1,0 +1,53 @@
+package org.trixel.compute;
+
+import java.util.function.BiFunction;
+import org.trixel.compute.grid.GridScanner;
+import org.trixel.compute.scan.PlainScanner;
+import org.trixel.compute.scan.ScanState;
+import org.trixel.compute.scan.TileScanner;
+import org.trixel.job.Job;
+import org.trixel.job.group.Chunk;
+import org.trixel.model.error.ErrorCode;
+
+/**
+ * Scans tiles for one pass over one chunk. Its memory follows the groups that it has met, not the chunk's size. Used
+ * by one thread at a time.
+ */
+public final class ChunkScan {
+    private final ScanState state;
+    private final TileScanner scanner;
+
+    /**
+     * @param question from {@link ChunkMerge#question}
+     * @param mayShareValues whether partials may hold cell values, which is so only if the merger is at this site
+     */
+    public ChunkScan(Job job, Chunk chunk, byte[] question, boolean mayShareValues) {
+        this(
+                job,
+                new ScanState(job, chunk, question, mayShareValues),
+                GridScanner.canScan(job) ? GridScanner::new : PlainScanner::new);
+    }
+
+    ChunkScan(Job job, ScanState state, BiFunction<Job, ScanState, TileScanner> scanners) {
+        this.state = state;
+        this.scanner = scanners.apply(job, state);
+    }
+
+    /**
+     * Adds a tile's cells. Throws {@link TooManyGroups} if the chunk must be halved, and {@link ErrorCode#CANCELLED}
+     * soon after the thread is interrupted. After any exception the scan must be discarded.
+     */
+    public void add(TileInput tile) {
+        scanner.scan(tile);
+    }
+
+    /** The size of what {@link #drain} would free. */
+    public long bytesHeld() {
+        return state.bytesHeld();
+    }
+
+    /** Returns the state of the tiles added since the last call, and forgets it. */
+    public Partial drain() {
+        return state.drain();
+    }
+}

@@ -1,0 +1,181 @@
+package org.trixel.compute.cell;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.TileInput;
+import org.trixel.compute.eval.LayerTest;
+import org.trixel.compute.state.LongIndex;
+import org.trixel.job.join.Join;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.Tile;
+import org.trixel.storage.piece.GridPatch;
+import org.trixel.storage.piece.Layer;
+import org.trixel.storage.piece.Patch;
+
+/**
+ * What a tile has of a partner's grid, addressed by <i>block</i> and step. A block is the rectangle that a {@link
+ * GridPatch} lies in, and a cell's <i>offset</i> is its place in that rectangle. Several patches, owned and halo, may
+ * share a block at one step. Many driving patches look into the same block, so recent work is kept, in bounded memory.
+ */
+public final class PartnerGrid {
+    public static final int NO_STEP = PartnerSteps.NONE;
+
+    /** Marks an offset for which the tile has no cell. No value is infinite. */
+    private static final double ABSENT = Double.POSITIVE_INFINITY;
+
+    private static final long CACHE_BYTES = 8 << 20;
+    private static final long TESTED_BYTES = 640;
+    private static final int NEARBY = 64;
+
+    /** One step of one patch, and the next that lies in the same block at the same time. */
+    private record Part(GridPatch patch, int step, @Nullable Part next) {}
+
+    private record LayerKey(GridPatch patch, int layer) {}
+
+    private record BlockKey(int block, int step, int layer) {}
+
+    private record TestKey(int block, int step, LayerTest test) {}
+
+    /** Row bitmaps of a block at one step: the cells that the tile has, and those of them that passed a test. */
+    record Tested(long[] present, long[] passed) {}
+
+    private final Join join;
+    private final Tile tile;
+    private final PartnerSteps steps;
+    private final LongIndex blocks = new LongIndex();
+    /** By the block's number in {@link #blocks}, and by step. */
+    private final List<@Nullable Part[]> parts = new ArrayList<>();
+
+    private final RecentValues<LayerKey, Layer> layers = new RecentValues<>(
+            CACHE_BYTES, (key, _) -> 256 + (long) Float.BYTES * key.patch.cellCount() * key.patch.stepCount());
+    private final RecentValues<BlockKey, double[]> values =
+            new RecentValues<>(CACHE_BYTES, (_, block) -> (long) Double.BYTES * block.length);
+    private final RecentValues<TestKey, Tested> tests = new RecentValues<>(CACHE_BYTES / 2, (_, _) -> TESTED_BYTES);
+    /** In front of {@link #values}, since neighbouring cells alternate between a few blocks and steps. */
+    private final BlockKey[] nearbyKeys = new BlockKey[NEARBY];
+
+    private final double[][] nearbyValues = new double[NEARBY][];
+    private final long[] passed = new long[GridPatch.ROWS];
+    private final double[] decoded = new double[Patch.MAX_CELLS];
+
+    public PartnerGrid(Join join, TileInput input) {
+        this.join = join;
+        this.tile = input.tile();
+        List<Patch> patches = input.partners().getOrDefault(join.alias(), List.of());
+        steps = new PartnerSteps(join.eligibility(), patches);
+        patches.forEach(patch -> index((GridPatch) patch));
+    }
+
+    private void index(GridPatch patch) {
+        int number = blocks.add(blockOf(gridOf(join), patch.firstRow(), patch.firstColumn()));
+        if (number == parts.size()) {
+            parts.add(new Part[steps.count()]);
+        }
+        Part[] byStep = parts.get(number);
+        for (int step = 0; step < patch.stepCount(); step++) {
+            int at = steps.numberOf(patch.unit(step));
+            byStep[at] = new Part(patch, step, byStep[at]);
+        }
+    }
+
+    static RectilinearGrid gridOf(Join join) {
+        return (RectilinearGrid) join.dataset().schema().geometry();
+    }
+
+    static int blockOf(RectilinearGrid grid, int row, int column) {
+        return row / GridPatch.ROWS * Math.ceilDiv(grid.columns(), GridPatch.COLUMNS) + column / GridPatch.COLUMNS;
+    }
+
+    static int offsetOf(int row, int column) {
+        return row % GridPatch.ROWS * GridPatch.COLUMNS + column % GridPatch.COLUMNS;
+    }
+
+    /** The step that a driving time is matched with, or {@link #NO_STEP}. */
+    public int stepAt(long time) {
+        return steps.closestTo(time);
+    }
+
+    /** By offset. Each value that is used must go through {@link #present}. */
+    double[] values(int block, int step, int layer) {
+        int place = block + 5 * step + 23 * layer & NEARBY - 1;
+        BlockKey key = nearbyKeys[place];
+        if (key == null || key.block != block || key.step != step || key.layer != layer) {
+            key = new BlockKey(block, step, layer);
+            nearbyValues[place] = values.get(key, this::decode);
+            nearbyKeys[place] = key;
+        }
+        return nearbyValues[place];
+    }
+
+    double present(double value) {
+        if (value == ABSENT) {
+            throw haloIsIncomplete();
+        }
+        return value;
+    }
+
+    Tested tested(int block, int step, LayerTest test) {
+        return tests.get(new TestKey(block, step, test), this::test);
+    }
+
+    private Tested test(TestKey key) {
+        Tested tested = new Tested(new long[GridPatch.ROWS], new long[GridPatch.ROWS]);
+        for (Part part = firstPart(key.block, key.step); part != null; part = part.next) {
+            Arrays.fill(passed, -1);
+            key.test.narrow(layerOf(part, key.test.layer()), part.step, passed);
+            for (int row = 0; row < GridPatch.ROWS; row++) {
+                long cells = part.patch.rowMask(row);
+                tested.present[row] |= cells;
+                tested.passed[row] |= cells & passed[row];
+            }
+        }
+        return tested;
+    }
+
+    private double[] decode(BlockKey key) {
+        double[] block = new double[Patch.MAX_CELLS];
+        Part first = firstPart(key.block, key.step);
+        if (first != null && first.patch.cellCount() == Patch.MAX_CELLS) {
+            layerOf(first, key.layer).decode(first.step, block);
+            return block;
+        }
+        Arrays.fill(block, ABSENT);
+        for (Part part = first; part != null; part = part.next) {
+            layerOf(part, key.layer).decode(part.step, decoded);
+            spread(part.patch, block);
+        }
+        return block;
+    }
+
+    private void spread(GridPatch patch, double[] block) {
+        int cell = 0;
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            for (long bits = patch.rowMask(row); bits != 0; bits &= bits - 1) {
+                block[row * GridPatch.COLUMNS + Long.numberOfTrailingZeros(bits)] = decoded[cell++];
+            }
+        }
+    }
+
+    private @Nullable Part firstPart(int block, int step) {
+        int number = blocks.find(block);
+        return number == LongIndex.ABSENT ? null : parts.get(number)[step];
+    }
+
+    private Layer layerOf(Part part, int layer) {
+        return layers.get(new LayerKey(part.patch, layer), key -> key.patch.layer(key.layer));
+    }
+
+    /** A step covers its whole grid, so a hole is a fault in what the tile was given, and never a missing partner. */
+    TrixelException haloIsIncomplete() {
+        return new TrixelException(
+                ErrorCode.INTERNAL,
+                "%s lacks cells of dataset '%s' that its halo should hold, so join '%s' has no exact answer.",
+                tile,
+                join.dataset().name(),
+                join.alias());
+    }
+}

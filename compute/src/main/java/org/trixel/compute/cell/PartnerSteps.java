@@ -1,0 +1,70 @@
+package org.trixel.compute.cell;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.trixel.compute.state.LongIndex;
+import org.trixel.job.join.Eligibility;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.time.TimeRange;
+import org.trixel.storage.piece.Patch;
+
+/** The steps of a partner grid that a tile has, numbered in order of time, and the choice among them. */
+final class PartnerSteps {
+    static final int NONE = -1;
+
+    private final Eligibility eligibility;
+    private final long[] times;
+    private final TimeRange[] bounds;
+
+    PartnerSteps(Eligibility eligibility, List<Patch> patches) {
+        this.eligibility = eligibility;
+        LongIndex seen = new LongIndex();
+        List<Unit.Step> steps = new ArrayList<>();
+        for (Patch patch : patches) {
+            for (int step = 0; step < patch.stepCount(); step++) {
+                Unit.Step unit = (Unit.Step) patch.unit(step);
+                if (seen.add(unit.time()) == steps.size()) {
+                    steps.add(unit);
+                }
+            }
+        }
+        steps.sort(Comparator.comparingLong(Unit.Step::time));
+        times = steps.stream().mapToLong(Unit.Step::time).toArray();
+        bounds = steps.stream().map(Unit.Step::bounds).toArray(TimeRange[]::new);
+    }
+
+    int count() {
+        return times.length;
+    }
+
+    int numberOf(Unit unit) {
+        return Arrays.binarySearch(times, ((Unit.Step) unit).time());
+    }
+
+    /** The closest eligible step, the earlier of two, or {@link #NONE}. */
+    int closestTo(long time) {
+        int found = Arrays.binarySearch(times, time);
+        int next = found >= 0 ? found + 1 : -found - 1;
+        int before = firstEligible(time, next - 1, -1);
+        int after = firstEligible(time, next, 1);
+        if (before == NONE || after == NONE) {
+            return Math.max(before, after);
+        }
+        return time - times[before] <= times[after] - time ? before : after;
+    }
+
+    private int firstEligible(long time, int from, int direction) {
+        for (int step = from; step >= 0 && step < times.length; step += direction) {
+            if (eligibility.admits(time, times[step], bounds[step])) {
+                return step;
+            }
+            // Only bounds can admit a step that lies beyond one that they refuse.
+            if (!(eligibility instanceof Eligibility.Bounds)) {
+                break;
+            }
+        }
+        return NONE;
+    }
+}

@@ -1,0 +1,50 @@
+package org.trixel.compute.grid;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.trixel.compute.eval.Dependencies;
+import org.trixel.compute.eval.Program;
+import org.trixel.compute.scan.Router;
+import org.trixel.compute.scan.ScanState;
+import org.trixel.job.expression.Expression;
+import org.trixel.storage.piece.Patch;
+
+/** Adds the cells that a grid scan keeps to the states of some of the job's aggregates. */
+interface Collector {
+    /** Takes the cells of a row bitmap. It may hold some back until {@link #flush}. */
+    void add(GridStep at, long[] cells);
+
+    /** Called before the layout or the period changes. */
+    default void flush(GridLayout layout) {}
+
+    /** One for each driver layer that is all that some arguments need besides the position, and one for the rest. */
+    static List<Collector> of(List<ScanState.Target> targets, Router router) {
+        Map<Optional<Expression.Value>, List<ScanState.Target>> byLayer = new LinkedHashMap<>();
+        for (ScanState.Target target : targets) {
+            byLayer.computeIfAbsent(onlyDriverValue(target.argument()), _ -> new ArrayList<>())
+                    .add(target);
+        }
+        List<Collector> collectors = new ArrayList<>();
+        byLayer.forEach((value, served) -> collectors.add(
+                value.isPresent() ? new SparseCollector(value.get(), served, router) : cellByCell(served, router)));
+        return collectors;
+    }
+
+    private static Optional<Expression.Value> onlyDriverValue(Expression argument) {
+        List<Expression.Value> values = Dependencies.of(argument).values();
+        return values.size() == 1 && values.getFirst().join() == Expression.Value.DRIVER
+                ? Optional.of(values.getFirst())
+                : Optional.empty();
+    }
+
+    private static Collector cellByCell(List<ScanState.Target> targets, Router router) {
+        Program program = Program.withPositionalInputs(
+                targets.stream().map(ScanState.Target::argument).toList());
+        List<Router.Feed> feeds = Router.Feed.of(targets, program);
+        int[] listed = new int[Patch.MAX_CELLS];
+        return (at, cells) -> router.add(listed, at.evaluate(program, cells, listed), feeds);
+    }
+}

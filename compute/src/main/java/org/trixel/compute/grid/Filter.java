@@ -1,0 +1,104 @@
+package org.trixel.compute.grid;
+
+import java.util.Arrays;
+import java.util.List;
+import org.trixel.compute.eval.Dependencies;
+import org.trixel.compute.eval.LayerTest;
+import org.trixel.compute.eval.Program;
+import org.trixel.job.expression.BinaryOperator;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.expression.UnaryOperator;
+import org.trixel.storage.piece.GridPatch;
+import org.trixel.storage.piece.Patch;
+
+/**
+ * A condition, tested 64 cells at a time. It is taken apart at {@code and}, {@code or} and {@code not}, until each part
+ * depends on the position alone, on one layer alone, or cannot be split further. Only that last kind needs a value for
+ * every driving cell.
+ */
+interface Filter {
+    /** Clears the cells of a row bitmap for which the condition is false or missing. */
+    void narrow(GridStep at, long[] cells);
+
+    static boolean isEmpty(long[] cells) {
+        long any = 0;
+        for (long word : cells) {
+            any |= word;
+        }
+        return any == 0;
+    }
+
+    static Filter of(Expression condition) {
+        Dependencies dependencies = Dependencies.of(condition);
+        if (dependencies.isConstant() || dependencies.isPositional()) {
+            return (at, cells) -> retain(cells, at.layout().cellsWhere(condition));
+        }
+        if (dependencies.inputs().size() == 1
+                && dependencies.inputs().iterator().next() instanceof Expression.Value value) {
+            LayerTest test = new LayerTest(condition, value);
+            return (at, cells) -> at.narrow(value.join(), test, cells);
+        }
+        return switch (withoutLeadingNot(condition)) {
+            case Expression.Binary(var operator, var x, var y)
+            when operator == BinaryOperator.AND -> both(of(x), of(y));
+            case Expression.Binary(var operator, var x, var y)
+            when operator == BinaryOperator.OR -> either(of(x), of(y));
+            default -> cellByCell(condition);
+        };
+    }
+
+    /** De Morgan's laws hold with missing values too. */
+    private static Expression withoutLeadingNot(Expression condition) {
+        if (!(condition instanceof Expression.Unary(var outer, var inner)) || outer != UnaryOperator.NOT) {
+            return condition;
+        }
+        return switch (withoutLeadingNot(inner)) {
+            case Expression.Binary(var operator, var x, var y)
+            when operator == BinaryOperator.AND -> new Expression.Binary(BinaryOperator.OR, not(x), not(y));
+            case Expression.Binary(var operator, var x, var y)
+            when operator == BinaryOperator.OR -> new Expression.Binary(BinaryOperator.AND, not(x), not(y));
+            default -> condition;
+        };
+    }
+
+    private static Expression not(Expression condition) {
+        return new Expression.Unary(UnaryOperator.NOT, condition);
+    }
+
+    private static Filter both(Filter first, Filter second) {
+        return (at, cells) -> {
+            first.narrow(at, cells);
+            if (!isEmpty(cells)) {
+                second.narrow(at, cells);
+            }
+        };
+    }
+
+    private static Filter either(Filter first, Filter second) {
+        long[] rest = new long[GridPatch.ROWS];
+        return (at, cells) -> {
+            System.arraycopy(cells, 0, rest, 0, rest.length);
+            first.narrow(at, cells);
+            Arrays.setAll(rest, row -> rest[row] & ~cells[row]);
+            if (!isEmpty(rest)) {
+                second.narrow(at, rest);
+                Arrays.setAll(cells, row -> cells[row] | rest[row]);
+            }
+        };
+    }
+
+    private static Filter cellByCell(Expression condition) {
+        Program program = Program.withPositionalInputs(List.of(condition));
+        int[] listed = new int[Patch.MAX_CELLS];
+        return (at, cells) -> {
+            at.evaluate(program, cells, listed);
+            LayerTest.keepTrue(program.output(0), cells, cells);
+        };
+    }
+
+    private static void retain(long[] cells, long[] allowed) {
+        for (int row = 0; row < cells.length; row++) {
+            cells[row] &= allowed[row];
+        }
+    }
+}

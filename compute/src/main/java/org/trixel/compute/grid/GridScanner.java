@@ -1,0 +1,123 @@
+package org.trixel.compute.grid;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.trixel.compute.TileInput;
+import org.trixel.compute.cell.Footprint;
+import org.trixel.compute.cell.PartnerGrid;
+import org.trixel.compute.cell.RecentValues;
+import org.trixel.compute.scan.PeriodFinder;
+import org.trixel.compute.scan.PlainScanner;
+import org.trixel.compute.scan.PositionalValues;
+import org.trixel.compute.scan.Router;
+import org.trixel.compute.scan.ScanState;
+import org.trixel.compute.scan.Scope;
+import org.trixel.compute.scan.TileScanner;
+import org.trixel.job.Job;
+import org.trixel.job.join.Match;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.storage.piece.GridPatch;
+import org.trixel.storage.piece.Patch;
+
+/**
+ * The fast scan, for a rectilinear driver whose joins all match by {@code cell}. It works on row bitmaps: a {@link
+ * Filter} narrows them, and {@link Collector}s add what is left. {@link PlainScanner} is its twin.
+ */
+public final class GridScanner implements TileScanner {
+    private static final long LAYOUT_BYTES = 8 << 20;
+
+    private final Job job;
+    private final ScanState state;
+    private final Scope scope;
+    private final PeriodFinder periods;
+    private final Router router;
+    private final Filter filter;
+    private final List<Collector> collectors;
+    private final GridStep at;
+    private final PositionalValues.Programs positionalPrograms = new PositionalValues.Programs();
+    /** Tiles of the same trixel have the same footprints. */
+    private final RecentValues<Footprint, GridLayout> layouts =
+            new RecentValues<>(LAYOUT_BYTES, (_, layout) -> layout.bytesAllowed());
+
+    private final long[] kept = new long[GridPatch.ROWS];
+    private int period = PeriodFinder.OUTSIDE;
+
+    public static boolean canScan(Job job) {
+        return job.driver().schema().geometry() instanceof RectilinearGrid
+                && job.joins().stream().allMatch(join -> join.match() instanceof Match.Cell);
+    }
+
+    public GridScanner(Job job, ScanState state) {
+        this.job = job;
+        this.state = state;
+        scope = new Scope(state.chunk());
+        periods = new PeriodFinder(state.chunk());
+        router = new Router(state);
+        filter = job.where().map(Filter::of).orElse((_, _) -> {});
+        collectors = Collector.of(state.targets(), router);
+        at = new GridStep(job.joins().size());
+    }
+
+    @Override
+    public void scan(TileInput tile) {
+        Map<Footprint, List<Patch>> stacks = new LinkedHashMap<>();
+        for (Patch patch : scope.patchesOf(tile)) {
+            stacks.computeIfAbsent(new Footprint((GridPatch) patch), _ -> new ArrayList<>())
+                    .add(patch);
+        }
+        if (!stacks.isEmpty()) {
+            List<PartnerGrid> partners = job.joins().stream()
+                    .map(join -> new PartnerGrid(join, tile))
+                    .toList();
+            stacks.forEach((footprint, stack) -> scan(layouts.get(footprint, this::layOut), stack, partners));
+        }
+    }
+
+    private GridLayout layOut(Footprint footprint) {
+        Scope.checkInterrupt();
+        return new GridLayout(job, state.chunk(), footprint, positionalPrograms);
+    }
+
+    /** Patches of one footprint are taken in order of time, so that a period ingested an hour at a time is flushed once. */
+    private void scan(GridLayout layout, List<Patch> stack, List<PartnerGrid> partners) {
+        if (layout.placement().cells().length == 0) {
+            return;
+        }
+        stack.sort(Comparator.comparingLong(patch -> patch.times().start()));
+        for (Patch patch : stack) {
+            Scope.checkInterrupt();
+            at.enter(layout, patch, partners);
+            for (int step = 0; step < patch.stepCount(); step++) {
+                scan(step, patch.time(step, 0));
+            }
+        }
+        changePeriod(PeriodFinder.OUTSIDE);
+    }
+
+    private void scan(int step, long time) {
+        changePeriod(periods.periodOf(time));
+        if (period == PeriodFinder.OUTSIDE) {
+            return;
+        }
+        at.moveTo(step, time);
+        at.count(state.tally());
+        System.arraycopy(at.layout().inChunk(), 0, kept, 0, kept.length);
+        filter.narrow(at, kept);
+        if (!Filter.isEmpty(kept)) {
+            for (Collector collector : collectors) {
+                collector.add(at, kept);
+            }
+        }
+    }
+
+    private void changePeriod(int next) {
+        if (next != period) {
+            collectors.forEach(collector -> collector.flush(at.layout()));
+            router.enter(at.layout().placement(), next);
+            period = next;
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package org.trixel.compute.scan;
+
+import org.trixel.job.group.Chunk;
+import org.trixel.job.group.TimeGroups;
+import org.trixel.model.time.TimeRange;
+
+/** Finds the periods of times that mostly come in runs, without doing calendar arithmetic for each. */
+public final class PeriodFinder {
+    public static final int OUTSIDE = -1;
+
+    private final Chunk chunk;
+    private final TimeGroups groups;
+    private TimeRange stretch = new TimeRange(0, 0);
+    private int period;
+
+    public PeriodFinder(Chunk chunk) {
+        this.chunk = chunk;
+        this.groups = chunk.grouping().time();
+    }
+
+    /** {@link #OUTSIDE} if the time is not the chunk's. */
+    public int periodOf(long time) {
+        if (!groups.range().contains(time)) {
+            return OUTSIDE;
+        }
+        if (!stretch.contains(time)) {
+            stretch = groups.stretchAround(time);
+            period = chunk.periodOf(time);
+        }
+        return period;
+    }
+}

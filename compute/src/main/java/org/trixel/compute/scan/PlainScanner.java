@@ -1,0 +1,164 @@
+package org.trixel.compute.scan;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.TileInput;
+import org.trixel.compute.cell.CellMatcher;
+import org.trixel.compute.eval.Program;
+import org.trixel.compute.match.Matcher;
+import org.trixel.job.Job;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.storage.piece.Patch;
+
+/**
+ * Scans any job on any geometry, in the plainest way: for each step of each patch it lists the cells in the chunk,
+ * finds their partners, evaluates {@code where} for them all, and adds the values of those that it keeps.
+ */
+public final class PlainScanner implements TileScanner {
+    private final Job job;
+    private final ScanState state;
+    private final Scope scope;
+    private final PeriodFinder periods;
+    private final Router router;
+    private final @Nullable Program where;
+    private final Program arguments;
+    private final List<Router.Feed> feeds;
+    private final PositionalValues.Programs positionalPrograms = new PositionalValues.Programs();
+    private final DriverLayers layers = new DriverLayers();
+    private final int[][] layersOfJoin;
+    /** By join, by that join's layer, and by place in the list of cells. */
+    private final double[][][] partnerValues;
+
+    private final int[] everyPlace = IntStream.range(0, Patch.MAX_CELLS).toArray();
+    private final int[] keptPlaces = new int[Patch.MAX_CELLS];
+    private final int[] keptCells = new int[Patch.MAX_CELLS];
+
+    /** What is the same at every step of a patch. */
+    private record Prepared(Placement placement, PositionalValues positional, List<Matcher.Partners> partners) {}
+
+    public PlainScanner(Job job, ScanState state) {
+        this.job = job;
+        this.state = state;
+        scope = new Scope(state.chunk());
+        periods = new PeriodFinder(state.chunk());
+        router = new Router(state);
+        where = job.where()
+                .map(condition -> Program.withPositionalInputs(List.of(condition)))
+                .orElse(null);
+        arguments = Program.withPositionalInputs(
+                state.targets().stream().map(ScanState.Target::argument).toList());
+        feeds = Router.Feed.of(state.targets(), arguments);
+        layersOfJoin = job.joins().stream().map(Join::layers).toArray(int[][]::new);
+        partnerValues = Arrays.stream(layersOfJoin)
+                .map(used -> new double[used.length][Patch.MAX_CELLS])
+                .toArray(double[][][]::new);
+    }
+
+    @Override
+    public void scan(TileInput tile) {
+        Supplier<List<Matcher>> matchers = com.google.common.base.Suppliers.memoize(
+                () -> job.joins().stream().map(join -> matcherOf(join, tile)).toList());
+        for (Patch patch : scope.patchesOf(tile)) {
+            Scope.checkInterrupt();
+            Centres centres = Centres.of(patch);
+            Placement placement = Placement.of(state.chunk(), centres);
+            if (placement.cells().length > 0) {
+                layers.enter(patch);
+                scan(
+                        patch,
+                        new Prepared(
+                                placement,
+                                new PositionalValues(positionalPrograms, () -> centres),
+                                matchers.get().stream()
+                                        .map(matcher -> matcher.partnersOf(patch))
+                                        .toList()));
+            }
+        }
+    }
+
+    private Matcher matcherOf(Join join, TileInput tile) {
+        if (join.match() instanceof Match.Cell) {
+            return new CellMatcher(job, join, tile);
+        }
+        throw new UnsupportedOperationException("No matcher for " + join.match());
+    }
+
+    private void scan(Patch patch, Prepared prepared) {
+        int[] cells = prepared.placement().cells();
+        if (job.driver().schema().geometry() instanceof Geometry.Swath) {
+            byPeriod(patch, cells)
+                    .forEach((period, inPeriod) ->
+                            scan(prepared, 0, period, inPeriod.build().toArray()));
+            return;
+        }
+        for (int step = 0; step < patch.stepCount(); step++) {
+            int period = periods.periodOf(patch.time(step, 0));
+            if (period != PeriodFinder.OUTSIDE) {
+                Scope.checkInterrupt();
+                scan(prepared, step, period, cells);
+            }
+        }
+    }
+
+    private Map<Integer, IntStream.Builder> byPeriod(Patch swath, int[] cells) {
+        Map<Integer, IntStream.Builder> lists = new HashMap<>();
+        for (int cell : cells) {
+            int period = periods.periodOf(swath.time(0, cell));
+            if (period != PeriodFinder.OUTSIDE) {
+                lists.computeIfAbsent(period, _ -> IntStream.builder()).add(cell);
+            }
+        }
+        return lists;
+    }
+
+    private void scan(Prepared prepared, int step, int period, int[] cells) {
+        state.tally().addScanned(cells.length);
+        for (int join = 0; join < partnerValues.length; join++) {
+            int unmatched = prepared.partners().get(join).gather(step, cells, cells.length, partnerValues[join]);
+            state.tally().addUnmatched(join, unmatched);
+        }
+        int kept = keep(prepared, step, cells);
+        if (kept > 0) {
+            evaluate(arguments, prepared, step, keptCells, keptPlaces, kept);
+            router.enter(prepared.placement(), period);
+            router.add(keptCells, kept, feeds);
+        }
+    }
+
+    private int keep(Prepared prepared, int step, int[] cells) {
+        if (where != null) {
+            evaluate(where, prepared, step, cells, everyPlace, cells.length);
+        }
+        double[] condition = where == null ? null : where.output(0);
+        int kept = 0;
+        for (int place = 0; place < cells.length; place++) {
+            keptPlaces[kept] = place;
+            keptCells[kept] = cells[place];
+            kept += condition == null || Math.abs(condition[place]) > 0 ? 1 : 0;
+        }
+        return kept;
+    }
+
+    /** The partners of {@code cells[i]} were gathered at {@code places[i]}. */
+    private void evaluate(Program program, Prepared prepared, int step, int[] cells, int[] places, int count) {
+        for (Program.Input input : program.inputs()) {
+            if (!(input.expression() instanceof Expression.Value(var _, int join, int layer))) {
+                DriverLayers.pick(prepared.positional().of(input.expression()), cells, count, input.values());
+            } else if (join == Expression.Value.DRIVER) {
+                layers.read(layer, step, cells, count, input.values());
+            } else {
+                double[] gathered = partnerValues[join][Arrays.binarySearch(layersOfJoin[join], layer)];
+                DriverLayers.pick(gathered, places, count, input.values());
+            }
+        }
+        program.run(count);
+    }
+}

@@ -1,0 +1,53 @@
+package org.trixel.compute.scan;
+
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.trixel.compute.eval.Program;
+import org.trixel.job.expression.Expression;
+
+/** The values, at each cell of a patch, of expressions that depend on the position alone. Each is computed once. */
+public final class PositionalValues {
+    /** The programs, which all patches of a scan share. */
+    public static final class Programs {
+        private final Map<Expression, Program> programs = new IdentityHashMap<>();
+
+        private Program of(Expression expression) {
+            return programs.computeIfAbsent(expression, _ -> Program.of(List.of(expression)));
+        }
+    }
+
+    private final Programs programs;
+    private final Supplier<Centres> centres;
+    private final Map<Expression, double[]> columns = new IdentityHashMap<>(2);
+
+    public PositionalValues(Programs programs, Supplier<Centres> centres) {
+        this.programs = programs;
+        this.centres = centres;
+    }
+
+    /** By cell. */
+    public double[] of(Expression expression) {
+        double[] column = columns.get(expression);
+        if (column == null) {
+            column = evaluate(programs.of(expression), centres.get());
+            columns.put(expression, column);
+        }
+        return column;
+    }
+
+    private static double[] evaluate(Program program, Centres centres) {
+        for (Program.Input input : program.inputs()) {
+            int[] microdegrees =
+                    input.expression() instanceof Expression.Latitude ? centres.latitudes() : centres.longitudes();
+            double[] degrees = input.values();
+            for (int cell = 0; cell < microdegrees.length; cell++) {
+                degrees[cell] = microdegrees[cell] / 1e6;
+            }
+        }
+        program.run(centres.count());
+        return Arrays.copyOf(program.output(0), centres.count());
+    }
+}

@@ -1,0 +1,117 @@
+package org.trixel.compute.scan;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.trixel.compute.Partial;
+import org.trixel.compute.quantile.Candidates;
+import org.trixel.compute.quantile.Question;
+import org.trixel.compute.quantile.Window;
+import org.trixel.compute.state.GroupState;
+import org.trixel.compute.state.GroupTable;
+import org.trixel.compute.state.Moments;
+import org.trixel.compute.state.StatePlan;
+import org.trixel.compute.state.Tally;
+import org.trixel.compute.wire.WireWriter;
+import org.trixel.job.Job;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.group.Chunk;
+
+/**
+ * All that a scan has gathered since it was last drained.
+ *
+ * <p>A partial is: the pass; the {@link Tally}; then, to the end, for each group that is not empty, the distance of its
+ * key from the last one's and each of its states. The states are the {@link Moments}, in the first pass only, and then
+ * the quantiles' {@link Candidates}.
+ */
+public final class ScanState {
+    /** A state, and the expression whose values it takes. */
+    public record Target(Expression argument, GroupState state) {}
+
+    private final Chunk chunk;
+    private final Question question;
+    private final List<Target> targets = new ArrayList<>();
+    private final Tally tally;
+    private GroupTable groups;
+
+    public ScanState(Job job, Chunk chunk, byte[] questionBytes, boolean mayShareValues) {
+        StatePlan plan = new StatePlan(job.aggregates());
+        int quantiles = plan.quantiles().size();
+        this.chunk = chunk;
+        this.question = Question.parse(questionBytes, quantiles);
+        this.tally = new Tally(job.joins().size());
+        if (question.isFirst()) {
+            plan.newMoments().forEach((argument, moments) -> targets.add(new Target(argument, moments)));
+        }
+        int bucketLimit = question.bucketLimit(GroupTable.mostGroups(chunk), quantiles);
+        for (int quantile = 0; quantile < quantiles; quantile++) {
+            Window[] windows = question.isFirst() ? null : question.windows()[quantile];
+            Candidates candidates =
+                    new Candidates(slot -> windows == null ? Window.ALL : windows[slot], bucketLimit, mayShareValues);
+            targets.add(new Target(plan.quantiles().get(quantile).argument(), candidates));
+        }
+        clearGroups();
+    }
+
+    private void clearGroups() {
+        targets.forEach(target -> target.state().clear());
+        groups = new GroupTable(
+                chunk, capacity -> targets.forEach(target -> target.state().grow(capacity)));
+        // So that a slot is also an index into the question's windows.
+        for (long key : question.keys()) {
+            groups.add(key);
+        }
+    }
+
+    public Chunk chunk() {
+        return chunk;
+    }
+
+    public List<Target> targets() {
+        return targets;
+    }
+
+    public Tally tally() {
+        return tally;
+    }
+
+    /** {@link GroupState#NO_SLOT} for a group that this pass does not ask about. */
+    int slotOf(int period, long spaceGroup) {
+        long key = GroupTable.keyOf(chunk, period, spaceGroup);
+        return question.isFirst() ? groups.add(key) : groups.find(key);
+    }
+
+    public Partial drain() {
+        WireWriter out = new WireWriter();
+        out.writeUnsigned(question.pass());
+        tally.drain(out);
+        int rawBytes = 0;
+        long lastKey = 0;
+        for (int slot = 0; slot < groups.size(); slot++) {
+            if (!isEmpty(slot)) {
+                out.writeSigned(groups.key(slot) - lastKey);
+                lastKey = groups.key(slot);
+                for (Target target : targets) {
+                    rawBytes += target.state().write(slot, out);
+                }
+            }
+        }
+        clearGroups();
+        return new Partial(out.toBytes(), rawBytes);
+    }
+
+    private boolean isEmpty(int slot) {
+        for (Target target : targets) {
+            if (!target.state().isEmpty(slot)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public long bytesHeld() {
+        return groups.bytesHeld()
+                + targets.stream()
+                        .mapToLong(target -> target.state().bytesHeld())
+                        .sum();
+    }
+}

@@ -1,0 +1,66 @@
+package org.trixel.compute.state;
+
+import java.util.function.IntConsumer;
+import org.trixel.compute.TooManyGroups;
+import org.trixel.job.group.Chunk;
+
+/**
+ * Gives the groups of a chunk their slots in some {@link GroupState}s, and keeps those large enough. A group's
+ * <i>key</i> is its place in the chunk, in row-major order.
+ */
+public final class GroupTable {
+    private final Chunk chunk;
+    private final IntConsumer grow;
+    private final LongIndex keys = new LongIndex();
+    private int capacity;
+
+    /** Calls {@code grow} with a larger capacity before it hands out a slot beyond the last one. */
+    public GroupTable(Chunk chunk, IntConsumer grow) {
+        if (chunk.groupCount() == Long.MAX_VALUE) {
+            throw new TooManyGroups(mostGroups(chunk));
+        }
+        this.chunk = chunk;
+        this.grow = grow;
+    }
+
+    /** How many groups of a chunk may have a slot. */
+    public static int mostGroups(Chunk chunk) {
+        long all = chunk.groupCount();
+        return Math.toIntExact(chunk.isSparse() ? Math.min(all, chunk.grouping().groupsPerChunk()) : all);
+    }
+
+    public static long keyOf(Chunk chunk, int period, long spaceGroup) {
+        return (period - chunk.firstPeriod()) * chunk.spaceCount() + spaceGroup - chunk.firstSpace();
+    }
+
+    /** Makes a slot if the group has none. Throws {@link TooManyGroups} if that is one too many. */
+    public int add(long key) {
+        int slot = keys.add(key);
+        if (slot >= capacity) {
+            int most = mostGroups(chunk);
+            if (slot >= most) {
+                throw new TooManyGroups(most);
+            }
+            capacity = Math.min(Math.max(64, 2 * capacity), most);
+            grow.accept(capacity);
+        }
+        return slot;
+    }
+
+    /** The group's slot, or {@link GroupState#NO_SLOT}. */
+    public int find(long key) {
+        return keys.find(key);
+    }
+
+    public int size() {
+        return keys.size();
+    }
+
+    public long key(int slot) {
+        return keys.key(slot);
+    }
+
+    public long bytesHeld() {
+        return keys.bytesHeld();
+    }
+}

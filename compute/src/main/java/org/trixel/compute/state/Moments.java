@@ -1,0 +1,201 @@
+package org.trixel.compute.state;
+
+import java.util.Arrays;
+import java.util.Set;
+import org.trixel.compute.exact.ExactSums;
+import org.trixel.compute.wire.WireReader;
+import org.trixel.compute.wire.WireWriter;
+
+/** The count of an expression's values in each group, and whichever of their sums and extremes the job needs. */
+public final class Moments implements GroupState {
+    enum Part {
+        SUM,
+        SQUARES,
+        MIN,
+        MAX
+    }
+
+    private final boolean hasSum;
+    private final boolean hasSquares;
+    private final boolean hasMin;
+    private final boolean hasMax;
+
+    private long[] counts;
+    private ExactSums sums;
+    private ExactSums squares;
+    private double[] minima;
+    private double[] maxima;
+
+    Moments(Set<Part> parts) {
+        hasSum = parts.contains(Part.SUM);
+        hasSquares = parts.contains(Part.SQUARES);
+        hasMin = parts.contains(Part.MIN);
+        hasMax = parts.contains(Part.MAX);
+        clear();
+    }
+
+    /** For real data. Squares of float64 values outgrow two doubles, and are allowed a wide sum of ten digits. */
+    static int bytesPerGroup(Set<Part> parts) {
+        return Long.BYTES
+                + parts.stream()
+                        .mapToInt(part -> switch (part) {
+                            case SUM -> 16;
+                            case SQUARES -> 140;
+                            case MIN, MAX -> Double.BYTES;
+                        })
+                        .sum();
+    }
+
+    @Override
+    public void clear() {
+        counts = new long[0];
+        sums = new ExactSums(0);
+        squares = new ExactSums(0);
+        minima = new double[0];
+        maxima = new double[0];
+    }
+
+    @Override
+    public void grow(int capacity) {
+        counts = Arrays.copyOf(counts, capacity);
+        sums.grow(hasSum ? capacity : 0);
+        squares.grow(hasSquares ? capacity : 0);
+        minima = padded(minima, hasMin ? capacity : 0, Double.POSITIVE_INFINITY);
+        maxima = padded(maxima, hasMax ? capacity : 0, Double.NEGATIVE_INFINITY);
+    }
+
+    private static double[] padded(double[] values, int length, double padding) {
+        double[] longer = Arrays.copyOf(values, length);
+        Arrays.fill(longer, values.length, length, padding);
+        return longer;
+    }
+
+    @Override
+    public void add(int[] slots, double[] values, int count) {
+        for (int i = 0; i < count; i++) {
+            int slot = slots[i];
+            double value = values[i];
+            if (slot != NO_SLOT && !Double.isNaN(value)) {
+                counts[slot]++;
+                if (hasSum) {
+                    sums.add(slot, value);
+                }
+                if (hasSquares) {
+                    squares.addProduct(slot, value, value);
+                }
+                addExtremes(slot, value, value);
+            }
+        }
+    }
+
+    @Override
+    public void addRepeated(int[] slots, double[] values, long[] times, int count) {
+        for (int i = 0; i < count; i++) {
+            if (slots[i] != NO_SLOT && !Double.isNaN(values[i])) {
+                addRepeated(slots[i], values[i], times[i]);
+            }
+        }
+    }
+
+    private void addRepeated(int slot, double value, long times) {
+        counts[slot] += times;
+        addExtremes(slot, value, value);
+        if (hasSum && value != 0) {
+            sums.addProduct(slot, value, (double) times);
+        }
+        if (hasSquares && value != 0) {
+            addSquareRepeated(slot, value, times);
+        }
+    }
+
+    private void addSquareRepeated(int slot, double value, long times) {
+        if (value == (float) value) {
+            // The square of a float32 is a float64.
+            squares.addProduct(slot, value * value, (double) times);
+            return;
+        }
+        for (long i = 0; i < times; i++) {
+            squares.addProduct(slot, value, value);
+        }
+    }
+
+    private void addExtremes(int slot, double least, double greatest) {
+        if (hasMin && least < minima[slot]) {
+            minima[slot] = least;
+        }
+        if (hasMax && greatest > maxima[slot]) {
+            maxima[slot] = greatest;
+        }
+    }
+
+    @Override
+    public boolean isEmpty(int slot) {
+        return counts[slot] == 0;
+    }
+
+    @Override
+    public int write(int slot, WireWriter out) {
+        out.writeUnsigned(counts[slot]);
+        if (isEmpty(slot)) {
+            return 0;
+        }
+        if (hasSum) {
+            sums.write(slot, out);
+        }
+        if (hasSquares) {
+            squares.write(slot, out);
+        }
+        if (hasMin) {
+            out.writeDouble(minima[slot]);
+        }
+        if (hasMax) {
+            out.writeDouble(maxima[slot]);
+        }
+        return 0;
+    }
+
+    /** Adds a group's state that was written. */
+    public void merge(int slot, WireReader in) {
+        long count = in.readUnsigned();
+        if (count == 0) {
+            return;
+        }
+        counts[slot] += count;
+        if (hasSum) {
+            sums.merge(slot, in);
+        }
+        if (hasSquares) {
+            squares.merge(slot, in);
+        }
+        addExtremes(slot, hasMin ? in.readDouble() : Double.NaN, hasMax ? in.readDouble() : Double.NaN);
+    }
+
+    @Override
+    public long bytesHeld() {
+        return 8L * (counts.length + minima.length + maxima.length) + sums.bytesHeld() + squares.bytesHeld();
+    }
+
+    double count(int slot) {
+        return (double) counts[slot];
+    }
+
+    double sum(int slot) {
+        return isEmpty(slot) ? Double.NaN : finite(sums.round(slot));
+    }
+
+    double variance(int slot) {
+        return isEmpty(slot) ? Double.NaN : finite(ExactSums.variance(sums, squares, slot, counts[slot]));
+    }
+
+    double min(int slot) {
+        return finite(minima[slot]);
+    }
+
+    double max(int slot) {
+        return finite(maxima[slot]);
+    }
+
+    static double finite(double value) {
+        return Double.isFinite(value) ? value : Double.NaN;
+    }
+}

@@ -1,0 +1,91 @@
+package org.trixel.compute.state;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntToDoubleFunction;
+import org.trixel.job.expression.Aggregate;
+import org.trixel.job.expression.BinaryOperator;
+import org.trixel.job.expression.Expression;
+
+/**
+ * Which states a job's aggregates need. Aggregates of the same expression share one {@link Moments}; each quantile is
+ * selected on its own. Scan and merger both derive this from the job, so partials need not describe themselves.
+ */
+public final class StatePlan {
+    private final Map<Expression, Set<Moments.Part>> parts = new LinkedHashMap<>();
+    private final List<Aggregate.Quantile> quantiles = new ArrayList<>();
+
+    public StatePlan(List<Aggregate> aggregates) {
+        for (Aggregate aggregate : aggregates) {
+            Expression x = aggregate.argument();
+            switch (aggregate) {
+                case Aggregate.Count _ -> need(x);
+                case Aggregate.Min _ -> need(x, Moments.Part.MIN);
+                case Aggregate.Max _ -> need(x, Moments.Part.MAX);
+                case Aggregate.Sum _, Aggregate.Mean _ -> need(x, Moments.Part.SUM);
+                case Aggregate.Variance _, Aggregate.StandardDeviation _ ->
+                    need(x, Moments.Part.SUM, Moments.Part.SQUARES);
+                case Aggregate.WeightedMean mean -> {
+                    need(productOf(mean), Moments.Part.SUM);
+                    need(weightOf(mean), Moments.Part.SUM);
+                }
+                case Aggregate.Quantile quantile -> quantiles.add(quantile);
+            }
+        }
+    }
+
+    private void need(Expression argument, Moments.Part... needed) {
+        Collections.addAll(parts.computeIfAbsent(argument, _ -> EnumSet.noneOf(Moments.Part.class)), needed);
+    }
+
+    private static Expression productOf(Aggregate.WeightedMean mean) {
+        return new Expression.Binary(BinaryOperator.MULTIPLY, mean.argument(), mean.weight());
+    }
+
+    /** {@code w + 0 * (x * w)} is exactly the weight, and is missing where the product is. */
+    private static Expression weightOf(Aggregate.WeightedMean mean) {
+        Expression zero = new Expression.Binary(BinaryOperator.MULTIPLY, new Expression.Constant(0), productOf(mean));
+        return new Expression.Binary(BinaryOperator.ADD, mean.weight(), zero);
+    }
+
+    /** Empty states, in the order in which a partial holds them. */
+    public Map<Expression, Moments> newMoments() {
+        Map<Expression, Moments> moments = new LinkedHashMap<>();
+        parts.forEach((argument, needed) -> moments.put(argument, new Moments(needed)));
+        return moments;
+    }
+
+    public int momentBytesPerGroup() {
+        return parts.values().stream().mapToInt(Moments::bytesPerGroup).sum();
+    }
+
+    public List<Aggregate.Quantile> quantiles() {
+        return quantiles;
+    }
+
+    /** Gives an aggregate's value for each slot, NaN if it is missing, from the merged states of this plan. */
+    public IntToDoubleFunction finisher(
+            Aggregate aggregate, Map<Expression, Moments> moments, List<IntToDoubleFunction> selected) {
+        Moments own = moments.get(aggregate.argument());
+        return switch (aggregate) {
+            case Aggregate.Count _ -> own::count;
+            case Aggregate.Min _ -> own::min;
+            case Aggregate.Max _ -> own::max;
+            case Aggregate.Sum _ -> own::sum;
+            case Aggregate.Mean _ -> slot -> own.sum(slot) / own.count(slot);
+            case Aggregate.Variance _ -> own::variance;
+            case Aggregate.StandardDeviation _ -> slot -> Math.sqrt(own.variance(slot));
+            case Aggregate.WeightedMean mean -> {
+                Moments products = moments.get(productOf(mean));
+                Moments weights = moments.get(weightOf(mean));
+                yield slot -> Moments.finite(products.sum(slot) / weights.sum(slot));
+            }
+            case Aggregate.Quantile quantile -> selected.get(quantiles.indexOf(quantile));
+        };
+    }
+}
