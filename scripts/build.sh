@@ -1,0 +1,77 @@
+# Builds into .build/<digest of the sources>/. A finished folder's jars never change, so nodes can go on running from
+# it during a rebuild, and it holds every library, so it needs neither Maven nor a network.
+
+BUILDS_KEPT=2
+
+# Everything that a build is made from, relative to the root, each name ended by a zero byte.
+list_sources() {
+    find pom.xml .mvn scripts/build.sh scripts/jvm.options ./*/pom.xml ./*/src/main -type f -print0 | LC_ALL=C sort -z
+}
+
+# Contents, not times: a copied or restored checkout is still built, and an edit with an old time is still seen.
+digest_sources() {
+    (cd "$1" && list_sources | xargs -0 cksum | digest)
+}
+
+maven() {
+    has mvn || fail "Found no Maven. Install version 3.8 or later (https://maven.apache.org) and put mvn on the PATH."
+    mvn --batch-mode --no-transfer-progress -Dstyle.color=never "$@"
+}
+
+# Sets `build` to the folder of jars, and `jvm_options` to a file of options for every JVM that runs them.
+ensure_build() {
+    until
+        build=$root/.build/$(digest_sources "$root")
+        [[ -d $build ]]
+    do
+        with_lock build compile
+    done
+    # A start-up cache is good for one JDK and for jars with the same path and time.
+    jvm_options=$build/$({ cat "$JAVA_HOME/release" && date -r "$build/trixel.jar" +%s && echo "$build"; } | digest).options
+    if [[ ! -f $jvm_options && -w $build ]]; then
+        with_lock build make_startup_cache
+    elif [[ ! -f $jvm_options ]]; then
+        jvm_options=$root/scripts/jvm.options
+    fi
+}
+
+# Compiles a copy of the sources, so that neither an edit nor an IDE's classes can get into a build under way.
+compile() {
+    [[ -d $build ]] && return
+    local work log=$root/.build/build.log
+    say "building (the first time, this fetches libraries and takes a few minutes)"
+    rm -rf "$root"/.build/work.*
+    work=$(mktemp -d "$root/.build/work.XXXXXX")
+    (cd "$root" && list_sources | tar -c --null -T - -f -) | tar -x -f - -C "$work"
+    build=$root/.build/$(digest_sources "$work")
+    has mvn || maven
+    if ! (cd "$work" && MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" maven -Dlauncher -DskipTests package) \
+        >"$log" 2>&1; then
+        { grep -m 12 ERROR "$log" || tail -n 12 "$log"; } | sed "s|$work|$root|g" >&2
+        fail "The build failed. Its log is $log."
+    fi
+    [[ -d $build ]] || mv "$work/cli/target/launcher" "$build"
+    rm -rf "$work"
+    remove_old_builds
+}
+
+remove_old_builds() {
+    local old running
+    running=$(ps -A -ww -o args= 2>/dev/null) || return 0
+    ls -dt "$root"/.build/*/ | tail -n +$((BUILDS_KEPT + 1)) | while read -r old; do
+        [[ $old == "$build/" || $running == *"$old"* ]] || rm -rf "$old"
+    done
+}
+
+# Records the classes that a rehearsal of the common commands loads (JEP 483). Without them Trixel is only slower.
+make_startup_cache() {
+    [[ -f $jvm_options ]] && return
+    local cache=${jvm_options%.options}.aot log=$root/.build/rehearsal.log
+    say "preparing for quick starts"
+    cp "$root/scripts/jvm.options" "$jvm_options.new"
+    JAVA_TOOL_OPTIONS='' JDK_JAVA_OPTIONS='' "$JAVA_HOME/bin/java" "@$jvm_options.new" -Xmx1g -XX:+UseG1GC \
+        "-XX:AOTCacheOutput=$cache" -cp "$build/trixel.jar" org.trixel.cli.Rehearsal >"$log" 2>&1 ||
+        say "commands may start slowly, since the rehearsal failed; see $log"
+    if [[ -s $cache ]]; then echo "\"-XX:AOTCache=$cache\"" >>"$jvm_options.new"; fi
+    mv "$jvm_options.new" "$jvm_options"
+}
