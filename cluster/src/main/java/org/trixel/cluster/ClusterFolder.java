@@ -1,0 +1,142 @@
+package org.trixel.cluster;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.locks.ReentrantLock;
+import org.trixel.cluster.process.Daemon;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.protocol.security.Token;
+
+/**
+ * The files of a local cluster.
+ *
+ * <pre>
+ * cluster.json        the nodes and their processes, for scripts
+ * links.json          bytes between sites, if links are emulated
+ * config/             what was asked for, each node's configuration, and each site's host names
+ * secrets/            certificates, keys and the token, for the owner alone
+ * logs/NODE.log
+ * nodes/NODE/         the node's disk
+ * </pre>
+ */
+record ClusterFolder(Path root) {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** A file lock keeps out other processes, but not other threads. */
+    private static final ReentrantLock THREADS = new ReentrantLock();
+
+    record Settings(ClusterSpec spec, Federation federation) {}
+
+    interface Change<T> {
+        T make() throws IOException;
+    }
+
+    /** By its real path, which identifies its processes. */
+    static ClusterFolder create(Path dir) {
+        try {
+            return new ClusterFolder((Files.isDirectory(dir) ? dir : Files.createDirectories(dir)).toRealPath());
+        } catch (IOException e) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "%s cannot be a cluster's folder: %s", dir, e);
+        }
+    }
+
+    Path rosterFile() {
+        return root.resolve("cluster.json");
+    }
+
+    Path trafficFile() {
+        return root.resolve("links.json");
+    }
+
+    Path settingsFile() {
+        return root.resolve("config/settings.json");
+    }
+
+    Path config(String node) {
+        return root.resolve("config/" + node + ".yaml");
+    }
+
+    Path hosts(String site) {
+        return root.resolve("config/" + site + ".hosts");
+    }
+
+    Path secrets() {
+        return root.resolve("secrets");
+    }
+
+    Path tokenFile() {
+        return secrets().resolve("token");
+    }
+
+    Path logs() {
+        return root.resolve("logs");
+    }
+
+    Path data(String node) {
+        return root.resolve("nodes/" + node);
+    }
+
+    Daemon daemon(String node) {
+        return new Daemon(config(node), logs().resolve(node + ".log"));
+    }
+
+    Daemon emulator() {
+        return new Daemon(trafficFile(), logs().resolve("links.log"));
+    }
+
+    /** The roster is written last, so a set-up that was cut short counts for nothing. */
+    boolean holdsCluster() {
+        return Files.exists(rosterFile());
+    }
+
+    Roster roster() {
+        return read(rosterFile(), Roster.class);
+    }
+
+    Token token() {
+        try {
+            return Token.parse(Files.readString(tokenFile()));
+        } catch (IOException e) {
+            throw new TrixelException(ErrorCode.BAD_TOKEN, "Cannot read the cluster's token: %s", e);
+        }
+    }
+
+    Settings settings() {
+        return read(settingsFile(), Settings.class);
+    }
+
+    /** Every change of the roster, and every start or stop of a process, happens in here. */
+    <T> T locked(Change<T> change) {
+        THREADS.lock();
+        try (var file = FileChannel.open(root.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = file.lock()) {
+            return change.make();
+        } catch (IOException e) {
+            throw new TrixelException(ErrorCode.IO_FAILURE, "Cannot change the cluster in %s: %s", root, e).causedBy(e);
+        } finally {
+            THREADS.unlock();
+        }
+    }
+
+    static <T> T read(Path file, Class<T> type) {
+        try {
+            return JSON.readValue(file.toFile(), type);
+        } catch (IOException e) {
+            throw new TrixelException(ErrorCode.BAD_FILE, "Cannot read %s: %s", file, e.getMessage()).causedBy(e);
+        }
+    }
+
+    /** A reader sees the old content or the new, never a part. */
+    static void replace(Path file, Object content) throws IOException {
+        Path draft = file.resolveSibling("." + file.getFileName() + ".new");
+        Files.writeString(draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n");
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}

@@ -1,0 +1,75 @@
+package org.trixel.cluster;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.trixel.cluster.link.Routes;
+import org.trixel.cluster.link.Wan;
+import org.trixel.cluster.process.Ports;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tiling;
+import org.trixel.node.Limits;
+
+/**
+ * The shape of a federation on one machine.
+ *
+ * @param heap each node's, as for {@code -Xmx}
+ */
+public record ClusterSpec(int sites, int nodesPerSite, Tiling tiling, Wan wan, Limits limits, String heap) {
+    private static final List<String> SITE_NAMES = List.of("tallgrass", "fjordvik", "oakmere");
+    private static final int MOST_NODES = 200;
+
+    public static final ClusterSpec DEFAULT = of(3, 5);
+
+    public ClusterSpec {
+        if (sites < 1 || nodesPerSite < 1 || (long) sites * nodesPerSite > MOST_NODES) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "A cluster on one machine has 1 to %d nodes, not %d sites of %d.",
+                    MOST_NODES,
+                    sites,
+                    nodesPerSite);
+        }
+        if (!heap.matches("[1-9]\\d{0,5}[mMgG]")) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "'%s' is not a heap size, such as 512m or 2g.", heap);
+        }
+        if (limits.resultBytes() <= 0 || limits.crossSiteBytes() <= 0) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "A limit must be a positive number of bytes.");
+        }
+        wan.checkFits(sites);
+    }
+
+    public static ClusterSpec of(int sites, int nodesPerSite) {
+        return new ClusterSpec(sites, nodesPerSite, Tiling.DEFAULT, Wan.NONE, Limits.DEFAULT, "1g");
+    }
+
+    public ClusterSpec withTiling(Tiling other) {
+        return new ClusterSpec(sites, nodesPerSite, other, wan, limits, heap);
+    }
+
+    public ClusterSpec withWan(Wan other) {
+        return new ClusterSpec(sites, nodesPerSite, tiling, other, limits, heap);
+    }
+
+    public ClusterSpec withHeap(String other) {
+        return new ClusterSpec(sites, nodesPerSite, tiling, wan, limits, other);
+    }
+
+    /** Names the nodes, and takes two ports for each. */
+    Federation newFederation() throws IOException {
+        Iterator<Integer> ports = Ports.take(2 * sites * nodesPerSite).iterator();
+        List<Member> members = new ArrayList<>();
+        for (int index = 0; index < sites; index++) {
+            String site = index < SITE_NAMES.size() ? SITE_NAMES.get(index) : "site" + (index + 1);
+            String host = wan.needsEmulator() ? Routes.hostOf(site) : Routes.LOOPBACK;
+            for (int number = 1; number <= nodesPerSite; number++) {
+                members.add(new Member(site + "-" + number, site, host, ports.next(), ports.next()));
+            }
+        }
+        return new Federation(members, tiling);
+    }
+}

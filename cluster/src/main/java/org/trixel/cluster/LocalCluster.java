@@ -1,0 +1,184 @@
+package org.trixel.cluster;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.trixel.client.TrixelClient;
+import org.trixel.cluster.link.Traffic;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+
+/**
+ * A federation on this machine: one process a node, each with its own folder and sockets. All that is known of it is
+ * in its folder, so any number of threads and processes may handle it at once. Its nodes run until {@link #down}.
+ *
+ * {@snippet :
+ * LocalCluster cluster = LocalCluster.up(dir, ClusterSpec.DEFAULT);
+ * try (TrixelClient client = cluster.client(cluster.nodesAt("fjordvik"), Duration.ofMinutes(1))) {
+ *     client.status();
+ * } finally {
+ *     cluster.down();
+ * }
+ * }
+ */
+public final class LocalCluster {
+    private final ClusterFolder folder;
+    private final ClusterFolder.Settings settings;
+    private final Processes processes;
+
+    private LocalCluster(ClusterFolder folder) {
+        this.folder = folder;
+        this.settings = folder.settings();
+        this.processes = new Processes(folder);
+    }
+
+    /** {@link #prepare}, then {@link #start}. */
+    public static LocalCluster up(Path dir, ClusterSpec spec) {
+        LocalCluster cluster = prepare(dir, spec);
+        cluster.start(_ -> {});
+        return cluster;
+    }
+
+    /** Sets a cluster up without starting it. One that is already there must match, but for its heap. */
+    public static LocalCluster prepare(Path dir, ClusterSpec spec) {
+        ClusterFolder folder = ClusterFolder.create(dir);
+        return folder.locked(() -> {
+            if (!folder.holdsCluster()) {
+                Setup.write(folder, spec);
+            }
+            ClusterFolder.Settings saved = folder.settings();
+            if (!saved.spec().withHeap(spec.heap()).equals(spec)) {
+                throw new TrixelException(
+                        ErrorCode.BAD_ARGUMENT,
+                        "%s holds a cluster with other settings (see %s). Leave the options out to start it as it"
+                                + " was, or choose another --dir.",
+                        dir,
+                        folder.settingsFile());
+            }
+            ClusterFolder.replace(folder.settingsFile(), new ClusterFolder.Settings(spec, saved.federation()));
+            return new LocalCluster(folder);
+        });
+    }
+
+    public static Optional<LocalCluster> find(Path dir) {
+        return new ClusterFolder(dir).holdsCluster()
+                ? Optional.of(new LocalCluster(ClusterFolder.create(dir)))
+                : Optional.empty();
+    }
+
+    public static LocalCluster open(Path dir) {
+        return find(dir)
+                .orElseThrow(() -> new TrixelException(
+                        ErrorCode.BAD_ARGUMENT,
+                        "There is no cluster in %s. Start one with: ./trixel cluster up --dir %s",
+                        dir,
+                        dir));
+    }
+
+    /**
+     * Starts the nodes that are stopped, and returns when all serve. If that fails, those are stopped again.
+     *
+     * @param readyCount hears how many nodes serve so far, from any thread
+     */
+    public void start(LongConsumer readyCount) {
+        Map<String, Process> started = processes.start(names());
+        try {
+            new Startup(this, folder, started).awaitAllReady(readyCount);
+        } catch (RuntimeException e) {
+            // Cancellation must not cancel the cleaning up.
+            Thread.interrupted();
+            processes.stop(started.keySet());
+            throw e;
+        }
+    }
+
+    /** Starts a node unless it runs. Returns true when it serves, or false if it answers but the catalog is down. */
+    public boolean startNode(String name) {
+        Map<String, Process> started =
+                processes.start(List.of(folder.roster().node(name).name()));
+        return new Startup(this, folder, started)
+                .awaitReadyIfPossible(folder.roster().node(name));
+    }
+
+    /** Ends every process, frozen ones too, and keeps the data. Returns how many nodes were running. */
+    public int down() {
+        return processes.stop(names());
+    }
+
+    public ClusterSpec spec() {
+        return settings.spec();
+    }
+
+    public Federation federation() {
+        return settings.federation();
+    }
+
+    /** As they are now: a node's pid changes when it is started again. */
+    public List<LocalNode> nodes() {
+        return folder.roster().nodes();
+    }
+
+    /** @param site its name, or its number from 1 */
+    public List<LocalNode> nodesAt(String site) {
+        List<String> sites = federation().sites();
+        String name = IntStream.range(0, sites.size())
+                .filter(index -> site.equals(sites.get(index)) || site.equals(Integer.toString(index + 1)))
+                .mapToObj(sites::get)
+                .findFirst()
+                .orElseThrow(() -> new TrixelException(
+                        ErrorCode.BAD_ARGUMENT,
+                        "The cluster has no site '%s'. Its sites are %s, or 1 to %d.",
+                        site,
+                        String.join(", ", sites),
+                        sites.size()));
+        return nodes().stream().filter(node -> node.site().equals(name)).toList();
+    }
+
+    /** Whether its process exists; it may be frozen. */
+    public boolean isRunning(LocalNode node) {
+        return processes.isRunning(node);
+    }
+
+    /** What {@code trixel node --config} takes. */
+    public Path configOf(LocalNode node) {
+        return folder.config(node.name());
+    }
+
+    public TrixelClient client(List<LocalNode> through, Duration timeout) {
+        return new TrixelClient(urls(through), folder.token(), timeout);
+    }
+
+    /** The variables with which a client in another process reaches the cluster. */
+    public SortedMap<String, String> environment(List<LocalNode> through) {
+        return new TreeMap<>(Map.of(
+                "TRIXEL_URL",
+                String.join(",", urls(through)),
+                "TRIXEL_TOKEN",
+                folder.token().text()));
+    }
+
+    /** What has passed between sites, up to a tenth of a second ago. Empty unless links are emulated. */
+    public List<Traffic> traffic() {
+        return Files.exists(folder.trafficFile())
+                ? ClusterFolder.read(folder.trafficFile(), EmulatorProcess.Report.class)
+                        .links()
+                : List.of();
+    }
+
+    private List<String> names() {
+        return federation().members().stream().map(Member::name).toList();
+    }
+
+    private static List<String> urls(List<LocalNode> nodes) {
+        return nodes.stream().map(LocalNode::url).toList();
+    }
+}

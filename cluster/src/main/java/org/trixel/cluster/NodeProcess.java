@@ -1,0 +1,36 @@
+package org.trixel.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.trixel.cluster.process.Logging;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.node.Node;
+import org.trixel.node.NodeConfig;
+
+/** One node in the foreground: what {@code trixel node} runs, and what each process of a local cluster is. */
+public final class NodeProcess {
+    private NodeProcess() {}
+
+    /** Returns when the node stops. A signal that ends the JVM closes it in good order. */
+    public static void run(Path config) {
+        try {
+            Node node = Node.start(NodeConfig.read(config));
+            Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
+            node.awaitStop();
+        } catch (IOException e) {
+            throw new TrixelException(ErrorCode.IO_FAILURE, "The node cannot start: %s", e).causedBy(e);
+        }
+    }
+
+    static void main(String[] arguments) {
+        Logging.forServer();
+        try {
+            run(Path.of(arguments[0]));
+        } catch (RuntimeException | Error e) {
+            e.printStackTrace();
+            // Threads that a failed start left behind would keep the process alive, and seemingly well.
+            System.exit(1);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package org.trixel.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.trixel.cluster.process.Await;
+import org.trixel.cluster.process.Concurrently;
+import org.trixel.cluster.process.Ports;
+import org.trixel.model.federation.Member;
+
+/** Starts and stops a cluster's processes, and keeps the roster in step with them. */
+final class Processes {
+    private static final int FEWEST_PROCESSORS = 4;
+    private static final Duration PORT_PATIENCE = Duration.ofSeconds(10);
+
+    private final ClusterFolder folder;
+
+    Processes(ClusterFolder folder) {
+        this.folder = folder;
+    }
+
+    boolean isRunning(LocalNode node) {
+        return folder.daemon(node.name()).find(node.pid()).isPresent();
+    }
+
+    /** Starts those of the nodes that are stopped, and returns their processes by name. */
+    Map<String, Process> start(List<String> names) {
+        return folder.locked(() -> {
+            ClusterFolder.Settings settings = folder.settings();
+            Roster roster = folder.roster();
+            if (settings.spec().wan().needsEmulator()
+                    && folder.emulator().find(roster.emulatorPid()).isEmpty()) {
+                roster = new Roster(roster.nodes(), EmulatorProcess.start(folder));
+                ClusterFolder.replace(folder.rosterFile(), roster);
+            }
+            Map<String, Process> started = new HashMap<>();
+            for (String name : names) {
+                if (!isRunning(roster.node(name))) {
+                    Process process = start(settings.federation().member(name), settings.spec());
+                    started.put(name, process);
+                    roster = roster.with(roster.node(name).withPid(process.pid()));
+                    ClusterFolder.replace(folder.rosterFile(), roster);
+                }
+            }
+            return started;
+        });
+    }
+
+    private Process start(Member member, ClusterSpec spec) throws IOException {
+        // A node that was killed a moment ago may hold its ports yet. If they stay taken, the new one will say so.
+        Await.until(PORT_PATIENCE, () -> Ports.isFree(member.port()) && Ports.isFree(member.raftPort()));
+        Files.createDirectories(folder.data(member.name()));
+        List<String> options = new ArrayList<>(jvmOptions(spec));
+        if (spec.wan().needsEmulator()) {
+            options.add("-Djdk.net.hosts.file=" + folder.hosts(member.site()));
+        }
+        return folder.daemon(member.name())
+                .start(options, NodeProcess.class, folder.config(member.name()).toString());
+    }
+
+    /** Left alone, every JVM would size its heap and its thread pools as if the machine were its own. */
+    private static List<String> jvmOptions(ClusterSpec spec) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        // A job may run at one site alone, so each site's nodes together can fill the machine.
+        int processors = Math.max(Math.min(cores, FEWEST_PROCESSORS), Math.ceilDiv(cores, spec.nodesPerSite()));
+        return List.of(
+                "-Xmx" + spec.heap(),
+                "-XX:InitialRAMPercentage=0.5",
+                "-XX:+UseSerialGC",
+                "-XX:ActiveProcessorCount=" + processors);
+    }
+
+    /** Returns how many of the nodes were running. The emulator ends with the last node. */
+    int stop(Collection<String> names) {
+        return folder.locked(() -> {
+            Roster roster = folder.roster();
+            List<LocalNode> running =
+                    names.stream().map(roster::node).filter(this::isRunning).toList();
+            Concurrently.map(running, node -> {
+                folder.daemon(node.name()).stop(node.pid());
+                return node;
+            });
+            if (roster.nodes().stream().noneMatch(this::isRunning)) {
+                folder.emulator().stop(roster.emulatorPid());
+            }
+            return running.size();
+        });
+    }
+}

@@ -1,0 +1,110 @@
+package org.trixel.cluster;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.trixel.catalog.placement.Voters;
+import org.trixel.client.TrixelClient;
+import org.trixel.cluster.process.Await;
+import org.trixel.cluster.process.Concurrently;
+import org.trixel.cluster.process.Ports;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+
+/** Watches nodes that were just started. A node that ends meanwhile is an error that quotes its log. */
+final class Startup {
+    /** Generous: fifteen JVMs may be starting on two cores, or replaying long logs. */
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+    /** For a node that is not ours to start, and so is probably frozen if it is silent. */
+    private static final Duration PATIENCE_IF_RUNNING = Duration.ofSeconds(60);
+
+    /** Enough for an election, if the nodes that run can hold one. */
+    private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(20);
+
+    private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(90);
+
+    private final LocalCluster cluster;
+    private final ClusterFolder folder;
+    private final Map<String, Process> started;
+
+    Startup(LocalCluster cluster, ClusterFolder folder, Map<String, Process> started) {
+        this.cluster = cluster;
+        this.folder = folder;
+        this.started = started;
+    }
+
+    void awaitAllReady(LongConsumer readyCount) {
+        AtomicLong ready = new AtomicLong();
+        Concurrently.map(cluster.nodes(), node -> {
+            awaitAnswer(node);
+            if (!await(node, PATIENCE, TrixelClient::isReady)) {
+                throw failure(ErrorCode.CATALOG_UNAVAILABLE, node, "has not joined the catalog");
+            }
+            readyCount.accept(ready.incrementAndGet());
+            return node;
+        });
+    }
+
+    /** Returns whether the node is ready. It is not waited for if it needs nodes that nobody has started yet. */
+    boolean awaitReadyIfPossible(LocalNode node) {
+        awaitAnswer(node);
+        List<LocalNode> running =
+                cluster.nodes().stream().filter(cluster::isRunning).toList();
+        List<Member> voters = Voters.of(cluster.federation());
+        long runningVoters = running.stream()
+                .filter(other -> voters.contains(cluster.federation().member(other.name())))
+                .count();
+        if (2 * runningVoters <= voters.size()) {
+            return await(node, Duration.ZERO, TrixelClient::isReady);
+        }
+        // A majority of processes is not yet a quorum: some may be frozen, or have lost their disks.
+        return await(node, ELECTION_PATIENCE, TrixelClient::isReady)
+                || (isCatalogAvailable(running) && await(node, CATCH_UP_PATIENCE, TrixelClient::isReady));
+    }
+
+    private boolean isCatalogAvailable(List<LocalNode> running) {
+        try (TrixelClient client = cluster.client(running, ELECTION_PATIENCE)) {
+            return client.status().getCatalogAvailable();
+        }
+    }
+
+    private void awaitAnswer(LocalNode node) {
+        Duration patience = started.containsKey(node.name()) ? PATIENCE : PATIENCE_IF_RUNNING;
+        // A refused gRPC channel backs off for a second or more, so none is made until somebody listens.
+        int port = cluster.federation().member(node.name()).port();
+        Await.until(patience, () -> Ports.isListening(port) || hasEnded(node));
+        if (!await(node, patience, TrixelClient::answers)) {
+            throw failure(ErrorCode.NODE_UNREACHABLE, node, "runs as process " + node.pid() + " but does not answer");
+        }
+    }
+
+    private boolean await(LocalNode node, Duration patience, Predicate<TrixelClient> condition) {
+        try (TrixelClient client = cluster.client(List.of(node), patience)) {
+            return Await.until(patience, () -> {
+                if (hasEnded(node)) {
+                    throw failure(ErrorCode.INTERNAL, node, "ended while starting");
+                }
+                return condition.test(client);
+            });
+        }
+    }
+
+    private boolean hasEnded(LocalNode node) {
+        Process process = started.get(node.name());
+        return process == null ? !cluster.isRunning(node) : !process.isAlive();
+    }
+
+    private TrixelException failure(ErrorCode code, LocalNode node, String what) {
+        return new TrixelException(
+                code,
+                "Node %s %s. %s",
+                node.name(),
+                what,
+                folder.daemon(node.name()).lastWords());
+    }
+}

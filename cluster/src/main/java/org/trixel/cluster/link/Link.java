@@ -1,0 +1,44 @@
+package org.trixel.cluster.link;
+
+import java.time.Duration;
+
+/** One direction between two sites: a delay, and a capacity that all connections share. Thread-safe. */
+final class Link {
+    private static final int LARGEST_PACKET = 64 << 10;
+    private static final int SMALLEST_PACKET = 1500;
+    private static final double PACKET_NANOS = 1e6;
+
+    /** A sender that wakes late may use this much of the idle time behind it, or a link would never be full. */
+    private static final long CREDIT_NANOS = 2_000_000;
+
+    private final long delayNanos;
+    private final double nanosPerByte;
+    private long freeAt = System.nanoTime();
+    private long bytes;
+
+    /** A capacity of 0 is no limit. */
+    Link(Duration delay, double megabitsPerSecond) {
+        this.delayNanos = delay.toNanos();
+        this.nanosPerByte = megabitsPerSecond == 0 ? 0 : 8000 / megabitsPerSecond;
+    }
+
+    long delayNanos() {
+        return delayNanos;
+    }
+
+    /** How much a connection may send in one turn, so that a bulk transfer delays a heartbeat only a little. */
+    int packetBytes() {
+        return Math.clamp((long) (PACKET_NANOS / nanosPerByte), SMALLEST_PACKET, LARGEST_PACKET);
+    }
+
+    /** Queues a packet behind those of all connections, and returns when its last byte will have left. */
+    synchronized long depart(int length, long now) {
+        bytes += length;
+        freeAt = Math.max(freeAt, now - CREDIT_NANOS) + (long) (length * nanosPerByte);
+        return Math.max(freeAt, now);
+    }
+
+    synchronized long bytes() {
+        return bytes;
+    }
+}

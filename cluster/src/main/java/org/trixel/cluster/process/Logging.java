@@ -1,0 +1,40 @@
+package org.trixel.cluster.process;
+
+import org.slf4j.bridge.SLF4JBridgeHandler;
+
+/**
+ * Sends all logging, the libraries' too, to standard error. Call one of these before anything makes a logger.
+ * {@code TRIXEL_LOG} (error, warn, info, debug) changes the level.
+ */
+public final class Logging {
+    private Logging() {}
+
+    public static void forServer() {
+        configure("info");
+        setDefault("log.org.apache.ratis", level("warn"));
+    }
+
+    /** A client says what a user needs to know in its own words. */
+    public static void forClient() {
+        configure("off");
+    }
+
+    private static void configure(String defaultLevel) {
+        setDefault("defaultLogLevel", level(defaultLevel));
+        setDefault("showDateTime", "true");
+        setDefault("dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
+        setDefault("showThreadName", "false");
+        setDefault("showShortLogName", "true");
+        // gRPC logs through java.util.logging.
+        SLF4JBridgeHandler.removeHandlersForRootLogger();
+        SLF4JBridgeHandler.install();
+    }
+
+    private static String level(String otherwise) {
+        return System.getenv().getOrDefault("TRIXEL_LOG", otherwise);
+    }
+
+    private static void setDefault(String key, String value) {
+        System.getProperties().putIfAbsent("org.slf4j.simpleLogger." + key, value);
+    }
+}
