@@ -1,0 +1,38 @@
+package org.trixel.cli;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import org.trixel.client.TrixelClient;
+import org.trixel.cluster.process.Logging;
+
+/** The {@code trixel} command's process. */
+public final class Main {
+    private static final Duration CLEAN_UP_PATIENCE = Duration.ofSeconds(30);
+
+    private Main() {}
+
+    static void main(String[] arguments) {
+        CountDownLatch finished = new CountDownLatch(1);
+        if (arguments.length > 0 && arguments[0].equals("node")) {
+            Logging.forServer();
+        } else {
+            Logging.forClient();
+            cancelOnSignal(Thread.currentThread(), finished);
+        }
+        var out = new PrintWriter(System.out, true);
+        var err = new PrintWriter(System.err, true);
+        int status = new TrixelCommand(out, err, TrixelClient::fromEnvironment).execute(arguments);
+        finished.countDown();
+        System.exit(status);
+    }
+
+    /** Turns Ctrl-C and SIGTERM into an interruption, and lets the command remove its temporary files. */
+    private static void cancelOnSignal(Thread command, CountDownLatch finished) {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            command.interrupt();
+            var _ = Uninterruptibles.awaitUninterruptibly(finished, CLEAN_UP_PATIENCE);
+        }));
+    }
+}

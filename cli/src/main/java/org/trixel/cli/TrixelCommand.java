@@ -1,0 +1,158 @@
+package org.trixel.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.slf4j.LoggerFactory;
+import org.trixel.cli.command.Context;
+import org.trixel.cli.dataset.DatasetCommand;
+import org.trixel.cli.dataset.DeleteCommand;
+import org.trixel.cli.dataset.IngestCommand;
+import org.trixel.cli.dataset.InspectCommand;
+import org.trixel.cli.federation.ClusterCommand;
+import org.trixel.cli.federation.NodeCommand;
+import org.trixel.cli.federation.StatusCommand;
+import org.trixel.cli.job.ExplainCommand;
+import org.trixel.cli.job.ResultCommand;
+import org.trixel.cli.job.RunCommand;
+import org.trixel.cli.job.SubmitCommand;
+import org.trixel.cli.terminal.Terminal;
+import org.trixel.client.TrixelClient;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.Durations;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Finds the command that was asked for, and turns whatever goes wrong into a message and an exit status. */
+@Command(
+        name = "trixel",
+        description = "A federated array store with exact answers.",
+        footer = {
+            "",
+            "./trixel test runs all checks and tests.",
+            "",
+            "Environment:",
+            "  TRIXEL_URL    Nodes, comma-separated. `cluster env` prints this and the token.",
+            "  TRIXEL_TOKEN  The federation's token.",
+            "  TRIXEL_HEAP   This command's heap (default: 1g).",
+            "  TRIXEL_LOG    Logs to standard error at this level: warn, info or debug.",
+            "",
+            "Exit status: 0 done; 2 bad input or refused; 3 needed data or the catalog",
+            "unreachable within the timeout; 1 anything else."
+        })
+final class TrixelCommand implements Context {
+    /** In the order of the help. */
+    private static final List<Class<?>> COMMANDS = List.of(
+            ClusterCommand.class,
+            NodeCommand.class,
+            StatusCommand.class,
+            InspectCommand.class,
+            DatasetCommand.class,
+            IngestCommand.class,
+            DeleteCommand.class,
+            ExplainCommand.class,
+            RunCommand.class,
+            SubmitCommand.class,
+            ResultCommand.class);
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Shows this help.")
+    boolean help;
+
+    private final Function<Duration, TrixelClient> connector;
+    private Terminal terminal;
+
+    TrixelCommand(PrintWriter out, PrintWriter err, Function<Duration, TrixelClient> connector) {
+        this.connector = connector;
+        this.terminal = new Terminal(out, err, false);
+    }
+
+    @Override
+    public Terminal terminal() {
+        return terminal;
+    }
+
+    @Override
+    public TrixelClient connect(Duration timeout) {
+        return connector.apply(timeout);
+    }
+
+    /** Returns the exit status. */
+    int execute(String... arguments) {
+        // Not left to the parser, since a line that it refuses must be answered in JSON too.
+        terminal =
+                new Terminal(terminal.out(), terminal.err(), List.of(arguments).contains("--json"));
+        try {
+            return commandLine(arguments).execute(arguments);
+        } catch (OutOfMemoryError e) {
+            return terminal.fail(
+                    ErrorCode.INTERNAL, "This command ran out of memory. Set TRIXEL_HEAP, as in TRIXEL_HEAP=4g.");
+        } catch (Error e) {
+            return report(e);
+        }
+    }
+
+    private CommandLine commandLine(String[] arguments) {
+        var line = new CommandLine(this);
+        // Reading every command's options takes longer than most commands do.
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
+        return line.setOut(terminal.out())
+                .setErr(terminal.err())
+                .setExpandAtFiles(false)
+                .registerConverter(Duration.class, TrixelCommand::parseDuration)
+                .setParameterExceptionHandler((e, _) -> reportUsage(e))
+                .setExecutionExceptionHandler((e, _, _) -> report(e));
+    }
+
+    private static Duration parseDuration(String text) {
+        try {
+            return Durations.parse(text);
+        } catch (TrixelException e) {
+            throw new TypeConversionException(e.getMessage());
+        }
+    }
+
+    private int reportUsage(ParameterException e) {
+        int status = terminal.fail(ErrorCode.BAD_ARGUMENT, e.getMessage());
+        CommandLine command = e.getCommandLine();
+        if (!UnmatchedArgumentException.printSuggestions(e, terminal.err())) {
+            terminal.note(
+                    command.getSubcommands().isEmpty()
+                            ? "Try: ./" + command.getCommandSpec().qualifiedName() + " --help"
+                            : command.getUsageMessage().stripTrailing());
+        }
+        terminal.err().flush();
+        return status;
+    }
+
+    private int report(Throwable failure) {
+        return switch (failure) {
+            case TrixelException e -> {
+                LoggerFactory.getLogger(TrixelCommand.class).debug("The command failed", e);
+                yield terminal.fail(e.code(), e.getMessage());
+            }
+            case UncheckedIOException e -> report(e.getCause());
+            case IOException e -> terminal.fail(ErrorCode.IO_FAILURE, e.toString());
+            default -> {
+                failure.printStackTrace(terminal.err());
+                yield terminal.fail(ErrorCode.INTERNAL, "Trixel failed unexpectedly, which is a bug: " + failure);
+            }
+        };
+    }
+}

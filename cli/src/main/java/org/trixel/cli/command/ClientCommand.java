@@ -1,0 +1,35 @@
+package org.trixel.cli.command;
+
+import java.time.Duration;
+import java.util.function.BiFunction;
+import org.trixel.cli.terminal.ProgressLine;
+import org.trixel.client.ProgressListener;
+import org.trixel.client.TrixelClient;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import picocli.CommandLine.Option;
+
+/** A command that talks to a federation. */
+public abstract class ClientCommand extends AnsweringCommand {
+    @Option(
+            names = "--timeout",
+            paramLabel = "T",
+            defaultValue = "60s",
+            description = "How long to wait without progress (default: ${DEFAULT-VALUE}).")
+    Duration timeout;
+
+    protected final TrixelClient connect() {
+        if (timeout.isZero()) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "--timeout must be longer than 0s.");
+        }
+        return context().connect(timeout);
+    }
+
+    /** Connects, and shows progress for as long as the request takes. */
+    protected final <T> T request(String activity, BiFunction<TrixelClient, ProgressListener, T> request) {
+        try (TrixelClient client = connect();
+                var line = new ProgressLine(terminal(), activity)) {
+            return request.apply(client, fraction -> line.show(activity + ": " + (int) (100 * fraction) + "%"));
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package org.trixel.cli.dataset;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.trixel.cli.command.ClientCommand;
+import org.trixel.cli.terminal.Human;
+import org.trixel.client.DatasetInfo;
+import org.trixel.formats.read.Readers;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "dataset",
+        description = "Creates, alters, lists and shows datasets.",
+        subcommands = {
+            DatasetCommand.Create.class,
+            DatasetCommand.Alter.class,
+            DatasetCommand.ListAll.class,
+            DatasetCommand.Show.class
+        })
+public final class DatasetCommand {
+
+    @Command(
+            name = "create",
+            description = {
+                "Creates an empty dataset with a file's grid and variables.",
+                "Options that say how to read the file are kept, and used for every ingest."
+            })
+    static final class Create extends DatasetRequest {
+        @Option(
+                names = "--like",
+                paramLabel = "FILE",
+                required = true,
+                description = "NetCDF, HDF5, Zarr or GRIB2. Its cells are not ingested.")
+        Path like;
+
+        @Option(
+                names = "--variables",
+                paramLabel = "NAME",
+                split = ",",
+                description = "Default: all that `inspect` lists.")
+        List<String> variables = List.of();
+
+        @Mixin
+        HaloOptions halo;
+
+        @Mixin
+        ReaderOptions reader;
+
+        @Override
+        public void run() {
+            if (variables.contains("") || Set.copyOf(variables).size() < variables.size()) {
+                throw new TrixelException(
+                        ErrorCode.BAD_ARGUMENT, "--variables must name each variable once, not %s.", variables);
+            }
+            Dataset dataset;
+            try (CellSource source = Readers.open(like, reader.toMap(), variables)) {
+                dataset = new Dataset(name, source.schema(), halo.orDefault(), reader.toMap());
+            }
+            DatasetView view = request("Creating " + name, (client, _) -> {
+                client.createDataset(dataset);
+                return DatasetView.ofEmpty(dataset);
+            });
+            terminal().answer(view, view::describe);
+        }
+    }
+
+    @Command(name = "alter", description = "Widens a dataset's halo, and returns when jobs can use it.")
+    static final class Alter extends DatasetRequest {
+        @Mixin
+        HaloOptions halo;
+
+        @Override
+        public void run() {
+            if (halo.millimetres().isEmpty() && halo.millis().isEmpty()) {
+                throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Give --halo-km, --halo-time or both.");
+            }
+            DatasetInfo info = request("Widening the halo of " + name, (client, progress) -> {
+                client.widenHalo(name, halo.millimetres(), halo.millis(), progress);
+                return client.dataset(name);
+            });
+            terminal()
+                    .answer(
+                            DatasetView.of(info),
+                            () -> "The halo of %s is %s."
+                                    .formatted(name, info.dataset().halo()));
+        }
+    }
+
+    @Command(name = "list", description = "Lists the datasets.")
+    static final class ListAll extends ClientCommand {
+        @Override
+        public void run() {
+            List<DatasetView> views = request("Asking the catalog", (client, _) -> client.datasets()).stream()
+                    .map(DatasetView::of)
+                    .toList();
+            List<List<String>> rows = new ArrayList<>(List.of(DatasetView.HEADINGS));
+            views.forEach(view -> rows.add(view.row()));
+            terminal()
+                    .answer(
+                            Map.of("datasets", views),
+                            () -> views.isEmpty() ? "There are no datasets." : Human.table(rows));
+        }
+    }
+
+    @Command(name = "show", description = "Shows what a dataset holds.")
+    static final class Show extends DatasetRequest {
+        @Override
+        public void run() {
+            DatasetView view = DatasetView.of(request("Asking the catalog", (client, _) -> client.dataset(name)));
+            terminal().answer(view, view::describe);
+        }
+    }
+}

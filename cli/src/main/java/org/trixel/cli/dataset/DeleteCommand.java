@@ -1,0 +1,54 @@
+package org.trixel.cli.dataset;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.Calendar;
+import org.trixel.model.time.TimeRange;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "delete", description = "Removes steps or a granule, from a new version on.")
+public final class DeleteCommand extends DatasetRequest {
+    @Option(
+            names = "--time",
+            arity = "2",
+            paramLabel = "START END",
+            hideParamSyntax = true,
+            description = "A grid's steps from START, and before END: ISO 8601 in the dataset's calendar.")
+    List<String> time = List.of();
+
+    @Option(names = "--granule", paramLabel = "G", description = "A swath's granule: the base name of its file.")
+    Optional<String> granule = Optional.empty();
+
+    @Override
+    public void run() {
+        if (time.size() != (granule.isPresent() ? 0 : 2)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "Give either --time START END, for a grid, or --granule G, for a swath.");
+        }
+        long version = request(
+                "Deleting from " + name,
+                (client, _) -> granule.isPresent()
+                        ? client.deleteGranule(name, granule.get())
+                        : client.deleteSteps(
+                                name,
+                                range(client.dataset(name).dataset().schema().calendar())));
+        terminal().answer(Map.of("version", version), () -> "Deleted from " + name + " as of version " + version + ".");
+    }
+
+    private TimeRange range(Calendar calendar) {
+        long start = calendar.parse(time.get(0));
+        long end = calendar.parse(time.get(1));
+        if (start > end) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "--time runs backwards, from %s to %s. Give the start first.",
+                    time.get(0),
+                    time.get(1));
+        }
+        return new TimeRange(start, end);
+    }
+}

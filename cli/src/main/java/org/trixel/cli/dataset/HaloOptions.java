@@ -1,0 +1,44 @@
+package org.trixel.cli.dataset;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.trixel.mesh.Distance;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import picocli.CommandLine.Option;
+
+/** How far jobs may look into a dataset. */
+final class HaloOptions {
+    /** More than once round the Earth. */
+    private static final int MOST_KILOMETRES = 50_000;
+
+    @Option(
+            names = "--halo-km",
+            paramLabel = "R",
+            description = "How far from a driving cell a job may look into this dataset (at first 0).")
+    Optional<Double> kilometres = Optional.empty();
+
+    @Option(names = "--halo-time", paramLabel = "T", description = "And how far in time (at first 1h).")
+    Optional<Duration> time = Optional.empty();
+
+    OptionalLong millimetres() {
+        if (kilometres.filter(km -> !(km >= 0 && km <= MOST_KILOMETRES)).isPresent()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "--halo-km must lie between 0 and %d, not %s.",
+                    MOST_KILOMETRES,
+                    kilometres.get());
+        }
+        return kilometres.stream().mapToLong(Distance::ofKilometres).findAny();
+    }
+
+    OptionalLong millis() {
+        return time.stream().mapToLong(Duration::toMillis).findAny();
+    }
+
+    Halo orDefault() {
+        return new Halo(millimetres().orElse(Halo.DEFAULT.millimetres()), millis().orElse(Halo.DEFAULT.millis()));
+    }
+}

@@ -1,0 +1,65 @@
+package org.trixel.cli.dataset;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import org.trixel.cli.terminal.Human;
+import org.trixel.client.IngestReport;
+import org.trixel.formats.read.Readers;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "ingest",
+        description = {
+            "Stores files as one version, wholly or not at all.",
+            "Steps or granules that the dataset already has are replaced, so it is safe to repeat."
+        })
+public final class IngestCommand extends DatasetRequest {
+    @Parameters(
+            index = "1..*",
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "With the dataset's grid and variables.")
+    List<Path> files;
+
+    @Override
+    public void run() {
+        // A mistyped last name should not cost the upload of all the files before it.
+        for (Path file : files) {
+            if (!Files.isReadable(file)) {
+                throw new TrixelException(ErrorCode.BAD_FILE, "%s does not exist, or may not be read.", file);
+            }
+        }
+        List<Function<Dataset, CellSource>> sources =
+                files.stream().map(IngestCommand::opener).toList();
+        IngestReport report = request(
+                "Ingesting " + Human.count(files.size(), "file") + " into " + name,
+                (client, progress) -> client.ingest(name, sources, progress));
+        terminal()
+                .answer(
+                        report,
+                        () -> "Saved %s in %s as version %d%s."
+                                .formatted(
+                                        Human.count(report.cells(), "cell"),
+                                        name,
+                                        report.version(),
+                                        report.dropped() == 0
+                                                ? ""
+                                                : "; dropped " + Human.count(report.dropped())
+                                                        + " without a time or position"));
+    }
+
+    private static Function<Dataset, CellSource> opener(Path file) {
+        return dataset -> Readers.open(
+                file,
+                dataset.readerOptions(),
+                dataset.schema().variables().stream().map(Variable::name).toList());
+    }
+}

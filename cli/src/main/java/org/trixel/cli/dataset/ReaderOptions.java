@@ -1,0 +1,37 @@
+package org.trixel.cli.dataset;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import picocli.CommandLine.Option;
+
+/** How to read files that do not describe themselves by the CF conventions. */
+final class ReaderOptions {
+    @Option(names = "--latitude", paramLabel = "VARIABLE", description = "The variable that holds latitudes.")
+    Optional<String> latitude = Optional.empty();
+
+    @Option(names = "--longitude", paramLabel = "VARIABLE", description = "The variable that holds longitudes.")
+    Optional<String> longitude = Optional.empty();
+
+    @Option(
+            names = "--time",
+            paramLabel = "VARIABLES",
+            description =
+                    "The variable that holds times, or the date's fields from year to millisecond, comma-separated.")
+    Optional<String> time = Optional.empty();
+
+    @Option(
+            names = "--accumulation",
+            paramLabel = "T",
+            description = "For GRIB2: which length of accumulation to read, as in 6h.")
+    Optional<String> accumulation = Optional.empty();
+
+    Map<String, String> toMap() {
+        Map<String, String> options = new TreeMap<>();
+        latitude.ifPresent(value -> options.put("latitude", value));
+        longitude.ifPresent(value -> options.put("longitude", value));
+        time.ifPresent(value -> options.put("time", value));
+        accumulation.ifPresent(value -> options.put("accumulation", value));
+        return options;
+    }
+}

@@ -1,0 +1,17 @@
+package org.trixel.cli.federation;
+
+import java.nio.file.Path;
+import org.trixel.cluster.NodeProcess;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", description = "Runs one node in the foreground.")
+public final class NodeCommand implements Runnable {
+    @Option(names = "--config", paramLabel = "FILE", required = true, description = "See docs/operations.md.")
+    Path config;
+
+    @Override
+    public void run() {
+        NodeProcess.run(config);
+    }
+}

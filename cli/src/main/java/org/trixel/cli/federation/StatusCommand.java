@@ -1,0 +1,81 @@
+package org.trixel.cli.federation;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.trixel.cli.command.ClientCommand;
+import org.trixel.cli.terminal.Human;
+import org.trixel.protocol.v1.FederationStatus;
+import org.trixel.protocol.v1.NodeStatus;
+import picocli.CommandLine.Command;
+
+@Command(name = "status", description = "Shows which nodes are up, and whether all data has all its copies.")
+public final class StatusCommand extends ClientCommand {
+
+    record NodeRow(String name, String site, boolean up, boolean caughtUp, long missingPieces, long bytesStored) {
+        static NodeRow of(NodeStatus node) {
+            return new NodeRow(
+                    node.getName(),
+                    node.getSite(),
+                    node.getUp(),
+                    node.getCaughtUp(),
+                    node.getMissingPieces(),
+                    node.getBytesStored());
+        }
+
+        List<String> cells() {
+            return List.of(name, site, state(), up ? Human.bytes(bytesStored) : "");
+        }
+
+        private String state() {
+            if (!up) {
+                return "DOWN";
+            }
+            if (missingPieces > 0) {
+                return "up, lacks " + Human.count(missingPieces, "piece");
+            }
+            return caughtUp ? "up" : "up, catching up";
+        }
+    }
+
+    record Status(
+            long version,
+            int nodesUp,
+            int nodesDown,
+            boolean fullyReplicated,
+            boolean catalogAvailable,
+            String survives,
+            List<NodeRow> nodes) {
+        static Status of(FederationStatus status) {
+            List<NodeRow> nodes =
+                    status.getNodesList().stream().map(NodeRow::of).toList();
+            int up = (int) nodes.stream().filter(NodeRow::up).count();
+            return new Status(
+                    status.getVersion(),
+                    up,
+                    nodes.size() - up,
+                    status.getFullyReplicated(),
+                    status.getCatalogAvailable(),
+                    status.getSurvives(),
+                    nodes);
+        }
+
+        String describe() {
+            List<List<String>> rows = new ArrayList<>(List.of(List.of("NODE", "SITE", "STATE", "STORED")));
+            nodes.forEach(node -> rows.add(node.cells()));
+            return Human.table(rows) + "\n\n"
+                    + Human.table(List.of(
+                            List.of(
+                                    "version",
+                                    version + (catalogAvailable ? "" : " or later: the catalog is UNAVAILABLE")),
+                            List.of("nodes", nodesUp + " up, " + nodesDown + " down"),
+                            List.of("fully replicated", fullyReplicated ? "yes" : "no"),
+                            List.of("data survives", survives)));
+        }
+    }
+
+    @Override
+    public void run() {
+        Status status = Status.of(request("Asking the nodes", (client, _) -> client.status()));
+        terminal().answer(status, status::describe);
+    }
+}

@@ -1,0 +1,36 @@
+package org.trixel.cli.job;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.trixel.cli.command.ClientCommand;
+import org.trixel.client.JobReport;
+import org.trixel.client.ProgressListener;
+import org.trixel.client.TrixelClient;
+import org.trixel.formats.write.ResultFile;
+import org.trixel.model.result.ResultSink;
+import picocli.CommandLine.Option;
+
+/** A command that writes a job's result to a file. */
+abstract class FetchingCommand extends ClientCommand {
+    @Option(
+            names = {"-o", "--output"},
+            paramLabel = "OUT",
+            required = true,
+            description = "Ends in .nc, .zarr or .csv. It appears only when it is whole.")
+    Path output;
+
+    interface Fetch {
+        JobReport into(ResultSink sink, TrixelClient client, ProgressListener progress);
+    }
+
+    final void save(Fetch fetch) {
+        long start = System.nanoTime();
+        JobReport report;
+        try (ResultFile file = ResultFile.create(output)) {
+            report = request(
+                    "Computing " + output.getFileName(), (client, progress) -> fetch.into(file, client, progress));
+        }
+        JobSummary summary = JobSummary.of(report, Duration.ofNanos(System.nanoTime() - start));
+        terminal().answer(summary, () -> summary.describe(output));
+    }
+}

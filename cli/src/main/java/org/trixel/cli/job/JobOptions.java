@@ -1,0 +1,83 @@
+package org.trixel.cli.job;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.trixel.client.JobText;
+import org.trixel.job.JobSpec;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Which job, at which version. */
+final class JobOptions {
+    private static final int MOST_BYTES = 16 << 20;
+
+    @Parameters(paramLabel = "JOB.yaml", description = "The job, in YAML or JSON.")
+    Path file;
+
+    @Option(names = "--snapshot", paramLabel = "N", description = "Reads this version instead of the newest.")
+    Optional<Long> snapshot = Optional.empty();
+
+    OptionalLong snapshot() {
+        return snapshot.stream().mapToLong(Long::longValue).findAny();
+    }
+
+    JobText read() {
+        String text = read(file);
+        return new JobText(
+                text,
+                JobSpec.parse(text)
+                        .regionsFile()
+                        .map(this::findRegions)
+                        .map(JobOptions::read)
+                        .orElse(""));
+    }
+
+    private Path findRegions(String name) {
+        try {
+            return Stream.of(file.resolveSibling(name), Path.of(name))
+                    .filter(Files::exists)
+                    .findFirst()
+                    .orElseThrow(() -> new TrixelException(
+                            ErrorCode.BAD_JOB,
+                            "The regions file '%s' is neither beside %s nor in the working directory.",
+                            name,
+                            file));
+        } catch (InvalidPathException e) {
+            throw new TrixelException(ErrorCode.BAD_JOB, "'regions' does not name a file: %s.", e.getReason());
+        }
+    }
+
+    private static String read(Path path) {
+        try (InputStream input = Files.newInputStream(path)) {
+            byte[] bytes = input.readNBytes(MOST_BYTES + 1);
+            if (bytes.length > MOST_BYTES) {
+                throw new TrixelException(
+                        ErrorCode.BAD_JOB,
+                        "%s is too large: a job or its regions may have %d MiB.",
+                        path,
+                        MOST_BYTES >> 20);
+            }
+            return StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(bytes))
+                    .toString();
+        } catch (CharacterCodingException e) {
+            throw new TrixelException(ErrorCode.BAD_JOB, "%s is not text in UTF-8.", path);
+        } catch (IOException e) {
+            throw new TrixelException(
+                            ErrorCode.BAD_JOB, "Cannot read %s. Check that it is a file, and may be read.", path)
+                    .causedBy(e);
+        }
+    }
+}

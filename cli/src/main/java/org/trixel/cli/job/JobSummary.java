@@ -1,0 +1,70 @@
+package org.trixel.cli.job;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.trixel.cli.terminal.Human;
+import org.trixel.client.JobReport;
+import org.trixel.protocol.v1.Traffic;
+
+/** What {@code run} and {@code result} report. */
+record JobSummary(
+        String job,
+        long snapshot,
+        double seconds,
+        long cellsScanned,
+        Map<String, Long> unmatched,
+        long retriedTasks,
+        Bytes bytes) {
+
+    record Bytes(ByKind crossSite, ByKind withinSite) {}
+
+    record ByKind(long raw, long halo, long partial, long result, long control) {
+        static ByKind of(Traffic traffic) {
+            return new ByKind(
+                    traffic.getRaw(),
+                    traffic.getHalo(),
+                    traffic.getPartial(),
+                    traffic.getResult(),
+                    traffic.getControl());
+        }
+
+        List<String> row(String title) {
+            return Stream.concat(
+                            Stream.of(title),
+                            LongStream.of(raw, halo, partial, result, control).mapToObj(Human::bytes))
+                    .toList();
+        }
+    }
+
+    static JobSummary of(JobReport report, Duration took) {
+        return new JobSummary(
+                report.job(),
+                report.snapshot(),
+                took.toMillis() / 1000.0,
+                report.cellsScanned(),
+                report.unmatched(),
+                report.usage().getRetriedTasks(),
+                new Bytes(
+                        ByKind.of(report.usage().getCrossSite()),
+                        ByKind.of(report.usage().getWithinSite())));
+    }
+
+    String describe(Path output) {
+        List<String> lines = new ArrayList<>();
+        lines.add("Wrote %s in %s s: job %s, at snapshot %d.".formatted(output, seconds, job, snapshot));
+        lines.add("Scanned %s; retried %s."
+                .formatted(Human.count(cellsScanned, "cell"), Human.count(retriedTasks, "task")));
+        unmatched.forEach(
+                (alias, cells) -> lines.add("%s had no partner in %s.".formatted(Human.count(cells, "cell"), alias)));
+        lines.add(Human.table(List.of(
+                List.of("SENT", "RAW", "HALO", "PARTIAL", "RESULT", "CONTROL"),
+                bytes.crossSite().row("between sites"),
+                bytes.withinSite().row("within sites"))));
+        return String.join("\n", lines);
+    }
+}

@@ -1,0 +1,15 @@
+package org.trixel.cli.job;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "result", description = "Waits for a submitted job and saves its result.")
+public final class ResultCommand extends FetchingCommand {
+    @Parameters(paramLabel = "JOB_ID", description = "As `submit` printed it, at most a day ago.")
+    String job;
+
+    @Override
+    public void run() {
+        save((sink, client, progress) -> client.result(job, sink, progress));
+    }
+}

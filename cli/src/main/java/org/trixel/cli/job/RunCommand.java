@@ -1,0 +1,17 @@
+package org.trixel.cli.job;
+
+import org.trixel.client.JobText;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "run", description = "Runs a job and saves its result.")
+public final class RunCommand extends FetchingCommand {
+    @Mixin
+    JobOptions job;
+
+    @Override
+    public void run() {
+        JobText text = job.read();
+        save((sink, client, progress) -> client.run(text, job.snapshot(), sink, progress));
+    }
+}

@@ -1,0 +1,56 @@
+package org.trixel.cli.terminal;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.PrintWriter;
+import java.time.Duration;
+
+/**
+ * Shows that a long command is alive, and how far it has come. A terminal gets one line that is rewritten; a log gets
+ * a new one now and then. A quick command shows nothing.
+ */
+public final class ProgressLine implements AutoCloseable {
+    private static final Duration SILENCE = Duration.ofSeconds(2);
+    private static final Duration TERMINAL_INTERVAL = Duration.ofMillis(250);
+    private static final Duration LOG_INTERVAL = Duration.ofSeconds(5);
+    private static final String ERASE = "\r\033[K";
+
+    private final PrintWriter err;
+    private final boolean rewrites = Boolean.getBoolean("trixel.terminal");
+    private final long startNanos = System.nanoTime();
+    private final Thread painter;
+    private volatile String state;
+
+    public ProgressLine(Terminal terminal, String state) {
+        this.err = terminal.err();
+        this.state = state;
+        this.painter = Thread.ofPlatform().daemon().start(this::paint);
+    }
+
+    /** Cheap, and safe from any thread. */
+    public void show(String newState) {
+        state = newState;
+    }
+
+    private void paint() {
+        try {
+            Thread.sleep(SILENCE);
+            while (true) {
+                String line = "[%d s] %s"
+                        .formatted(
+                                Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(), state);
+                err.print(rewrites ? ERASE + line : line + "\n");
+                err.flush();
+                Thread.sleep(rewrites ? TERMINAL_INTERVAL : LOG_INTERVAL);
+            }
+        } catch (InterruptedException closed) {
+            err.print(rewrites ? ERASE : "");
+            err.flush();
+        }
+    }
+
+    @Override
+    public void close() {
+        painter.interrupt();
+        Uninterruptibles.joinUninterruptibly(painter);
+    }
+}
