@@ -1,30 +1,95 @@
 package org.trixel.storage.piece;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.storage.codec.Damage;
+import org.trixel.storage.codec.Frames;
 
 /** The cells that one batch gave one tile. Immutable and thread-safe. Any damage is {@link ErrorCode#CORRUPT_DATA}. */
 public final class Piece {
-    private Piece() {}
+    private final PieceBytes bytes;
+    private final Header header;
+
+    private Piece(PieceBytes bytes) {
+        this.bytes = bytes;
+        this.header = Header.read(bytes);
+    }
 
     /** Reads and verifies the header alone. */
     public static Piece open(PieceBytes bytes) {
-        throw new UnsupportedOperationException();
+        return new Piece(bytes);
     }
 
     /** Checks every checksum and every bound. */
     public static void verify(byte[] bytes) {
-        throw new UnsupportedOperationException();
+        Piece piece = open(PieceBytes.of(bytes));
+        piece.header.patches().forEach(piece::verify);
     }
 
     /**
-     * Returns the patches, owned and halo, without their hidden steps.
+     * Returns the patches, owned and halo, without their hidden steps. No cell is in two of them at one step, but
+     * several may lie in one rectangle of a grid. Each call gives patches of its own, and reads nothing.
      *
      * @param unitIsVisible takes a unit's index among the units of its ingest
      */
     public List<Patch> patches(Dataset dataset, IntPredicate unitIsVisible) {
-        throw new UnsupportedOperationException();
+        Schema schema = dataset.schema();
+        int layers = schema.layerCount();
+        List<VisibleSteps> stepLists = header.stepLists().stream()
+                .map(steps -> VisibleSteps.of(steps, schema, unitIsVisible))
+                .toList();
+        List<Patch> patches = new ArrayList<>(header.patches().size());
+        for (PatchEntry entry : header.patches()) {
+            Damage.check(suits(entry, schema.geometry(), layers), "it does not belong to its dataset");
+            VisibleSteps steps = stepLists.get(entry.steps());
+            if (!steps.entries().isEmpty()) {
+                patches.add(
+                        schema.geometry() instanceof RectilinearGrid grid
+                                ? new StoredGridPatch(bytes, entry, steps, grid)
+                                : new StoredPointPatch(bytes, entry, steps));
+            }
+        }
+        return patches;
+    }
+
+    /** Adds every patch to another piece as it is, with its checksums. */
+    public void copyTo(PieceWriter writer) {
+        for (PatchEntry entry : header.patches()) {
+            List<byte[]> blocks = IntStream.range(0, entry.blockCount())
+                    .mapToObj(block -> entry.readBlock(bytes, block))
+                    .toList();
+            writer.add(new EncodedPatch(entry.isOwned(), entry.shape(), stepsOf(entry), blocks));
+        }
+    }
+
+    private static boolean suits(PatchEntry entry, Geometry geometry, int layers) {
+        boolean suitsGeometry = switch (entry.shape()) {
+            case GridShape _ -> geometry instanceof RectilinearGrid;
+            case PointShape points ->
+                points.hasTimes() ? geometry instanceof Geometry.Swath : geometry instanceof Geometry.CurvilinearGrid;
+        };
+        return suitsGeometry && entry.blockCount() == entry.shape().leadingBlocks() + layers;
+    }
+
+    private void verify(PatchEntry entry) {
+        if (entry.shape() instanceof PointShape shape) {
+            Points.decode(shape, entry.readBlock(bytes, 0));
+        }
+        int frameCount = stepsOf(entry).entries().size();
+        for (int block = entry.shape().leadingBlocks(); block < entry.blockCount(); block++) {
+            Frames frames = new Frames(entry.readBlock(bytes, block), frameCount, entry.shape().cellCount());
+            IntStream.range(0, frameCount).forEach(frames::at);
+        }
+    }
+
+    private Steps stepsOf(PatchEntry entry) {
+        return header.stepLists().get(entry.steps());
     }
 }

@@ -1,0 +1,68 @@
+package org.trixel.storage.codec;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import java.util.Arrays;
+import static com.google.common.base.Preconditions.checkArgument;
+
+/**
+ * What is read and checked at once: some content, compressed only if that pays, and a trailer with the content's length
+ * (0 if it is not compressed) and a CRC32C of all that comes before.
+ */
+public final class Block {
+    /** Also lets {@link PackedCodes} load a whole word at the content's last byte. */
+    public static final int TRAILER_BYTES = 2 * Integer.BYTES;
+
+    /** Room for the most steps of the most cells of float64, or for the most positions. */
+    public static final int MAX_BYTES = 640 << 10;
+
+    private static final int ZSTD_LEVEL = 1;
+    private static final int SHORTEST_COMPRESSED = 96;
+
+    /** Every scan pays for decompressing, so it must save a good part of the bytes. */
+    private static final double WORTHWHILE_SHARE = 0.8;
+
+    private Block() {}
+
+    public static byte[] seal(ByteWriter content) {
+        int length = content.size();
+        checkArgument(length + TRAILER_BYTES <= MAX_BYTES, "A block cannot hold %s bytes", length);
+        if (length >= SHORTEST_COMPRESSED) {
+            byte[] packed = new byte[(int) Zstd.compressBound(length)];
+            int size = (int) Zstd.compressByteArray(packed, 0, packed.length, content.array(), 0, length, ZSTD_LEVEL);
+            if (size <= length * WORTHWHILE_SHARE) {
+                return withTrailer(packed, size, length);
+            }
+        }
+        return withTrailer(content.array(), length, 0);
+    }
+
+    /** Verifies a block and returns its content. */
+    public static ByteReader open(byte[] block) {
+        Damage.check(block.length >= TRAILER_BYTES, "a block has no trailer");
+        int checked = block.length - Integer.BYTES;
+        Damage.checkChecksum("block", Bytes.intAt(block, checked), Bytes.checksum(block, 0, checked));
+        int size = block.length - TRAILER_BYTES;
+        int length = Bytes.intAt(block, size);
+        return length == 0 ? new ByteReader(block, 0, size) : decompress(block, size, length);
+    }
+
+    private static byte[] withTrailer(byte[] body, int size, int decompressedLength) {
+        byte[] block = Arrays.copyOf(body, size + TRAILER_BYTES);
+        Bytes.putInt(block, size, decompressedLength);
+        Bytes.putInt(block, size + Integer.BYTES, Bytes.checksum(block, 0, size + Integer.BYTES));
+        return block;
+    }
+
+    private static ByteReader decompress(byte[] block, int size, int length) {
+        Damage.check(length > 0 && length <= MAX_BYTES, "a block is too long");
+        byte[] content = new byte[length + TRAILER_BYTES];
+        try {
+            long found = Zstd.decompressByteArray(content, 0, length, block, 0, size);
+            Damage.check(found == length, "a block is shorter than it says");
+        } catch (ZstdException e) {
+            throw Damage.found("a block cannot be decompressed").causedBy(e);
+        }
+        return new ByteReader(content, 0, length);
+    }
+}

@@ -1,0 +1,92 @@
+package org.trixel.storage.codec;
+
+import java.util.Arrays;
+
+/** Reads what a {@link ByteWriter} wrote. Trusts nothing: whatever is out of bounds is {@link Damage}. */
+public final class ByteReader {
+    private final byte[] bytes;
+    private final int end;
+    private int position;
+
+    public ByteReader(byte[] bytes, int start, int end) {
+        this.bytes = bytes;
+        this.position = start;
+        this.end = end;
+    }
+
+    public int remaining() {
+        return end - position;
+    }
+
+    public void expectEnd() {
+        Damage.check(position == end, "a part is longer than its content");
+    }
+
+    public int readByte() {
+        return bytes[skip(1)] & 0xFF;
+    }
+
+    public int readInt() {
+        return Bytes.intAt(bytes, skip(Integer.BYTES));
+    }
+
+    public long readLong() {
+        return Bytes.longAt(bytes, skip(Long.BYTES));
+    }
+
+    public long readLowBytes(int count) {
+        if (count == Long.BYTES) {
+            return readLong();
+        }
+        long value = 0;
+        for (int i = 0; i < count; i++) {
+            value |= (long) readByte() << 8 * i;
+        }
+        return value;
+    }
+
+    public long readVarint() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            int next = readByte();
+            value |= (long) (next & 0x7F) << shift;
+            if (next < 0x80) {
+                return value;
+            }
+        }
+        throw Damage.found("a number does not end");
+    }
+
+    public long readSigned() {
+        long value = readVarint();
+        return value >>> 1 ^ -(value & 1);
+    }
+
+    /** Reads a varint that must lie between two bounds, both included. */
+    public int readBetween(int least, int most) {
+        long value = readVarint();
+        Damage.check(value >= least && value <= most, "a number is out of range");
+        return (int) value;
+    }
+
+    /** Reads how many things follow. Each takes at least a byte, which bounds what the caller allocates. */
+    public int readCount() {
+        return readBetween(0, remaining());
+    }
+
+    public byte[] readBytes(int count) {
+        int start = skip(count);
+        return Arrays.copyOfRange(bytes, start, start + count);
+    }
+
+    byte[] array() {
+        return bytes;
+    }
+
+    /** Returns the offset in {@link #array} of the bytes skipped. */
+    int skip(int count) {
+        Damage.check(count <= end - position, "a part is shorter than its content");
+        position += count;
+        return position - count;
+    }
+}

@@ -1,0 +1,75 @@
+package org.trixel.storage.codec;
+
+import java.util.Arrays;
+
+/** A growing array of bytes; {@link ByteReader} reads it back. */
+public final class ByteWriter {
+    private byte[] bytes;
+    private int size;
+
+    public ByteWriter(int capacity) {
+        bytes = new byte[capacity];
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public void clear() {
+        size = 0;
+    }
+
+    public void writeByte(int value) {
+        reserve(1);
+        bytes[size++] = (byte) value;
+    }
+
+    public void writeInt(int value) {
+        writeLowBytes(value, Integer.BYTES);
+    }
+
+    public void writeLong(long value) {
+        writeLowBytes(value, Long.BYTES);
+    }
+
+    public void writeLowBytes(long value, int count) {
+        reserve(Long.BYTES);
+        Bytes.putLong(bytes, size, value);
+        size += count;
+    }
+
+    /** Seven bits a byte, lowest first. */
+    public void writeVarint(long value) {
+        reserve(10);
+        for (; (value & ~0x7FL) != 0; value >>>= 7) {
+            bytes[size++] = (byte) (value | 0x80);
+        }
+        bytes[size++] = (byte) value;
+    }
+
+    /** Zigzag: short if it is near zero, whatever its sign. */
+    public void writeSigned(long value) {
+        writeVarint(value << 1 ^ value >> 63);
+    }
+
+    public void write(byte[] more) {
+        reserve(more.length);
+        System.arraycopy(more, 0, bytes, size, more.length);
+        size += more.length;
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    /** Valid up to {@link #size}, and until the next write. */
+    byte[] array() {
+        return bytes;
+    }
+
+    private void reserve(int more) {
+        if (bytes.length - size < more) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + more, bytes.length + bytes.length / 2));
+        }
+    }
+}

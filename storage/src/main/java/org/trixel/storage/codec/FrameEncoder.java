@@ -1,0 +1,111 @@
+package org.trixel.storage.codec;
+
+import java.util.List;
+import org.trixel.model.cells.Packing;
+import org.trixel.model.cells.Values;
+
+/**
+ * Encodes <i>frames</i>: one layer of some cells at one step, as a bitmap of the missing cells, a bitmap of the non-zero
+ * cells, and the codes of those. It holds scratch space, so each thread needs its own.
+ */
+public final class FrameEncoder {
+    /** What a frame can take beyond {@link #MAX_BYTES_PER_CELL} for each cell. */
+    public static final int MAX_OVERHEAD_BYTES = 48;
+
+    public static final double MAX_BYTES_PER_CELL = Double.BYTES + 0.25;
+
+    static final int NON_ZERO_SHIFT = Bitmaps.FORM_BITS;
+    static final int CODING_SHIFT = 2 * Bitmaps.FORM_BITS;
+    static final int PACKED_FLAG = 1 << 7;
+
+    private final double[] numbers;
+    private final long[] codes;
+    private final long[] missing;
+    private final long[] nonZero;
+    private final ByteWriter out = new ByteWriter(256);
+
+    public FrameEncoder(int maxCells) {
+        numbers = new double[maxCells];
+        codes = new long[maxCells];
+        missing = new long[Bitmaps.words(maxCells)];
+        nonZero = new long[Bitmaps.words(maxCells)];
+    }
+
+    /** Encodes the values at the first {@code count} of the indexes. */
+    public byte[] encode(Values values, int[] indexes, int count) {
+        gather(values, indexes, count);
+        int nonZeros = classify(values.packing(), count);
+        out.clear();
+        out.writeByte(0);
+        int flags = Bitmaps.write(missing, count, out);
+        flags |= Bitmaps.write(nonZero, count, out) << NON_ZERO_SHIFT;
+        if (nonZeros > 0) {
+            flags |= writeNonZeros(values.packing(), nonZeros);
+        }
+        out.array()[0] = (byte) flags;
+        return out.toByteArray();
+    }
+
+    /** Joins the frames of successive steps into a {@link Block}, which {@link Frames} reads. */
+    public static byte[] seal(List<byte[]> frames) {
+        int length = Long.BYTES;
+        for (byte[] frame : frames) {
+            length += frame.length + Integer.BYTES;
+        }
+        ByteWriter content = new ByteWriter(length);
+        frames.forEach(frame -> content.writeVarint(frame.length));
+        frames.forEach(content::write);
+        return Block.seal(content);
+    }
+
+    private void gather(Values values, int[] indexes, int count) {
+        switch (values) {
+            case Values.Floats(float[] stored, _) -> {
+                for (int i = 0; i < count; i++) {
+                    numbers[i] = stored[indexes[i]];
+                }
+            }
+            case Values.Doubles(double[] stored, _) -> {
+                for (int i = 0; i < count; i++) {
+                    numbers[i] = stored[indexes[i]];
+                }
+            }
+        }
+    }
+
+    /** Fills the bitmaps and moves the non-zero numbers to the front. It has no branch for the data to mispredict. */
+    private int classify(Packing packing, int count) {
+        double scale = packing.scale();
+        double offset = packing.offset();
+        int nonZeros = 0;
+        for (int first = 0; first < count; first += Long.SIZE) {
+            long missingBits = 0;
+            long nonZeroBits = 0;
+            for (int cell = first, end = Math.min(count, first + Long.SIZE); cell < end; cell++) {
+                double stored = numbers[cell];
+                long bits = Double.doubleToRawLongBits(stored * scale + offset);
+                long isMissing = ((bits >>> 52 & 0x7FF) + 1) >>> 11;
+                long isNonZero = ((bits | -bits) >>> 63) - isMissing;
+                missingBits |= isMissing << cell;
+                nonZeroBits |= isNonZero << cell;
+                numbers[nonZeros] = stored;
+                nonZeros += (int) isNonZero;
+            }
+            missing[first / Long.SIZE] = missingBits;
+            nonZero[first / Long.SIZE] = nonZeroBits;
+        }
+        return nonZeros;
+    }
+
+    /** Returns the flags that describe what it wrote. */
+    private int writeNonZeros(Packing packing, int count) {
+        int flags = Coding.encode(numbers, count, codes).ordinal() << CODING_SHIFT;
+        if (!packing.equals(Packing.NONE)) {
+            flags |= PACKED_FLAG;
+            out.writeLong(Double.doubleToRawLongBits(packing.scale()));
+            out.writeLong(Double.doubleToRawLongBits(packing.offset()));
+        }
+        PackedCodes.write(codes, count, out);
+        return flags;
+    }
+}

@@ -1,0 +1,144 @@
+package org.trixel.storage.codec;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.cells.Packing;
+import static com.google.common.base.Preconditions.checkState;
+
+/** A cursor over the frames of one block, as {@link FrameEncoder} wrote them. Not thread-safe. */
+public final class Frames {
+    private static final int FORM_MASK = (1 << Bitmaps.FORM_BITS) - 1;
+    private static final int FLOAT32_INTEGER_BITS = 24;
+
+    private final byte[] bytes;
+    private final int[] starts;
+    private final int cells;
+    private final long[] missing;
+    private final long[] nonZero;
+
+    private int current = -1;
+    private int nonZeros;
+    private Coding coding = Coding.INTEGER;
+    private PackedCodes codes = PackedCodes.NONE;
+    private @Nullable Packing packing;
+
+    /** Verifies the block's checksum. */
+    public Frames(byte[] block, int frameCount, int cells) {
+        ByteReader in = Block.open(block);
+        int[] lengths = new int[frameCount];
+        for (int frame = 0; frame < frameCount; frame++) {
+            lengths[frame] = in.readCount();
+        }
+        this.starts = new int[frameCount + 1];
+        for (int frame = 0; frame < frameCount; frame++) {
+            starts[frame] = in.skip(lengths[frame]);
+        }
+        in.expectEnd();
+        this.starts[frameCount] = in.skip(0);
+        this.bytes = in.array();
+        this.cells = cells;
+        this.missing = new long[Bitmaps.words(cells)];
+        this.nonZero = new long[missing.length];
+    }
+
+    /** Moves to a frame, and checks its bounds. The other methods speak of that frame. */
+    public Frames at(int frame) {
+        if (frame != current) {
+            current = -1;
+            parse(new ByteReader(bytes, starts[frame], starts[frame + 1]));
+            current = frame;
+        }
+        return this;
+    }
+
+    /** Cell {@code c} is bit {@code c % 64} of word {@code c / 64}. Valid until the cursor moves. */
+    public long[] missing() {
+        return missing;
+    }
+
+    /** As {@link #missing}. */
+    public long[] nonZero() {
+        return nonZero;
+    }
+
+    public boolean isFloat32() {
+        return packing == null
+                && (coding == Coding.FLOAT32 || (coding == Coding.INTEGER && codes.areWithinBits(FLOAT32_INTEGER_BITS)));
+    }
+
+    public int nonZeros(double[] values) {
+        PackedCodes codes = this.codes;
+        Coding coding = this.coding;
+        int count = nonZeros;
+        for (int i = 0; i < count; i++) {
+            values[i] = coding.decode(codes.get(i));
+        }
+        if (packing instanceof Packing(double scale, double offset)) {
+            for (int i = 0; i < count; i++) {
+                values[i] = values[i] * scale + offset;
+            }
+        }
+        return count;
+    }
+
+    public int nonZeros(float[] values) {
+        checkState(isFloat32(), "These values need float64");
+        PackedCodes codes = this.codes;
+        int count = nonZeros;
+        if (coding == Coding.FLOAT32) {
+            for (int i = 0; i < count; i++) {
+                values[i] = Coding.decodeFloat(codes.get(i));
+            }
+        } else {
+            for (int i = 0; i < count; i++) {
+                values[i] = (float) coding.decode(codes.get(i));
+            }
+        }
+        return count;
+    }
+
+    /** Writes every cell's value, with NaN for missing. */
+    public void decode(double[] values) {
+        int left = nonZeros(values);
+        if (left == cells) {
+            return;
+        }
+        // Spread the non-zeros from the last one down: none moves to a lower index, so none is overwritten unread.
+        Arrays.fill(values, left, cells, 0);
+        for (int word = nonZero.length - 1; word >= 0; word--) {
+            for (long bits = Long.reverse(nonZero[word]); bits != 0; bits &= bits - 1) {
+                double value = values[--left];
+                values[left] = 0;
+                values[word * Long.SIZE + Long.SIZE - 1 - Long.numberOfTrailingZeros(bits)] = value;
+            }
+        }
+        for (int word = 0; word < missing.length; word++) {
+            for (long bits = missing[word]; bits != 0; bits &= bits - 1) {
+                values[word * Long.SIZE + Long.numberOfTrailingZeros(bits)] = Double.NaN;
+            }
+        }
+    }
+
+    private void parse(ByteReader in) {
+        int flags = in.readByte();
+        int missingCount = Bitmaps.read(in, flags & FORM_MASK, cells, missing);
+        nonZeros = Bitmaps.read(in, flags >> FrameEncoder.NON_ZERO_SHIFT & FORM_MASK, cells, nonZero);
+        if (missingCount > 0) {
+            checkBitmapsAreDisjoint();
+        }
+        coding = Coding.numbered((flags & ~FrameEncoder.PACKED_FLAG) >> FrameEncoder.CODING_SHIFT);
+        packing = (flags & FrameEncoder.PACKED_FLAG) == 0
+                ? null
+                : new Packing(Double.longBitsToDouble(in.readLong()), Double.longBitsToDouble(in.readLong()));
+        codes = nonZeros == 0 ? PackedCodes.NONE : PackedCodes.read(in, nonZeros);
+        in.expectEnd();
+    }
+
+    private void checkBitmapsAreDisjoint() {
+        long both = 0;
+        for (int word = 0; word < missing.length; word++) {
+            both |= missing[word] & nonZero[word];
+        }
+        Damage.check(both == 0, "a missing cell has a value");
+    }
+}

@@ -1,0 +1,48 @@
+package org.trixel.storage.piece;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.trixel.storage.codec.ByteWriter;
+
+/** Gathers patches into the bytes of one piece. It shares their blocks until the end. */
+public final class PieceWriter {
+    private final Map<Steps, Integer> stepListNumbers = new HashMap<>();
+    private final ByteWriter stepLists = new ByteWriter(32);
+    private final ByteWriter entries = new ByteWriter(32);
+    private final List<byte[]> blocks = new ArrayList<>();
+    private long blockBytes;
+
+    public void add(EncodedPatch patch) {
+        int steps = stepListNumbers.computeIfAbsent(patch.steps(), list -> {
+            list.write(stepLists);
+            return stepListNumbers.size();
+        });
+        PatchEntry.write(patch, steps, entries);
+        blocks.addAll(patch.blocks());
+        blockBytes += patch.size();
+    }
+
+    public boolean isEmpty() {
+        return stepListNumbers.isEmpty();
+    }
+
+    /** The length of the piece so far, or a few bytes more. */
+    public long size() {
+        return Header.PREFIX_BYTES + Long.BYTES + stepLists.size() + entries.size() + blockBytes;
+    }
+
+    public byte[] toBytes() {
+        ByteWriter body = new ByteWriter(Long.BYTES + stepLists.size() + entries.size());
+        body.writeVarint(stepListNumbers.size());
+        body.write(stepLists.toByteArray());
+        body.write(entries.toByteArray());
+        byte[] header = Header.withPrefix(body.toByteArray());
+        ByteBuffer piece = ByteBuffer.allocate(Math.toIntExact(header.length + blockBytes));
+        piece.put(header);
+        blocks.forEach(piece::put);
+        return piece.array();
+    }
+}

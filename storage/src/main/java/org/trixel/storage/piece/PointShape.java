@@ -1,0 +1,49 @@
+package org.trixel.storage.piece;
+
+import org.trixel.mesh.Box;
+import org.trixel.model.time.TimeRange;
+import org.trixel.storage.codec.ByteReader;
+import org.trixel.storage.codec.ByteWriter;
+import org.trixel.storage.codec.Damage;
+
+/**
+ * The cells of a {@link PointPatch}. Their positions are the patch's first block.
+ *
+ * @param times holds each cell's time for a swath, and is empty for a grid
+ */
+public record PointShape(int cellCount, Box extent, TimeRange times) implements Shape {
+    static final TimeRange NO_TIMES = new TimeRange(0, 0);
+
+    @Override
+    public int leadingBlocks() {
+        return 1;
+    }
+
+    boolean hasTimes() {
+        return times.start() < times.end();
+    }
+
+    void write(ByteWriter out) {
+        out.writeVarint(cellCount);
+        out.writeInt(extent.south());
+        out.writeInt(extent.north());
+        out.writeInt(extent.west());
+        out.writeInt(extent.east());
+        Times.writeRange(times, 0, out);
+    }
+
+    static PointShape read(ByteReader in) {
+        int cellCount = in.readBetween(1, Patch.MAX_CELLS);
+        int south = in.readInt();
+        int north = in.readInt();
+        int west = in.readInt();
+        int east = in.readInt();
+        Damage.check(
+                Box.WORLD.south() <= south && south < north && north <= Box.WORLD.north(),
+                "a patch has impossible latitudes");
+        Damage.check(
+                Box.WORLD.west() <= west && west < east && east <= Box.WORLD.east(),
+                "a patch has impossible longitudes");
+        return new PointShape(cellCount, new Box(south, north, west, east), Times.readRange(in, 0));
+    }
+}

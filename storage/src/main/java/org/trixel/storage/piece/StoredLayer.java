@@ -1,0 +1,57 @@
+package org.trixel.storage.piece;
+
+import java.util.Arrays;
+import org.trixel.storage.codec.Frames;
+
+/** A layer whose block has been read and verified. */
+final class StoredLayer implements Layer {
+    private final Shape shape;
+    private final Frames frames;
+    private final int[] frameOfStep;
+
+    StoredLayer(Shape shape, VisibleSteps steps, byte[] block) {
+        this.shape = shape;
+        this.frames = new Frames(block, steps.frameCount(), shape.cellCount());
+        this.frameOfStep = steps.frames();
+    }
+
+    @Override
+    public void decode(int step, double[] values) {
+        at(step).decode(values);
+    }
+
+    @Override
+    public void bitmaps(int step, long[] missing, long[] nonZero) {
+        Frames frame = at(step);
+        layOut(frame.missing(), missing);
+        layOut(frame.nonZero(), nonZero);
+    }
+
+    @Override
+    public int nonZeros(int step, double[] values) {
+        return at(step).nonZeros(values);
+    }
+
+    @Override
+    public boolean isFloat32(int step) {
+        return at(step).isFloat32();
+    }
+
+    @Override
+    public int nonZeros(int step, float[] values) {
+        return at(step).nonZeros(values);
+    }
+
+    private Frames at(int step) {
+        return frames.at(frameOfStep[step]);
+    }
+
+    private void layOut(long[] byCell, long[] bitmap) {
+        if (shape instanceof GridShape grid) {
+            grid.spread(byCell, bitmap);
+        } else {
+            System.arraycopy(byCell, 0, bitmap, 0, byCell.length);
+            Arrays.fill(bitmap, byCell.length, WORDS, 0);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package org.trixel.storage.piece;
+
+import org.jspecify.annotations.Nullable;
+import org.trixel.mesh.Box;
+import org.trixel.model.time.TimeRange;
+
+/** Reads its positions when they are first asked for. */
+final class StoredPointPatch extends StoredPatch implements PointPatch {
+    private final PointShape shape;
+    private @Nullable Points points;
+
+    StoredPointPatch(PieceBytes bytes, PatchEntry entry, VisibleSteps steps) {
+        super(bytes, entry, steps);
+        this.shape = (PointShape) entry.shape();
+    }
+
+    @Override
+    public int latitude(int cell) {
+        return points().positions().latitudes()[cell];
+    }
+
+    @Override
+    public int longitude(int cell) {
+        return points().positions().longitudes()[cell];
+    }
+
+    @Override
+    public long indexInFile(int cell) {
+        return points().indexesInFile()[cell];
+    }
+
+    @Override
+    public Box extent() {
+        return shape.extent();
+    }
+
+    @Override
+    public TimeRange times() {
+        return shape.hasTimes() ? shape.times() : steps.times();
+    }
+
+    @Override
+    public long time(int step, int cell) {
+        return shape.hasTimes() ? points().positions().times()[cell] : steps.time(step);
+    }
+
+    private Points points() {
+        if (points == null) {
+            points = Points.decode(shape, entry.readBlock(bytes, 0));
+        }
+        return points;
+    }
+}

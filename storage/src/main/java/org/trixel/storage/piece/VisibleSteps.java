@@ -1,0 +1,41 @@
+package org.trixel.storage.piece;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.time.TimeRange;
+
+/**
+ * The steps of a list that a snapshot sees.
+ *
+ * @param frames for each of them, its place among the {@code frameCount} that are stored
+ * @param times holds the time of each step of a grid
+ */
+record VisibleSteps(List<Steps.Entry> entries, int[] frames, int frameCount, TimeRange times) {
+    static VisibleSteps of(Steps steps, Schema schema, IntPredicate unitIsVisible) {
+        List<Steps.Entry> all = steps.entries();
+        List<Steps.Entry> entries = new ArrayList<>(all.size());
+        int[] frames = new int[all.size()];
+        for (int frame = 0; frame < frames.length; frame++) {
+            if (unitIsVisible.test(all.get(frame).index())) {
+                frames[entries.size()] = frame;
+                entries.add(all.get(frame));
+            }
+        }
+        TimeRange times = schema.isTimeless() || steps.isGranule() || entries.isEmpty()
+                ? TimeRange.ALWAYS
+                : new TimeRange(timeOf(entries.getFirst()), timeOf(entries.getLast()) + 1);
+        return new VisibleSteps(entries, Arrays.copyOf(frames, entries.size()), frames.length, times);
+    }
+
+    long time(int step) {
+        return timeOf(entries.get(step));
+    }
+
+    private static long timeOf(Steps.Entry entry) {
+        return ((Unit.Step) entry.unit()).time();
+    }
+}
