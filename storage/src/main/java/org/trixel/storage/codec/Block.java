@@ -1,9 +1,10 @@
 package org.trixel.storage.codec;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import java.util.Arrays;
-import static com.google.common.base.Preconditions.checkArgument;
 
 /**
  * What is read and checked at once: some content, compressed only if that pays, and a trailer with the content's length

@@ -60,12 +60,14 @@ public final class FrameEncoder {
 
     private void gather(Values values, int[] indexes, int count) {
         switch (values) {
-            case Values.Floats(float[] stored, _) -> {
+            case Values.Floats floats -> {
+                float[] stored = floats.stored();
                 for (int i = 0; i < count; i++) {
                     numbers[i] = stored[indexes[i]];
                 }
             }
-            case Values.Doubles(double[] stored, _) -> {
+            case Values.Doubles doubles -> {
+                double[] stored = doubles.stored();
                 for (int i = 0; i < count; i++) {
                     numbers[i] = stored[indexes[i]];
                 }

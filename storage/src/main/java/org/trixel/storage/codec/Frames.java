@@ -1,9 +1,10 @@
 package org.trixel.storage.codec;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.Packing;
-import static com.google.common.base.Preconditions.checkState;
 
 /** A cursor over the frames of one block, as {@link FrameEncoder} wrote them. Not thread-safe. */
 public final class Frames {
@@ -63,7 +64,8 @@ public final class Frames {
 
     public boolean isFloat32() {
         return packing == null
-                && (coding == Coding.FLOAT32 || (coding == Coding.INTEGER && codes.areWithinBits(FLOAT32_INTEGER_BITS)));
+                && (coding == Coding.FLOAT32
+                        || (coding == Coding.INTEGER && codes.areWithinBits(FLOAT32_INTEGER_BITS)));
     }
 
     public int nonZeros(double[] values) {

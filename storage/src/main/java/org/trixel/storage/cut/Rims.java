@@ -1,25 +1,80 @@
 package org.trixel.storage.cut;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import org.trixel.mesh.Cover;
+import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Schema;
 import org.trixel.model.tile.Tile;
+import org.trixel.storage.piece.Patch;
 import org.trixel.storage.piece.Piece;
+import org.trixel.storage.piece.PieceBytes;
+import org.trixel.storage.piece.PieceWriter;
 
-/** Gathers a halo after the ingest, from the pieces that own its cells. */
+/**
+ * Gathers a halo after the ingest, from the pieces that own its cells: to widen a dataset's halo, or for one job. The
+ * rims from all other pieces of a batch hold just the cells that the {@link Cutter} would have put in that halo.
+ */
 public final class Rims {
+    private record Vicinity(Trixel trixel, long millimetres, int level) {
+        Set<Trixel> trixels() {
+            return Set.copyOf(Cover.near(trixel, millimetres, level));
+        }
+    }
+
+    /** Callers ask about every tile of every batch, for few targets. */
+    private static final LoadingCache<Vicinity, Set<Trixel>> NEIGHBOURS =
+            CacheBuilder.newBuilder().maximumSize(256).build(CacheLoader.from(Vicinity::trixels));
+
     private Rims() {}
 
+    /**
+     * False only if {@link #extract} can find nothing. The time bounds of steps may reach any bucket, so a caller
+     * should also leave out the batches whose times lie farther than the halo from the target's period.
+     */
     public static boolean mayContribute(Dataset dataset, Tile source, Tile target, Halo halo) {
-        throw new UnsupportedOperationException();
+        Schema schema = dataset.schema();
+        boolean isNearInTime = schema.timing() == Schema.Timing.BOUNDED
+                || source.period().overlaps(target.period().widenedBy(halo.millis()));
+        if (source.equals(target) || !isNearInTime) {
+            return false;
+        }
+        long millimetres = schema.geometry() instanceof RectilinearGrid grid
+                ? Math.max(halo.millimetres(), GridExtents.of(grid).largestRadiusMillimetres())
+                : halo.millimetres();
+        return NEIGHBOURS
+                .getUnchecked(new Vicinity(
+                        target.trixel(), millimetres, source.trixel().level()))
+                .contains(source.trixel());
     }
 
+    /**
+     * Returns a piece with the cells that {@code source} owns and that lie in the halo of another tile, as halo
+     * patches. Its units keep their indexes, hidden ones too.
+     */
     public static Optional<byte[]> extract(Piece source, Dataset dataset, Tile target, Halo halo) {
-        throw new UnsupportedOperationException();
+        RimCutter cutter = new RimCutter(dataset.schema(), target, new HaloRule(halo));
+        PieceWriter rim = new PieceWriter();
+        for (Patch patch : source.patches(dataset, _ -> true)) {
+            if (patch.isOwned()) {
+                cutter.cut(patch).ifPresent(rim::add);
+            }
+        }
+        return rim.isEmpty() ? Optional.empty() : Optional.of(rim.toBytes());
     }
 
+    /** Makes one piece of any number of rims from one ingest. It may be of any size. */
     public static byte[] join(List<byte[]> rims) {
-        throw new UnsupportedOperationException();
+        PieceWriter joined = new PieceWriter();
+        rims.forEach(rim -> Piece.open(PieceBytes.of(rim)).copyTo(joined));
+        return joined.toBytes();
     }
 }

@@ -7,7 +7,8 @@ import org.trixel.storage.codec.Damage;
 
 /** The cells of a {@link GridPatch}: a mask for each of the {@link GridPatch#ROWS} rows of its rectangle. */
 public final class GridShape implements Shape {
-    private static final long[] ALL = LongStream.generate(() -> -1).limit(GridPatch.ROWS).toArray();
+    private static final long[] ALL =
+            LongStream.generate(() -> -1).limit(GridPatch.ROWS).toArray();
     private static final int MAX_RECTANGLES = 1 << 24;
 
     private final int firstRow;

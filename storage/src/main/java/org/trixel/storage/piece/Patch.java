@@ -37,6 +37,9 @@ public sealed interface Patch permits GridPatch, PointPatch {
     /** Steps are in order of time. */
     Unit unit(int step);
 
+    /** The index of a step's unit among the units of its ingest. */
+    int unitIndex(int step);
+
     long time(int step, int cell);
 
     /** Reads a layer and verifies its checksum; throws {@link ErrorCode#CORRUPT_DATA} if it is damaged. */

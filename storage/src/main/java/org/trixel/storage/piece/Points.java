@@ -1,7 +1,9 @@
 package org.trixel.storage.piece;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.trixel.mesh.Box;
 import org.trixel.model.cells.Positions;
 import org.trixel.model.time.TimeRange;
@@ -17,7 +19,13 @@ import org.trixel.storage.codec.Damage;
 public record Points(Positions positions, long[] indexesInFile) {
 
     /** A shape and the block of positions that goes with it. */
-    public record Encoded(PointShape shape, byte[] block) {}
+    public record Encoded(PointShape shape, byte[] block) {
+        public EncodedPatch toPatch(boolean isOwned, Steps steps, List<byte[]> layers) {
+            List<byte[]> blocks =
+                    Stream.concat(Stream.of(block), layers.stream()).toList();
+            return new EncodedPatch(isOwned, shape, steps, blocks);
+        }
+    }
 
     /** Encodes some cells of the positions. {@code indexInFile} takes an index into the positions. */
     public static Encoded encode(Positions positions, int[] cells, IntToLongFunction indexInFile) {
@@ -34,8 +42,7 @@ public record Points(Positions positions, long[] indexesInFile) {
         return new Encoded(new PointShape(cells.length, extent, times), Block.seal(out));
     }
 
-    /** The shortest range that holds the times of some cells of a swath. */
-    public static TimeRange timesOf(Positions positions, int[] cells) {
+    private static TimeRange timesOf(Positions positions, int[] cells) {
         long first = Long.MAX_VALUE;
         long last = Long.MIN_VALUE;
         for (int cell : cells) {

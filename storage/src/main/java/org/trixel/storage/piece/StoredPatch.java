@@ -35,6 +35,7 @@ abstract class StoredPatch {
     }
 
     public Layer layer(int layer) {
-        return new StoredLayer(entry.shape(), steps, entry.readBlock(bytes, entry.shape().leadingBlocks() + layer));
+        return new StoredLayer(
+                entry.shape(), steps, entry.readBlock(bytes, entry.shape().leadingBlocks() + layer));
     }
 }

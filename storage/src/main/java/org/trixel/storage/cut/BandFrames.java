@@ -1,0 +1,83 @@
+package org.trixel.storage.cut;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.Values;
+import org.trixel.model.error.TrixelException;
+import org.trixel.storage.codec.FrameEncoder;
+import org.trixel.storage.piece.Patch;
+
+/** One unit's values in one band, encoded: a frame for each selection and layer. */
+final class BandFrames {
+    private static final int SELECTIONS_PER_TASK = 32;
+
+    private final byte[][] frames;
+    private final int layers;
+
+    /** Reads one layer at a time. */
+    BandFrames(CellSource source, int unit, Band band, List<? extends Selection> selections) {
+        this.layers = source.schema().layerCount();
+        this.frames = new byte[Math.multiplyExact(selections.size(), layers)][];
+        for (int layer = 0; layer < layers && !selections.isEmpty(); layer++) {
+            if (Thread.interrupted()) {
+                throw TrixelException.interrupted();
+            }
+            Values values = source.read(unit, layer, band.firstRow(), band.rowCount());
+            checkState(
+                    values.length() == (long) band.rowCount() * source.columns(),
+                    "%s gave the wrong number of values",
+                    source.name());
+            encode(values, layer, selections);
+        }
+    }
+
+    byte[] frame(int selection, int layer) {
+        return frames[selection * layers + layer];
+    }
+
+    /** Of all layers of a selection. */
+    int size(int selection) {
+        int size = 0;
+        for (int layer = 0; layer < layers; layer++) {
+            size += frame(selection, layer).length;
+        }
+        return size;
+    }
+
+    /** Roughly the memory that it takes. */
+    long weight() {
+        long weight = (frames.length + 4L) * Budget.ARRAY_OVERHEAD_BYTES;
+        for (byte[] frame : frames) {
+            weight += frame.length;
+        }
+        return weight;
+    }
+
+    /** Makes a block of each layer of a selection, from successive steps. */
+    static List<byte[]> seal(List<BandFrames> steps, int selection) {
+        return IntStream.range(0, steps.getFirst().layers)
+                .mapToObj(layer -> FrameEncoder.seal(
+                        steps.stream().map(step -> step.frame(selection, layer)).toList()))
+                .toList();
+    }
+
+    private void encode(Values values, int layer, List<? extends Selection> selections) {
+        int maxCells = Math.min(Patch.MAX_CELLS, values.length());
+        Parallel.range(Math.ceilDiv(selections.size(), SELECTIONS_PER_TASK), values.length())
+                .forEach(task -> {
+                    FrameEncoder encoder = new FrameEncoder(maxCells);
+                    int[] scratch = new int[maxCells];
+                    int end = Math.min(selections.size(), (task + 1) * SELECTIONS_PER_TASK);
+                    for (int index = task * SELECTIONS_PER_TASK; index < end; index++) {
+                        Selection selection = selections.get(index);
+                        frames[index * layers + layer] = encoder.encode(
+                                values,
+                                selection.indexes(scratch),
+                                selection.shape().cellCount());
+                    }
+                });
+    }
+}

@@ -1,0 +1,112 @@
+package org.trixel.storage.cut;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.storage.codec.Block;
+import org.trixel.storage.piece.EncodedPatch;
+import org.trixel.storage.piece.PieceWriter;
+import org.trixel.storage.piece.PointShape;
+import org.trixel.storage.piece.Steps;
+
+/** Packs patches into pieces, and hands a batch over whenever it, or one of its pieces, is full. */
+final class BatchBuilder {
+    /** What a piece costs in memory beyond its bytes; it bounds the number of tiny pieces in a batch. */
+    private static final int PIECE_OVERHEAD_BYTES = 256;
+
+    /** Room for a patch's steps and shape in the header. The lengths of its blocks take less than their trailers. */
+    private static final int MAX_ENTRY_BYTES = 16 << 10;
+
+    private final long budgetBytes;
+    private final boolean isTimeless;
+    private final Consumer<Batch> sink;
+    private final Map<Tile, PieceWriter> writers = new HashMap<>();
+    private final BitSet units = new BitSet();
+
+    private @Nullable TimeRange times;
+    private @Nullable Steps lastNoted;
+    private long bytes;
+    private long cells;
+    private int number;
+
+    BatchBuilder(long budgetBytes, boolean isTimeless, Consumer<Batch> sink) {
+        this.budgetBytes = budgetBytes;
+        this.isTimeless = isTimeless;
+        this.sink = sink;
+    }
+
+    void add(Tile tile, EncodedPatch patch) {
+        PieceWriter existing = writers.get(tile);
+        long growth = patch.size() + (long) patch.blocks().size() * Block.TRAILER_BYTES + MAX_ENTRY_BYTES;
+        if (bytes + patch.size() > budgetBytes
+                || (existing != null && existing.size() + growth >= Budget.MAX_PIECE_BYTES)) {
+            flush();
+        }
+        PieceWriter writer = writers.computeIfAbsent(tile, _ -> new PieceWriter());
+        bytes += writer.isEmpty() ? PIECE_OVERHEAD_BYTES : -writer.size();
+        writer.add(patch);
+        bytes += writer.size();
+        note(patch);
+    }
+
+    /** Hands the batch over unless it is so small that more should join it. */
+    void flushIfHalfFull() {
+        if (bytes >= budgetBytes / 2) {
+            flush();
+        }
+    }
+
+    void flush() {
+        if (times == null) {
+            return;
+        }
+        SortedMap<Tile, byte[]> pieces = new TreeMap<>();
+        // Letting go of each writer as its piece is made keeps the bytes from being held twice.
+        List.copyOf(writers.keySet())
+                .forEach(tile -> pieces.put(tile, writers.remove(tile).toBytes()));
+        Batch batch =
+                new Batch(number++, pieces, units.stream().toArray(), isTimeless ? TimeRange.ALWAYS : times, cells);
+        units.clear();
+        times = null;
+        lastNoted = null;
+        bytes = 0;
+        cells = 0;
+        sink.accept(batch);
+    }
+
+    private void note(EncodedPatch patch) {
+        List<Steps.Entry> entries = patch.steps().entries();
+        if (patch.isOwned()) {
+            cells += (long) patch.shape().cellCount() * entries.size();
+        }
+        if (patch.shape() instanceof PointShape points) {
+            include(points.times());
+        }
+        if (!patch.steps().equals(lastNoted)) {
+            lastNoted = patch.steps();
+            entries.forEach(this::note);
+        }
+    }
+
+    private void note(Steps.Entry entry) {
+        units.set(entry.index());
+        if (entry.unit() instanceof Unit.Step(long time, TimeRange bounds)) {
+            include(new TimeRange(time, time + 1));
+            include(bounds);
+        }
+    }
+
+    private void include(TimeRange range) {
+        if (range.start() < range.end()) {
+            times = times == null ? range : times.span(range);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package org.trixel.storage.cut;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.trixel.mesh.Box;
+import org.trixel.mesh.Cover;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.dataset.GridExtents;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.Durations;
+import org.trixel.model.time.TimeRange;
+
+/** Which cells a tile keeps beside its own. Ingests and rims both ask here, so that they cannot disagree. */
+record HaloRule(Halo halo) {
+    /** A step is copied to every bucket that it reaches, so there has to be an end to them. */
+    private static final int MAX_BUCKETS = 50_000;
+
+    boolean reaches(Trixel trixel, int latitude, int longitude) {
+        return Cover.mayBeWithin(trixel, latitude, longitude, halo.millimetres());
+    }
+
+    boolean reaches(Trixel trixel, RectilinearGrid grid, int row, int column) {
+        return (halo.millimetres() > 0 && reaches(trixel, grid.latitude(row), grid.longitude(column)))
+                || Cover.mayTouch(trixel, GridExtents.of(grid).extent(row, column));
+    }
+
+    /** False only if no cell in the box reaches the trixel. For a rectilinear grid, the box must hold the extents. */
+    boolean mayReach(Trixel trixel, Box box) {
+        return Cover.mayBeWithin(trixel, box, halo.millimetres());
+    }
+
+    /** The trixels of a level that {@link #mayReach} a box, in order of id. */
+    List<Trixel> trixelsNear(Box box, int level) {
+        return Cover.ofBox(box, halo.millimetres(), level);
+    }
+
+    List<Trixel> trixelsNear(int latitude, int longitude, int level) {
+        return Cover.ofCap(latitude, longitude, halo.millimetres(), level);
+    }
+
+    boolean reaches(TimeRange period, long time) {
+        return time >= period.start() - halo.millis() && time < period.end() + halo.millis();
+    }
+
+    boolean reaches(TimeRange period, Unit.Step step) {
+        return reaches(period, step.time()) || period.overlaps(step.bounds());
+    }
+
+    /** The buckets that a step reaches, its own included. */
+    Set<TimeRange> bucketsOf(Unit.Step step, Tiling tiling) {
+        Set<TimeRange> buckets = new HashSet<>(bucketsOf(step.time(), tiling));
+        if (step.bounds().start() < step.bounds().end()) {
+            buckets.addAll(bucketsOver(step.bounds(), tiling));
+        }
+        return buckets;
+    }
+
+    /** The buckets that a time reaches, its own included, earliest first. */
+    List<TimeRange> bucketsOf(long time, Tiling tiling) {
+        return bucketsOver(new TimeRange(time, time + 1).widenedBy(halo.millis()), tiling);
+    }
+
+    private static List<TimeRange> bucketsOver(TimeRange range, Tiling tiling) {
+        if ((range.end() - range.start()) / tiling.bucketMillis() > MAX_BUCKETS) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "A halo or a step's time bounds span %s, so cells would be copied to over %d buckets of %s."
+                            + " Use a narrower halo, or a file without such bounds.",
+                    Durations.format(range.end() - range.start()),
+                    MAX_BUCKETS,
+                    Durations.format(tiling.bucketMillis()));
+        }
+        return tiling.bucketsOver(range);
+    }
+}

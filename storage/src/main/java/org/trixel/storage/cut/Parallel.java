@@ -1,0 +1,27 @@
+package org.trixel.storage.cut;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** Spreads work over the cores, unless there is too little to be worth handing over. */
+final class Parallel {
+    private static final int FEWEST_CELLS = 1 << 16;
+    private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() > 1;
+
+    private Parallel() {}
+
+    /** The numbers from 0 up to {@code count}, for work on so many cells in all. */
+    static IntStream range(int count, long cells) {
+        IntStream range = IntStream.range(0, count);
+        return HAS_SPARE_CORES && cells >= FEWEST_CELLS ? range.parallel() : range;
+    }
+
+    /** Joins the results in order. */
+    static <T> List<T> collect(int count, long cells, IntFunction<List<T>> task) {
+        List<T> all = new ArrayList<>();
+        range(count, cells).mapToObj(task).toList().forEach(all::addAll);
+        return all;
+    }
+}

@@ -1,0 +1,95 @@
+package org.trixel.storage.cut;
+
+import com.google.common.base.Ascii;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/** Refuses a file that does not fit its dataset, and says in what. */
+record SchemaCheck(Dataset dataset, CellSource source) {
+    void run() {
+        Schema wanted = dataset.schema();
+        Schema found = source.schema();
+        if (!wanted.geometry().equals(found.geometry())) {
+            throw mismatch("has", describe(found.geometry()), describeOther(wanted.geometry(), found.geometry()));
+        }
+        if (wanted.timing() != found.timing()) {
+            throw mismatch("has", describe(found.timing()), describe(wanted.timing()));
+        }
+        if (wanted.calendar() != found.calendar()) {
+            throw mismatch(
+                    "has",
+                    "the calendar " + found.calendar().cfName(),
+                    wanted.calendar().cfName());
+        }
+        if (!names(wanted).equals(names(found))) {
+            throw mismatch("has", "the variables " + names(found), names(wanted).toString());
+        }
+        for (int index = 0; index < wanted.variables().size(); index++) {
+            compare(wanted.variables().get(index), found.variables().get(index));
+        }
+    }
+
+    private void compare(Variable wanted, Variable found) {
+        String verb = "gives '" + wanted.name() + "'";
+        if (!wanted.units().equals(found.units())) {
+            throw mismatch(verb, "the units '" + found.units() + "'", "'" + wanted.units() + "'");
+        }
+        if (!wanted.dimensions().equals(found.dimensions())) {
+            throw mismatch(verb, describe(found.dimensions()), describe(wanted.dimensions()));
+        }
+    }
+
+    private TrixelException mismatch(String verb, String found, String wanted) {
+        return new TrixelException(
+                ErrorCode.SCHEMA_MISMATCH,
+                "%s %s %s, but dataset '%s' has %s. Convert the file, or create a dataset for it with --like.",
+                source.name(),
+                verb,
+                found,
+                dataset.name(),
+                wanted);
+    }
+
+    private static List<String> names(Schema schema) {
+        return schema.variables().stream().map(Variable::name).toList();
+    }
+
+    private static String describeOther(Geometry wanted, Geometry found) {
+        return describe(wanted).equals(describe(found)) ? "such a grid with other positions" : describe(wanted);
+    }
+
+    private static String describe(Geometry geometry) {
+        return switch (geometry) {
+            case RectilinearGrid grid ->
+                "a rectilinear grid of %d x %d cells from latitude %s and longitude %s"
+                        .formatted(grid.rows(), grid.columns(), grid.latitude(0) / 1e6, grid.longitude(0) / 1e6);
+            case Geometry.CurvilinearGrid grid ->
+                "a curvilinear grid of %d x %d cells".formatted(grid.rows(), grid.columns());
+            case Geometry.Swath _ -> "the geometry of a swath";
+        };
+    }
+
+    private static String describe(Schema.Timing timing) {
+        return switch (timing) {
+            case TIMELESS -> "no time";
+            case INSTANTS -> "times without bounds";
+            case BOUNDED -> "times with bounds";
+        };
+    }
+
+    private static String describe(List<Variable.Dimension> dimensions) {
+        return dimensions.isEmpty()
+                ? "no further dimension"
+                : dimensions.stream()
+                        .map(dimension -> Ascii.truncate(dimension.name() + " = " + dimension.values(), 200, "...]"))
+                        .collect(Collectors.joining(" and "));
+    }
+}

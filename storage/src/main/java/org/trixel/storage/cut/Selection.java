@@ -1,0 +1,70 @@
+package org.trixel.storage.cut;
+
+import java.util.List;
+import org.trixel.mesh.Trixel;
+import org.trixel.storage.piece.EncodedPatch;
+import org.trixel.storage.piece.GridPatch;
+import org.trixel.storage.piece.GridShape;
+import org.trixel.storage.piece.Points;
+import org.trixel.storage.piece.Shape;
+import org.trixel.storage.piece.Steps;
+
+/** The cells of a band that form one patch in one trixel. */
+sealed interface Selection {
+    Trixel trixel();
+
+    /** Whether the trixel holds their centres. If not, they are in its halo. */
+    boolean isInside();
+
+    Shape shape();
+
+    /** Returns each cell's index in the band's values, in the given scratch array or in another. */
+    int[] indexes(int[] scratch);
+
+    /** Puts the blocks of the layers together with whatever else the patch needs. */
+    EncodedPatch toPatch(boolean isOwned, Steps steps, List<byte[]> layers);
+
+    /** Roughly the memory that it takes. */
+    int weight();
+
+    /** Cells of a rectilinear grid that has so many columns. */
+    record OfGrid(Trixel trixel, boolean isInside, GridShape shape, Band band, int columns) implements Selection {
+        @Override
+        public int[] indexes(int[] scratch) {
+            shape.indexes(band.firstRow(), columns, scratch);
+            return scratch;
+        }
+
+        @Override
+        public EncodedPatch toPatch(boolean isOwned, Steps steps, List<byte[]> layers) {
+            return new EncodedPatch(isOwned, shape, steps, layers);
+        }
+
+        @Override
+        public int weight() {
+            return 3 * Budget.ARRAY_OVERHEAD_BYTES + (shape.isFull() ? 0 : GridPatch.ROWS * Long.BYTES);
+        }
+    }
+
+    record OfPoints(Trixel trixel, boolean isInside, int[] cells, Points.Encoded points) implements Selection {
+        @Override
+        public Shape shape() {
+            return points.shape();
+        }
+
+        @Override
+        public int[] indexes(int[] scratch) {
+            return cells;
+        }
+
+        @Override
+        public EncodedPatch toPatch(boolean isOwned, Steps steps, List<byte[]> layers) {
+            return points.toPatch(isOwned, steps, layers);
+        }
+
+        @Override
+        public int weight() {
+            return 8 * Budget.ARRAY_OVERHEAD_BYTES + cells.length * Integer.BYTES + points.block().length;
+        }
+    }
+}

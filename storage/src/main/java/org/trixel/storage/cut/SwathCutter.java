@@ -1,0 +1,104 @@
+package org.trixel.storage.cut;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.Positions;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.TimeRange;
+import org.trixel.storage.piece.EncodedPatch;
+import org.trixel.storage.piece.Steps;
+
+/** Cuts granules. Each cell has a time of its own, so it alone decides which buckets get it. */
+record SwathCutter(PointMap map, Tiling tiling, Budget budget, BatchBuilder batches) implements UnitCutter {
+
+    private record Placement(TimeRange bucket, boolean isOwned, Selection selection) {}
+
+    @Override
+    public long add(CellSource source, int firstUnit) {
+        checkArgument(source.units().size() == 1, "%s must be one granule", source.name());
+        Steps granule =
+                new Steps(List.of(new Steps.Entry(firstUnit, source.units().getFirst())));
+        long cells = 0;
+        for (Band band : Band.covering(source.rows(), budget.pointBandRows(source.columns()))) {
+            cells += add(source, band, granule);
+        }
+        return cells;
+    }
+
+    private long add(CellSource source, Band band, Steps granule) {
+        Positions positions = source.positions(band.firstRow(), band.rowCount());
+        long firstIndex = (long) band.firstRow() * source.columns();
+        List<Placement> placements = map.map(positions, share -> place(share, positions, firstIndex));
+        List<Selection> selections =
+                placements.stream().map(Placement::selection).toList();
+        List<BandFrames> frames = List.of(new BandFrames(source, 0, band, selections));
+        List<EncodedPatch> patches = Parallel.range(placements.size(), positions.latitudes().length)
+                .mapToObj(index -> selections
+                        .get(index)
+                        .toPatch(placements.get(index).isOwned(), granule, BandFrames.seal(frames, index)))
+                .toList();
+        long cells = 0;
+        for (int index = 0; index < patches.size(); index++) {
+            EncodedPatch patch = patches.get(index);
+            batches.add(
+                    new Tile(
+                            selections.get(index).trixel(),
+                            placements.get(index).bucket()),
+                    patch);
+            cells += patch.isOwned() ? patch.shape().cellCount() : 0;
+        }
+        return cells;
+    }
+
+    private List<Placement> place(PointMap.Share share, Positions positions, long firstIndex) {
+        long[] times = positions.times();
+        List<Placement> placements = new ArrayList<>();
+        for (TimeRange bucket : bucketsReached(share.cells(), times)) {
+            IntPredicate isOwned = cell -> share.isInside() && bucket.contains(times[cell]);
+            int[] owned = filter(share.cells(), isOwned);
+            int[] halo = filter(
+                    share.cells(), cell -> !isOwned.test(cell) && map.rule().reaches(bucket, times[cell]));
+            if (owned.length > 0) {
+                placements.add(new Placement(bucket, true, share.select(owned, positions, firstIndex)));
+            }
+            if (halo.length > 0) {
+                placements.add(new Placement(bucket, false, share.select(halo, positions, firstIndex)));
+            }
+        }
+        return placements;
+    }
+
+    /** Goes by the cells rather than by their span, which one stray time can stretch over centuries. */
+    private Set<TimeRange> bucketsReached(int[] cells, long[] times) {
+        Set<TimeRange> buckets = new LinkedHashSet<>();
+        long reach = map.rule().halo().millis();
+        TimeRange known = new TimeRange(0, 0);
+        for (int cell : cells) {
+            if (!known.contains(times[cell] - reach) || !known.contains(times[cell] + reach)) {
+                List<TimeRange> reached = map.rule().bucketsOf(times[cell], tiling);
+                buckets.addAll(reached);
+                known = reached.getFirst().span(reached.getLast());
+            }
+        }
+        return buckets;
+    }
+
+    private static int[] filter(int[] cells, IntPredicate keep) {
+        int[] kept = new int[cells.length];
+        int count = 0;
+        for (int cell : cells) {
+            if (keep.test(cell)) {
+                kept[count++] = cell;
+            }
+        }
+        return count == cells.length ? cells : Arrays.copyOf(kept, count);
+    }
+}

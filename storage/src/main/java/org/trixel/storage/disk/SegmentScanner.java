@@ -1,0 +1,50 @@
+package org.trixel.storage.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.trixel.storage.codec.Bytes;
+
+/** Finds the sound records of a segment, passing over a torn tail and over damage in the middle. */
+record SegmentScanner(Segments segments, int segment, long length) {
+    private static final int WINDOW_BYTES = 64 << 10;
+
+    void scan(long from, Consumer<RecordHeader> sound) throws IOException {
+        long offset = from;
+        while (offset + RecordHeader.BYTES <= length) {
+            Optional<RecordHeader> header =
+                    RecordHeader.decode(segments.read(segment, offset, RecordHeader.BYTES), segment, offset);
+            if (header.isEmpty()) {
+                offset = nextMagic(offset + 1);
+            } else {
+                if (isWhole(header.get())) {
+                    sound.accept(header.get());
+                }
+                offset = header.get().location().end();
+            }
+        }
+    }
+
+    private boolean isWhole(RecordHeader header) throws IOException {
+        Location location = header.location();
+        if (location.end() > length) {
+            return false;
+        }
+        byte[] piece = segments.read(segment, location.pieceOffset(), location.length());
+        return Bytes.checksum(piece, 0, piece.length) == header.pieceChecksum();
+    }
+
+    private long nextMagic(long from) throws IOException {
+        for (long start = from; start + RecordHeader.BYTES <= length; start += WINDOW_BYTES - Integer.BYTES) {
+            ByteBuffer window =
+                    ByteBuffer.wrap(segments.read(segment, start, (int) Math.min(WINDOW_BYTES, length - start)));
+            for (int at = 0; at + Integer.BYTES <= window.limit(); at++) {
+                if (window.getInt(at) == RecordHeader.MAGIC) {
+                    return start + at;
+                }
+            }
+        }
+        return length;
+    }
+}
