@@ -29,7 +29,11 @@ public interface Catalog extends AutoCloseable {
      */
     long beginWidening(String dataset, Halo halo, Duration timeout);
 
-    /** Lets jobs rely on a halo whose widening was begun. The usable halo becomes the union of the old and this. */
+    /**
+     * Lets jobs rely on a halo whose widening was begun; does nothing if the usable halo covers it. Two widenings at
+     * once, one in space and one in time, do not add up to their union: the later is refused ({@code BAD_ARGUMENT}). To
+     * avoid that, gather rims for the dataset's {@code ingestHalo} as it is after the beginning, and finish with that.
+     */
     void finishWidening(String dataset, Halo halo, Duration timeout);
 
     /**

@@ -39,7 +39,7 @@ public interface CatalogView {
      */
     List<StoredBatch> batches(String dataset, TimeRange times, long snapshot);
 
-    /** The next ingests, in order, whether or not they have been replaced since. Deletes are left out. */
+    /** The next ingests, in order, whether or not they have been replaced since. Deletes, and ingests of no cells, are left out. */
     List<Ingest> ingestsAfter(long version, int limit);
 
     /** What a dataset holds at the newest version. */

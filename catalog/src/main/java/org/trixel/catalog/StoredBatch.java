@@ -30,7 +30,7 @@ public interface StoredBatch {
     /** Whether a tile is in the footprint. */
     boolean has(Tile tile);
 
-    /** Whether a unit, named by its index in the ingest, is committed and neither replaced nor deleted at a snapshot. */
+    /** Whether a unit, named by its index in the ingest, is committed and neither replaced nor deleted at a snapshot, which the view must have reached. */
     boolean isVisible(int unit, long snapshot);
 
     /** The nodes that gave a receipt for a tile's piece, but are not its holders. */

@@ -1,0 +1,93 @@
+package org.trixel.catalog.membership;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.trixel.catalog.peer.LocalNode;
+import org.trixel.catalog.placement.Voters;
+import org.trixel.catalog.raft.Seat;
+import org.trixel.catalog.v1.Description;
+import org.trixel.catalog.v1.Founding;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+
+/**
+ * Finds the catalog that this node belongs to. Only the first voter ever founds one, and only when every voter answers
+ * and none knows of another. It writes the founding down before it tells anyone, so a crash half way loses nothing.
+ */
+final class Founder {
+    private final LocalNode node;
+    private final List<Member> voters;
+
+    Founder(LocalNode node) {
+        this.node = node;
+        this.voters = Voters.of(node.federation());
+    }
+
+    /** Returns whether this node belongs to a founding now. Throws if it cannot belong with those who answered. */
+    boolean settle(Map<Member, Description> answers) {
+        if (node.identity().founding().isPresent()) {
+            checkSameFounding(answers.values());
+            return true;
+        }
+        Optional<Founding> known = answers.values().stream()
+                .filter(answer -> !answer.getFoundingId().isEmpty())
+                .map(Description::getFounding)
+                .findFirst();
+        known.ifPresent(this::checkFederation);
+        known.or(() -> found(answers)).ifPresent(node.identity()::join);
+        return node.identity().founding().isPresent();
+    }
+
+    void checkFederation(Founding founding) {
+        List<String> ours = node.federationText();
+        List<String> theirs = founding.getFederationList();
+        if (!ours.equals(theirs)) {
+            int line = Arrays.mismatch(ours.toArray(), theirs.toArray());
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "The configuration of node %s differs from its federation's: it has %s where the federation has %s."
+                            + " Give every node the same members, in the same order, and the same tiling.",
+                    node.self(),
+                    line < ours.size() ? ours.get(line) : "no more nodes",
+                    line < theirs.size() ? theirs.get(line) : "no more nodes");
+        }
+    }
+
+    private Optional<Founding> found(Map<Member, Description> answers) {
+        List<Founding> differing = answers.values().stream()
+                .map(Description::getFounding)
+                .filter(idea -> !idea.getFederationList().equals(node.federationText()))
+                .toList();
+        if (2 * differing.size() >= voters.size()) {
+            checkFederation(differing.getFirst());
+        }
+        if (!node.self().equals(voters.getFirst()) || answers.size() < voters.size() - 1 || !differing.isEmpty()) {
+            return Optional.empty();
+        }
+        Founding.Builder founding = Founding.newBuilder()
+                .setId(UUID.randomUUID().toString())
+                .addAllFederation(node.federationText())
+                .addSeats(node.identity().seat().id());
+        answers.forEach((member, answer) -> founding.addSeats(new Seat(member.name(), answer.getDisk()).id()));
+        return Optional.of(founding.build());
+    }
+
+    private void checkSameFounding(Collection<Description> answers) {
+        long strangers = answers.stream()
+                .map(Description::getFoundingId)
+                .filter(id -> !id.isEmpty() && !id.equals(node.identity().foundingId()))
+                .count();
+        if (2 * strangers > voters.size()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "The data of node %s belongs to another federation than the one now running, which was founded on"
+                            + " empty disks. To join this one, move the node's data folder away and start it again.",
+                    node.self());
+        }
+    }
+}

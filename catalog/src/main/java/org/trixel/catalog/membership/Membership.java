@@ -1,0 +1,147 @@
+package org.trixel.catalog.membership;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.peer.LocalNode;
+import org.trixel.catalog.peer.Peers;
+import org.trixel.catalog.peer.Writer;
+import org.trixel.catalog.placement.Voters;
+import org.trixel.catalog.raft.RaftSettings;
+import org.trixel.catalog.raft.Voter;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Description;
+import org.trixel.catalog.v1.Registration;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+
+/**
+ * Takes a node from whatever its disk holds to its place in the catalog, and keeps it there: it finds the founding,
+ * starts Ratis if the node votes and may, and registers the disk.
+ */
+public final class Membership implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+    private static final Duration JOINING_PAUSE = Duration.ofMillis(200);
+    private static final Duration SETTLED_PAUSE = Duration.ofMillis(500);
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(3);
+
+    private final LocalNode node;
+    private final Peers peers;
+    private final Writer writer;
+    private final boolean hasClaim;
+    private final Founder founder;
+    private final VoterKeeper keeper;
+    private final Seating seating;
+    private volatile boolean ready;
+
+    /** @throws TrixelException if the node's disk belongs to a federation other than its configuration's */
+    public Membership(LocalNode node, Peers peers, Writer writer, RaftSettings settings, Path logFolder) {
+        this.node = node;
+        this.peers = peers;
+        this.writer = writer;
+        this.hasClaim = Voters.of(node.federation()).contains(node.self());
+        this.founder = new Founder(node);
+        this.keeper = new VoterKeeper(node, settings, logFolder);
+        this.seating = new Seating(node, peers);
+        node.identity().founding().ifPresent(founder::checkFederation);
+    }
+
+    /** Whether the replica has applied this start's registration, and so all that was acknowledged before the start. */
+    public boolean isReady() {
+        return ready;
+    }
+
+    /**
+     * Does what is due, and pauses. To be called in a loop, by one thread.
+     *
+     * @throws TrixelException if the node must stop
+     */
+    public void step() throws InterruptedException, IOException {
+        Optional<Voter> voter = node.voter();
+        if (voter.isPresent()) {
+            tend(voter.get());
+        }
+        ready = ready && node.replica().isRegistered(node.identity().registration());
+        if (!ready || (hasClaim && node.voter().isEmpty())) {
+            join();
+        }
+        Thread.sleep(ready ? SETTLED_PAUSE : JOINING_PAUSE);
+    }
+
+    @Override
+    public void close() {
+        ready = false;
+        keeper.close();
+    }
+
+    private void tend(Voter voter) throws InterruptedException, IOException {
+        if (!voter.isAlive()) {
+            LOG.warn("Ratis has stopped on {}. Starting it again.", node.self());
+            keeper.close();
+            return;
+        }
+        voter.renewSilentConnections();
+        if (voter.leads()) {
+            seating.tend(voter);
+        }
+        if (ready
+                && node.replica()
+                        .head()
+                        .getSeatsList()
+                        .contains(node.identity().seat().id())) {
+            keeper.removeOldLogs();
+        }
+    }
+
+    private void join() throws InterruptedException {
+        Map<Member, Description> answers = peers.survey();
+        if (!founder.settle(answers)) {
+            return;
+        }
+        VoterKeeper.Verdict verdict =
+                hasClaim && node.voter().isEmpty() ? keeper.start(answers) : VoterKeeper.Verdict.SOUND;
+        switch (verdict) {
+            case UNDECIDED -> {}
+            case SOUND -> register();
+            case UNFIT -> {
+                // A seat is given up only once the catalog is seen to work without it.
+                if (write(Command.newBuilder().setConfirm(Command.Confirm.getDefaultInstance()))) {
+                    renewDisk();
+                }
+            }
+        }
+    }
+
+    private void register() {
+        Registration start = node.identity().registration();
+        if (write(Command.newBuilder().setRegister(start))) {
+            ready = node.replica().isRegistered(start);
+            if (!ready) {
+                LOG.warn("The disk of {} was rolled back. It counts as a new one from now on.", node.self());
+                renewDisk();
+            }
+        }
+    }
+
+    private void renewDisk() {
+        ready = false;
+        keeper.startAfresh();
+        node.identity().renewDisk();
+    }
+
+    private boolean write(Command.Builder command) {
+        try {
+            writer.write(command.build(), WRITE_TIMEOUT);
+            return true;
+        } catch (TrixelException e) {
+            if (e.code().isRefusal()) {
+                throw e;
+            }
+            return false;
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package org.trixel.catalog.membership;
+
+import com.google.common.base.Throwables;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.peer.LocalNode;
+import org.trixel.catalog.placement.Voters;
+import org.trixel.catalog.raft.RaftSettings;
+import org.trixel.catalog.raft.Seat;
+import org.trixel.catalog.raft.Voter;
+import org.trixel.catalog.v1.Description;
+import org.trixel.catalog.v1.Founding;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+
+/** Runs Ratis on a node that has a claim to a seat, but only while its disk can be trusted with a vote. */
+final class VoterKeeper implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(VoterKeeper.class);
+    /** A port may be held for a moment by the process that this one replaces. */
+    private static final int MOST_TRIES_TO_BIND = 40;
+
+    enum Verdict {
+        /** Too few peers have said what they remember. */
+        UNDECIDED,
+        SOUND,
+        /** It has forgotten something that it promised, or cannot read it. It needs a new seat. */
+        UNFIT
+    }
+
+    private final LocalNode node;
+    private final RaftSettings settings;
+    private final Path folder;
+    private int triesToBind;
+    private boolean unfit;
+
+    VoterKeeper(LocalNode node, RaftSettings settings, Path folder) {
+        this.node = node;
+        this.settings = settings;
+        this.folder = folder;
+    }
+
+    /** Starts Ratis if these answers allow it. */
+    Verdict start(Map<Member, Description> answers) {
+        List<Description> witnesses = answers.values().stream()
+                .filter(answer -> answer.getFoundingId().equals(node.identity().foundingId()))
+                .toList();
+        if (unfit || witnesses.stream().anyMatch(Description::getAskerIsRolledBack)) {
+            return distrust("Its peers remember a later start than it does");
+        }
+        // Waiting for these costs nothing: a vote is of no use until a majority is up.
+        if (witnesses.size() < Voters.of(node.federation()).size() / 2) {
+            return Verdict.UNDECIDED;
+        }
+        Seat seat = node.identity().seat();
+        Path seatFolder = folder.resolve(seat.disk());
+        long acknowledged = witnesses.stream()
+                .mapToLong(Description::getAskerAcknowledged)
+                .max()
+                .orElse(-1);
+        if (node.replica().index() < Voter.indexNeeded(seatFolder) || !canBind()) {
+            return Verdict.UNDECIDED;
+        }
+        try {
+            Founding founding = node.identity().founding().orElseThrow();
+            node.setVoter(Voter.start(settings, founding, seat, seatFolder, node.replica(), acknowledged));
+            return Verdict.SOUND;
+        } catch (IOException e) {
+            return distrust(Throwables.getRootCause(e).getMessage());
+        }
+    }
+
+    /** Forgets the verdict, since the node has a new disk incarnation. */
+    void startAfresh() {
+        close();
+        unfit = false;
+    }
+
+    /** The logs of earlier seats are kept until the new one is held: till then they might be the last copy. */
+    void removeOldLogs() throws IOException {
+        for (Path log : MoreFiles.listFiles(folder)) {
+            if (!log.endsWith(node.identity().seat().disk())) {
+                MoreFiles.deleteRecursively(log);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        Optional<Voter> running = node.voter();
+        node.setVoter(null);
+        running.ifPresent(Voter::close);
+    }
+
+    private Verdict distrust(String reason) {
+        if (!unfit) {
+            LOG.warn("{} will not vote with this disk, and will ask for a new seat. {}.", node.self(), reason);
+        }
+        unfit = true;
+        return Verdict.UNFIT;
+    }
+
+    private boolean canBind() {
+        try (ServerSocket trial = new ServerSocket()) {
+            trial.bind(new InetSocketAddress(settings.bindAddress(), node.self().raftPort()));
+            triesToBind = 0;
+            return true;
+        } catch (IOException e) {
+            if (++triesToBind < MOST_TRIES_TO_BIND) {
+                return false;
+            }
+            throw new TrixelException(
+                    ErrorCode.IO_FAILURE,
+                    "Node %s cannot listen on %s, port %d: %s. Stop the program that uses the port.",
+                    node.self(),
+                    settings.bindAddress(),
+                    node.self().raftPort(),
+                    e.getMessage());
+        }
+    }
+}

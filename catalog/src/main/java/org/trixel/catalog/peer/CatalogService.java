@@ -1,0 +1,165 @@
+package org.trixel.catalog.peer;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.trixel.catalog.raft.Seat;
+import org.trixel.catalog.raft.Voter;
+import org.trixel.catalog.v1.CatalogPeerGrpc;
+import org.trixel.catalog.v1.CopyStateRequest;
+import org.trixel.catalog.v1.DescribeRequest;
+import org.trixel.catalog.v1.Description;
+import org.trixel.catalog.v1.Entry;
+import org.trixel.catalog.v1.FollowReply;
+import org.trixel.catalog.v1.FollowRequest;
+import org.trixel.catalog.v1.Founding;
+import org.trixel.catalog.v1.ProposeReply;
+import org.trixel.catalog.v1.ProposeRequest;
+import org.trixel.catalog.v1.StatePage;
+import org.trixel.model.error.TrixelException;
+
+/** Answers other nodes' catalogs. */
+public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
+    /** How long a follower is kept waiting for an entry. An answer without any shows it that this node is alive. */
+    static final Duration FOLLOW_WAIT = Duration.ofSeconds(1);
+
+    static final Duration COPY_STALL = Duration.ofSeconds(20);
+
+    private interface Handler {
+        void run() throws Exception;
+    }
+
+    private final LocalNode node;
+    private final Executor threads;
+
+    public CatalogService(LocalNode node, Executor threads) {
+        this.node = node;
+        this.threads = threads;
+    }
+
+    @Override
+    public void describe(DescribeRequest request, StreamObserver<Description> reply) {
+        handle(reply, () -> complete(reply, describe(request)));
+    }
+
+    @Override
+    public void propose(ProposeRequest request, StreamObserver<ProposeReply> reply) {
+        handle(reply, () -> {
+            checkFounding(request.getFoundingId());
+            node.propose(request.getProposal()).whenComplete((answer, failure) -> {
+                if (failure == null) {
+                    complete(reply, answer);
+                } else {
+                    fail(reply, failure);
+                }
+            });
+        });
+    }
+
+    @Override
+    public void follow(FollowRequest request, StreamObserver<FollowReply> reply) {
+        handle(reply, () -> {
+            checkFounding(request.getFoundingId());
+            boolean ahead = node.replica().await(head -> head.getIndex() > request.getAfterIndex(), FOLLOW_WAIT);
+            List<Entry> entries = node.replica().entriesAfter(request.getAfterIndex());
+            complete(
+                    reply,
+                    FollowReply.newBuilder()
+                            .addAllEntries(entries)
+                            .setTooFarBehind(ahead && entries.isEmpty())
+                            .setLeader(node.leader())
+                            .build());
+        });
+    }
+
+    @Override
+    public void copyState(CopyStateRequest request, StreamObserver<StatePage> reply) {
+        ServerCallStreamObserver<StatePage> stream = (ServerCallStreamObserver<StatePage>) reply;
+        Semaphore wakeUps = new Semaphore(0);
+        stream.setOnReadyHandler(wakeUps::release);
+        stream.setOnCancelHandler(wakeUps::release);
+        handle(reply, () -> {
+            checkFounding(request.getFoundingId());
+            node.replica().export(page -> {
+                awaitRoom(stream, wakeUps);
+                stream.onNext(page);
+            });
+            stream.onCompleted();
+        });
+    }
+
+    private Description describe(DescribeRequest request) {
+        Identity identity = node.identity();
+        Optional<Founding> founding = identity.founding();
+        String seat = new Seat(request.getAsker().getNode(), request.getAsker().getDisk()).id();
+        long heard = node.voter()
+                .filter(Voter::isAlive)
+                .map(voter -> voter.acknowledged().get(seat))
+                .orElse(-1L);
+        Description.Builder description = Description.newBuilder()
+                .setDisk(identity.seat().disk())
+                .setFoundingId(founding.map(Founding::getId).orElse(""))
+                .setIndex(node.replica().index())
+                .setLeader(node.leader())
+                .setRunsRaft(node.voter().isPresent())
+                .setAskerIsRolledBack(node.replica().isRolledBack(request.getAsker()))
+                .setAskerAcknowledged(Math.max(heard, node.replica().head().getAcknowledgedOrDefault(seat, -1)));
+        if (request.getWantsFounding()) {
+            description.setFounding(founding.orElseGet(() -> Founding.newBuilder()
+                    .addAllFederation(node.federationText())
+                    .build()));
+        }
+        return description.build();
+    }
+
+    private void checkFounding(String id) {
+        checkState(
+                !id.isEmpty() && id.equals(node.identity().foundingId()),
+                "%s is not part of that catalog",
+                node.self());
+    }
+
+    private static void awaitRoom(ServerCallStreamObserver<?> stream, Semaphore wakeUps) {
+        try {
+            while (!stream.isReady()) {
+                checkState(
+                        !stream.isCancelled() && wakeUps.tryAcquire(COPY_STALL.toMillis(), TimeUnit.MILLISECONDS),
+                        "The reader is gone");
+            }
+        } catch (InterruptedException e) {
+            throw TrixelException.interrupted();
+        }
+    }
+
+    private void handle(StreamObserver<?> reply, Handler handler) {
+        try {
+            threads.execute(() -> {
+                try {
+                    handler.run();
+                } catch (Exception e) {
+                    fail(reply, e);
+                }
+            });
+        } catch (RejectedExecutionException closed) {
+            fail(reply, closed);
+        }
+    }
+
+    private static <R> void complete(StreamObserver<R> reply, R answer) {
+        reply.onNext(answer);
+        reply.onCompleted();
+    }
+
+    private static void fail(StreamObserver<?> reply, Throwable failure) {
+        reply.onError(Status.UNAVAILABLE.withDescription(failure.toString()).asException());
+    }
+}

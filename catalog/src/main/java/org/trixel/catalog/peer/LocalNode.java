@@ -1,0 +1,95 @@
+package org.trixel.catalog.peer;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.raft.Voter;
+import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.v1.Proposal;
+import org.trixel.catalog.v1.ProposeReply;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tiling;
+
+/** What the parts of one node's catalog share. Thread-safe. */
+public final class LocalNode {
+    private final Federation federation;
+    private final Member self;
+    private final Identity identity;
+    private final Replica replica;
+    private volatile @Nullable Voter voter;
+
+    public LocalNode(Federation federation, Member self, Identity identity, Replica replica) {
+        this.federation = federation;
+        this.self = self;
+        this.identity = identity;
+        this.replica = replica;
+    }
+
+    public Federation federation() {
+        return federation;
+    }
+
+    public Member self() {
+        return self;
+    }
+
+    public Identity identity() {
+        return identity;
+    }
+
+    public Replica replica() {
+        return replica;
+    }
+
+    /** Present while this node runs Ratis. */
+    public Optional<Voter> voter() {
+        return Optional.ofNullable(voter);
+    }
+
+    public void setVoter(@Nullable Voter voter) {
+        this.voter = voter;
+    }
+
+    /** The leader's name if Raft itself tells this node of it, and else empty. Hearsay is never passed on. */
+    public String leader() {
+        return voter().flatMap(Voter::leader).orElse("");
+    }
+
+    /** The federation as a founding records it. */
+    public List<String> federationText() {
+        Tiling tiling = federation.tiling();
+        return Stream.concat(
+                        Stream.of("tiles of level %d and %d ms".formatted(tiling.level(), tiling.bucketMillis())),
+                        federation.members().stream()
+                                .map(member -> "node %s of site %s at %s, ports %d and %d"
+                                        .formatted(
+                                                member.name(),
+                                                member.site(),
+                                                member.host(),
+                                                member.port(),
+                                                member.raftPort())))
+                .toList();
+    }
+
+    /** May block while Raft's queue is full. */
+    CompletableFuture<ProposeReply> propose(Proposal proposal) {
+        Optional<Voter> leading = voter().filter(Voter::leads);
+        try {
+            CompletableFuture<OptionalLong> index = leading.isPresent()
+                    ? leading.get().append(proposal)
+                    : CompletableFuture.completedFuture(OptionalLong.empty());
+            return index.thenApply(committed -> {
+                ProposeReply.Builder reply = ProposeReply.newBuilder().setLeader(leader());
+                committed.ifPresent(reply::setIndex);
+                return reply.build();
+            });
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+}

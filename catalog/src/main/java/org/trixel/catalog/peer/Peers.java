@@ -1,0 +1,103 @@
+package org.trixel.catalog.peer;
+
+import io.grpc.Channel;
+import io.grpc.ManagedChannel;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import org.trixel.catalog.placement.Voters;
+import org.trixel.catalog.v1.CatalogPeerGrpc;
+import org.trixel.catalog.v1.DescribeRequest;
+import org.trixel.catalog.v1.Description;
+import org.trixel.model.federation.Member;
+
+/** Calls to the voters' nodes. Every one has a deadline, since a frozen node neither answers nor hangs up. */
+public final class Peers {
+    private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(1);
+
+    private final LocalNode node;
+    private final Function<Member, Channel> channels;
+    private final List<Member> otherVoters;
+
+    public Peers(LocalNode node, Function<Member, Channel> channels) {
+        this.node = node;
+        this.channels = channels;
+        List<Member> others = new ArrayList<>(Voters.of(node.federation()));
+        others.remove(node.self());
+        this.otherVoters = List.copyOf(others);
+    }
+
+    /** The nodes that have a seat or a claim to one, but for this. */
+    public List<Member> otherVoters() {
+        return otherVoters;
+    }
+
+    /** Asks them all at once, and returns the answers that come within a second. */
+    public Map<Member, Description> survey() throws InterruptedException {
+        return survey(otherVoters, (_, _) -> false);
+    }
+
+    /** Returns early once an answer is {@code enough}. */
+    public Map<Member, Description> survey(List<Member> members, BiPredicate<Member, Description> enough)
+            throws InterruptedException {
+        DescribeRequest request = DescribeRequest.newBuilder()
+                .setAsker(node.identity().registration())
+                .setWantsFounding(node.identity().founding().isEmpty())
+                .build();
+        BlockingQueue<Optional<Map.Entry<Member, Description>>> arrivals = new LinkedBlockingQueue<>();
+        for (Member member : members) {
+            this.<Description>call(member, SURVEY_TIMEOUT, (stub, reply) -> stub.describe(request, reply))
+                    .whenComplete((answer, _) ->
+                            arrivals.add(Optional.ofNullable(answer).map(_ -> Map.entry(member, answer))));
+        }
+        Map<Member, Description> answers = new LinkedHashMap<>();
+        for (int left = members.size(); left > 0; left--) {
+            Optional<Map.Entry<Member, Description>> arrival = arrivals.take();
+            arrival.ifPresent(answer -> answers.put(answer.getKey(), answer.getValue()));
+            if (arrival.filter(answer -> enough.test(answer.getKey(), answer.getValue()))
+                    .isPresent()) {
+                break;
+            }
+        }
+        return answers;
+    }
+
+    <R> CompletableFuture<R> call(
+            Member member, Duration timeout, BiConsumer<CatalogPeerGrpc.CatalogPeerStub, StreamObserver<R>> method) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        method.accept(CatalogPeerGrpc.newStub(channel(member)).withDeadlineAfter(timeout), new StreamObserver<>() {
+            @Override
+            public void onNext(R reply) {
+                result.complete(reply);
+            }
+
+            @Override
+            public void onError(Throwable failure) {
+                result.completeExceptionally(failure);
+            }
+
+            @Override
+            public void onCompleted() {}
+        });
+        return result;
+    }
+
+    Channel channel(Member member) {
+        Channel channel = channels.apply(member);
+        // Callers pace their own retries. Left alone, gRPC would ignore a node that is back for up to two minutes.
+        if (channel instanceof ManagedChannel managed) {
+            managed.resetConnectBackoff();
+        }
+        return channel;
+    }
+}

@@ -1,0 +1,118 @@
+package org.trixel.catalog.peer;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.trixel.catalog.state.Proposals;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Proposal;
+import org.trixel.catalog.v1.ProposeReply;
+import org.trixel.catalog.v1.ProposeRequest;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.time.Durations;
+
+/**
+ * Gets a command into the log. A write is done when this node's own replica has applied it, which also gives its
+ * outcome: so a lost reply costs nothing, and a node that is cut off can never believe in a write. A command may enter
+ * the log more than once, which every command is made to bear.
+ */
+public final class Writer {
+    private static final Duration TRY_TIMEOUT = Duration.ofSeconds(3);
+    /** A try gets longer for a large command, which the leader must send to every voter. */
+    private static final int BYTES_A_MILLISECOND = 200;
+    /** How often a waiting write looks whether the leader has changed. */
+    private static final long LOOK_MILLIS = 50;
+
+    private final LocalNode node;
+    private final Peers peers;
+    private final Follower follower;
+    private final ExecutorService threads;
+
+    public Writer(LocalNode node, Peers peers, Follower follower, ExecutorService threads) {
+        this.node = node;
+        this.peers = peers;
+        this.follower = follower;
+        this.threads = threads;
+    }
+
+    public static TrixelException unavailable(Duration timeout) {
+        return new TrixelException(
+                ErrorCode.CATALOG_UNAVAILABLE,
+                "The catalog did not answer within %s. Most of its voters are down or out of this node's reach; see"
+                        + " 'trixel status', and try again.",
+                Durations.format(timeout.toMillis()));
+    }
+
+    /** Returns the command's value, or throws its refusal. */
+    public long write(Command command, Duration timeout) {
+        Proposal proposal = Proposals.pack(command);
+        Deadline deadline = Deadline.after(timeout);
+        CompletableFuture<Long> outcome = node.replica().expect(proposal);
+        try {
+            while (!outcome.isDone()) {
+                if (deadline.hasPassed() || threads.isShutdown()) {
+                    throw unavailable(timeout);
+                }
+                Optional<Member> leader = follower.leader();
+                if (leader.isPresent()) {
+                    tryOnce(leader.get(), proposal, outcome, deadline);
+                }
+                pause(outcome);
+            }
+            return outcome.get();
+        } catch (ExecutionException e) {
+            throw (TrixelException) e.getCause();
+        } catch (InterruptedException e) {
+            throw TrixelException.interrupted();
+        } finally {
+            outcome.cancel(false);
+        }
+    }
+
+    private void tryOnce(Member leader, Proposal proposal, CompletableFuture<Long> outcome, Deadline deadline)
+            throws InterruptedException {
+        Duration timeout = TRY_TIMEOUT.plusMillis(proposal.getCommand().size() / BYTES_A_MILLISECOND);
+        CompletableFuture<ProposeReply> reply = send(leader, proposal, timeout);
+        while (!outcome.isDone() && !deadline.hasPassed() && !threads.isShutdown() && isPromising(leader, reply)) {
+            pause(outcome);
+        }
+    }
+
+    /** Whether the proposal may still reach this replica without being sent again. */
+    private boolean isPromising(Member leader, CompletableFuture<ProposeReply> reply) {
+        return switch (reply.state()) {
+            case RUNNING -> follower.leader().orElse(leader).equals(leader);
+            // Past that index without an outcome, the replica has skipped the entry by copying a state.
+            case SUCCESS ->
+                reply.resultNow().hasIndex()
+                        && node.replica().index() < reply.resultNow().getIndex();
+            case FAILED, CANCELLED -> false;
+        };
+    }
+
+    private CompletableFuture<ProposeReply> send(Member leader, Proposal proposal, Duration timeout) {
+        if (leader.equals(node.self())) {
+            // A local append ends by itself, at the latest when the leader steps down.
+            return CompletableFuture.completedFuture(proposal).thenComposeAsync(node::propose, threads);
+        }
+        ProposeRequest request = ProposeRequest.newBuilder()
+                .setFoundingId(node.identity().foundingId())
+                .setProposal(proposal)
+                .build();
+        return peers.call(leader, timeout, (stub, reply) -> stub.propose(request, reply));
+    }
+
+    private static void pause(CompletableFuture<Long> outcome) throws InterruptedException {
+        try {
+            outcome.get(LOOK_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException | TimeoutException _) {
+            // The caller looks at the outcome itself.
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package org.trixel.catalog.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+
+/**
+ * Replaces Ratis's connections to voters that have long been silent. Both gRPC and TCP back off for up to two minutes
+ * during an outage, and the catalog would stay down that much longer than its nodes.
+ */
+final class Reconnector {
+    private static final Duration SILENCE = Duration.ofSeconds(8);
+
+    private final RaftServer.Division division;
+    private long lastRenewalNanos = System.nanoTime();
+    private long lastLeaderNanos = System.nanoTime();
+
+    Reconnector(RaftServer.Division division) {
+        this.division = division;
+    }
+
+    void check() {
+        long now = System.nanoTime();
+        if (division.getInfo().getLeaderId() != null) {
+            lastLeaderNanos = now;
+        }
+        if (now - lastRenewalNanos < SILENCE.toNanos()) {
+            return;
+        }
+        for (RaftPeerId peer : now - lastLeaderNanos >= SILENCE.toNanos() ? otherVoters() : silentFollowers()) {
+            lastRenewalNanos = now;
+            // Closing the old connection takes seconds.
+            Thread.startVirtualThread(() ->
+                    division.getRaftServer().getServerRpc().handleException(peer, new IOException("Silent"), true));
+        }
+    }
+
+    private List<RaftPeerId> otherVoters() {
+        return division.getRaftConf().getAllPeers().stream()
+                .map(RaftPeer::getId)
+                .filter(id -> !id.equals(division.getId()))
+                .toList();
+    }
+
+    private List<RaftPeerId> silentFollowers() {
+        return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+                .filter(follower -> follower.getLastRpcElapsedTimeMs() >= SILENCE.toMillis())
+                .map(ServerRpcProto::getId)
+                .map(peer -> RaftPeerId.valueOf(peer.getId()))
+                .toList();
+    }
+}

@@ -1,0 +1,191 @@
+package org.trixel.catalog.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.v1.Entry;
+import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.Proposal;
+
+/** The state machine as Ratis sees it: it hands every committed entry, Raft's own too, to the node's replica. */
+final class ReplicaFeeder extends BaseStateMachine {
+    private static final Duration COPY_TIMEOUT = Duration.ofMinutes(1);
+
+    private final Replica replica;
+    private final Checkpoint checkpoint;
+    private final long acknowledged;
+    private volatile boolean awaitsCopy;
+    private volatile boolean logFailed;
+    /** The latest entry that settled the seats. Ratis announces it just before its place. */
+    private volatile Entry settled = Entry.getDefaultInstance();
+
+    /** @param acknowledged the index up to which peers remember this seat to hold the log */
+    ReplicaFeeder(Replica replica, Checkpoint checkpoint, long acknowledged) {
+        this.replica = replica;
+        this.checkpoint = checkpoint;
+        this.acknowledged = acknowledged;
+    }
+
+    /** Whether the leader has purged entries that this voter lacks, so that they must come from a peer. */
+    boolean awaitsCopy() {
+        return awaitsCopy;
+    }
+
+    boolean logFailed() {
+        return logFailed;
+    }
+
+    /** Ratis calls this before it listens or stands for election, so a log that has lost entries never votes. */
+    @Override
+    public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
+        super.initialize(server, group, storage);
+        long last = Math.max(checkpoint.index(), lastIndexIn(storage));
+        if (last < acknowledged) {
+            throw new IOException(
+                    "Its log ends at entry %d, but it has acknowledged entry %d".formatted(last, acknowledged));
+        }
+        reinitialize();
+    }
+
+    @Override
+    public void reinitialize() {
+        checkpoint.place().ifPresent(this::setLastAppliedTermIndex);
+        getLifeCycle().transition(LifeCycle.State.STARTING);
+        getLifeCycle().transition(LifeCycle.State.RUNNING);
+    }
+
+    @Override
+    public void pause() {
+        if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+            getLifeCycle().transition(LifeCycle.State.PAUSED);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        ByteString data = UnsafeByteOperations.unsafeWrap(
+                entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
+        replica.apply(
+                at(entry.getTerm(), entry.getIndex()).setProposal(parse(data)).build());
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        return CompletableFuture.completedFuture(Message.EMPTY);
+    }
+
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        // Ratis also calls this out of turn, with the configuration that comes with a request to catch up.
+        if (index == getLastAppliedTermIndex().getIndex() + 1 && configuration.getOldPeersCount() == 0) {
+            List<String> seats = configuration.getPeersList().stream()
+                    .map(peer -> peer.getId().toStringUtf8())
+                    .toList();
+            settled = at(term, index).addAllSeats(seats).build();
+        }
+    }
+
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        Entry last = settled;
+        replica.apply(
+                last.getTerm() == term && last.getIndex() == index
+                        ? last
+                        : at(term, index).build());
+        updateLastAppliedTermIndex(term, index);
+    }
+
+    @Override
+    public long takeSnapshot() {
+        TermIndex applied = getLastAppliedTermIndex();
+        replica.sync();
+        checkpoint.advanceTo(applied);
+        return applied.getIndex();
+    }
+
+    @Override
+    public @Nullable SnapshotInfo getLatestSnapshot() {
+        return checkpoint
+                .place()
+                .map(place -> new FileListSnapshotInfo(List.of(), place.getTerm(), place.getIndex()))
+                .orElse(null);
+    }
+
+    @Override
+    public CompletableFuture<TermIndex> notifyInstallSnapshotFromLeader(RoleInfoProto role, TermIndex firstInLog) {
+        awaitsCopy = true;
+        CompletableFuture<TermIndex> installed = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> {
+            try {
+                checkState(
+                        replica.await(head -> head.getIndex() >= firstInLog.getIndex(), COPY_TIMEOUT),
+                        "No peer has sent the state yet");
+                Head durable = replica.sync();
+                checkpoint.advanceTo(TermIndex.valueOf(durable.getTerm(), durable.getIndex()));
+                installed.complete(checkpoint.place().orElseThrow());
+            } catch (InterruptedException | RuntimeException e) {
+                installed.completeExceptionally(e);
+            } finally {
+                awaitsCopy = false;
+            }
+        });
+        return installed;
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+        logFailed = true;
+    }
+
+    private static Entry.Builder at(long term, long index) {
+        return Entry.newBuilder().setTerm(term).setIndex(index);
+    }
+
+    /** What cannot be read becomes an empty proposal, which the replica refuses. */
+    private static Proposal parse(ByteString data) {
+        try {
+            return Proposal.parseFrom(data);
+        } catch (IOException e) {
+            return Proposal.getDefaultInstance();
+        }
+    }
+
+    private static long lastIndexIn(RaftStorage storage) throws IOException {
+        AtomicLong last = new AtomicLong(-1);
+        for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(storage).reversed()) {
+            LogSegment.readSegmentFile(
+                    segment.getPath().toFile(),
+                    segment.getStartEnd(),
+                    RaftSettings.LARGEST_ENTRY,
+                    CorruptionPolicy.EXCEPTION,
+                    null,
+                    entry -> last.set(entry.getIndex()));
+            if (last.get() >= 0) {
+                break;
+            }
+        }
+        return last.get();
+    }
+}

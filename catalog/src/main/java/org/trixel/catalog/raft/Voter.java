@@ -1,0 +1,178 @@
+package org.trixel.catalog.raft;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ExitUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.state.Proposals;
+import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.v1.Founding;
+import org.trixel.catalog.v1.Proposal;
+
+/** A running Ratis server for one seat. It may not have been let into the group yet. Thread-safe. */
+public final class Voter implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+
+    static {
+        // Ratis would end the whole process for a port that is taken.
+        ExitUtils.disableSystemExit();
+    }
+
+    private final RaftSettings settings;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final ReplicaFeeder feeder;
+    private final Reconnector reconnector;
+    private final ClientId client = ClientId.randomId();
+    private final AtomicLong calls = new AtomicLong();
+
+    private Voter(RaftSettings settings, RaftServer server, RaftGroupId group, ReplicaFeeder feeder)
+            throws IOException {
+        this.settings = settings;
+        this.server = server;
+        this.division = server.getDivision(group);
+        this.feeder = feeder;
+        this.reconnector = new Reconnector(division);
+    }
+
+    /** How far a replica must have come before the seat in this folder can start, since its log may begin there. */
+    public static long indexNeeded(Path folder) {
+        return new Checkpoint(folder).index();
+    }
+
+    /**
+     * @param acknowledged the index up to which peers remember this seat to hold the log
+     * @throws IOException also if the log is damaged, or does not reach that index
+     */
+    public static Voter start(
+            RaftSettings settings, Founding founding, Seat seat, Path folder, Replica replica, long acknowledged)
+            throws IOException {
+        Files.createDirectories(folder);
+        RaftGroupId group = RaftGroupId.valueOf(UUID.fromString(founding.getId()));
+        ReplicaFeeder feeder = new ReplicaFeeder(replica, new Checkpoint(folder), acknowledged);
+        List<RaftPeer> founders = founding.getSeatsList().stream()
+                .map(Seat::parse)
+                .map(settings::peer)
+                .toList();
+        RaftServer server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(seat.id()))
+                .setGroup(RaftGroup.valueOf(group, founders))
+                .setProperties(settings.properties(folder))
+                .setParameters(settings.parameters(seat))
+                .setStateMachine(feeder)
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .build();
+        try {
+            server.start();
+            return new Voter(settings, server, group, feeder);
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    /** False once Ratis has given up, as it does after a failed write. A new start may succeed. */
+    public boolean isAlive() {
+        return division.getInfo().isAlive() && !feeder.logFailed();
+    }
+
+    /** The node that leads, if this one has a seat, hears from that leader, and gets its entries through Raft. */
+    public Optional<String> leader() {
+        boolean fed =
+                isAlive() && !feeder.awaitsCopy() && division.getRaftConf().getPeer(division.getId()) != null;
+        return Optional.ofNullable(division.getInfo().getLeaderId())
+                .filter(_ -> fed)
+                .map(id -> Seat.parse(id.toString()).node());
+    }
+
+    public boolean leads() {
+        return division.getInfo().isLeaderReady();
+    }
+
+    public List<Seat> seats() {
+        return division.getRaftConf().getCurrentPeers().stream()
+                .map(peer -> Seat.parse(peer.getId().toString()))
+                .toList();
+    }
+
+    /** By seat id, the index up to which each voter is known to have synced the committed log. */
+    public Map<String, Long> acknowledged() {
+        Map<String, Long> indices = new HashMap<>();
+        for (CommitInfoProto info : division.getCommitInfos()) {
+            // Ratis says 0 of a voter that it has not heard from, too.
+            if (info.getCommitIndex() > 0) {
+                indices.put(info.getServer().getId().toStringUtf8(), info.getCommitIndex());
+            }
+        }
+        return indices;
+    }
+
+    /** Completes with the index at which the proposal was committed, or with none if this voter does not lead. */
+    public CompletableFuture<OptionalLong> append(Proposal proposal) throws IOException {
+        checkArgument(proposal.getCommand().size() <= Proposals.MOST_PACKED_BYTES, "The proposal is too large");
+        Proposal stamped = proposal.toBuilder()
+                .setTimeMillis(System.currentTimeMillis())
+                .putAllAcknowledged(acknowledged())
+                .build();
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(client)
+                .setCallId(calls.incrementAndGet())
+                .setServerId(division.getId())
+                .setGroupId(division.getMemberId().getGroupId())
+                .setType(RaftClientRequest.writeRequestType())
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(stamped.toByteArray())))
+                .build();
+        return server.submitClientRequestAsync(request)
+                .thenApply(reply -> reply.isSuccess() ? OptionalLong.of(reply.getLogIndex()) : OptionalLong.empty());
+    }
+
+    /** For the leader. Ratis lets the new seats catch up first, and refuses if they are half of all or more. */
+    public CompletableFuture<Boolean> changeSeats(List<Seat> seats) throws IOException {
+        return server.setConfigurationAsync(new SetConfigurationRequest(
+                        client,
+                        division.getId(),
+                        division.getMemberId().getGroupId(),
+                        calls.incrementAndGet(),
+                        seats.stream().map(settings::peer).toList()))
+                .thenApply(RaftClientReply::isSuccess);
+    }
+
+    /** To be called about once a second, by one thread. */
+    public void renewSilentConnections() {
+        reconnector.check();
+    }
+
+    @Override
+    public void close() {
+        try {
+            server.close();
+        } catch (IOException e) {
+            LOG.warn("Ratis did not close cleanly.", e);
+        }
+    }
+}

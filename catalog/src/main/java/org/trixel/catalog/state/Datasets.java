@@ -1,0 +1,117 @@
+package org.trixel.catalog.state;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.Command;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.ModelWire;
+
+/** The commands that create datasets and widen their halos. Each returns the current version. */
+final class Datasets {
+    private final Transition transition;
+    private final Map<String, Dataset> known;
+
+    Datasets(Transition transition, Map<String, Dataset> known) {
+        this.transition = transition;
+        this.known = known;
+    }
+
+    /** Keeps the known object for a dataset that has not changed, since what is derived from grids is cached. */
+    static SortedMap<String, Dataset> load(Store store, Map<String, Dataset> known) {
+        SortedMap<String, Dataset> datasets = new TreeMap<>();
+        store.scan(Table.DATASETS.key, Table.DATASETS.key.end(), (_, value) -> {
+            Dataset stored = DatasetWire.decode(
+                    Store.parse(value, Command.Create.parser()).getDataset());
+            Dataset before = known.get(stored.name());
+            datasets.put(stored.name(), stored.equals(before) ? before : stored);
+            return true;
+        });
+        return datasets;
+    }
+
+    static Dataset named(Map<String, Dataset> datasets, String name) {
+        Dataset dataset = datasets.get(name);
+        if (dataset == null) {
+            throw new TrixelException(
+                    ErrorCode.UNKNOWN_DATASET,
+                    "There is no dataset '%s'. Create it with 'trixel dataset create'.",
+                    name);
+        }
+        return dataset;
+    }
+
+    Dataset named(String name) {
+        return named(known, name);
+    }
+
+    long create(Command.Create create) {
+        String name = DatasetWire.decode(create.getDataset()).name();
+        if (!known.containsKey(name)) {
+            return put(create);
+        }
+        if (!stored(name).getRequest().equals(create.getRequest())) {
+            throw new TrixelException(
+                    ErrorCode.DATASET_EXISTS, "The dataset '%s' exists already. Choose another name.", name);
+        }
+        return transition.head().getVersion();
+    }
+
+    long beginWidening(Command.Widen widen) {
+        Dataset dataset = named(widen.getDataset());
+        Halo halo = ModelWire.decode(widen.getHalo());
+        if (!halo.covers(dataset.halo())) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "Dataset '%s' has a halo of %s, which can be widened but not narrowed to %s.",
+                    dataset.name(),
+                    dataset.halo(),
+                    halo);
+        }
+        return put(dataset, dataset.halo(), dataset.ingestHalo().union(halo));
+    }
+
+    long finishWidening(Command.Widen widen) {
+        Dataset dataset = named(widen.getDataset());
+        Halo halo = ModelWire.decode(widen.getHalo());
+        checkArgument(dataset.ingestHalo().covers(halo), "no widening to %s was begun", halo);
+        if (dataset.halo().covers(halo)) {
+            return transition.head().getVersion();
+        }
+        // The union of the two is not usable: nobody has gathered the cells that are far in both space and time.
+        if (!halo.covers(dataset.halo())) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "The halo of dataset '%s' was widened to %s meanwhile. Alter it again, to %s.",
+                    dataset.name(),
+                    dataset.halo(),
+                    dataset.halo().union(halo));
+        }
+        return put(dataset, halo, dataset.ingestHalo());
+    }
+
+    private long put(Dataset dataset, Halo halo, Halo ingestHalo) {
+        Command.Create.Builder record = stored(dataset.name()).toBuilder();
+        record.getDatasetBuilder().setHalo(ModelWire.encode(halo)).setIngestHalo(ModelWire.encode(ingestHalo));
+        return put(record.build());
+    }
+
+    private long put(Command.Create record) {
+        transition.changes().put(Table.DATASETS.key.and(record.getDataset().getName()), record);
+        return transition.head().getVersion();
+    }
+
+    private Command.Create stored(String name) {
+        return transition
+                .store()
+                .get(Table.DATASETS.key.and(name), Command.Create.parser())
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,144 @@
+package org.trixel.catalog.state;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
+import java.util.List;
+import org.trixel.catalog.StoredBatch;
+import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.catalog.v1.Head;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.ModelWire;
+
+/**
+ * A batch in memory. Nothing tells it when its units are hidden: it reads its record again when asked about a snapshot
+ * that may know more. So it can be cached, or held by a scan, for any time.
+ */
+final class LoadedBatch implements StoredBatch {
+    private static final int FIXED_HEAP_BYTES = 320;
+
+    private record StandIn(Member member, TileRuns tiles) {}
+
+    /** Has every hiding up to a version, and perhaps later ones. */
+    private record Hidings(long completeThrough, long[] hiddenAt) {}
+
+    private final StateView view;
+    private final BatchId id;
+    private final long version;
+    private final Halo halo;
+    private final TimeRange times;
+    private final long cells;
+    private final long bytes;
+    private final TileRuns footprint;
+    private final List<StandIn> standIns;
+    private final int[] units;
+    private volatile Hidings hidings;
+
+    LoadedBatch(StateView view, long version, int number) {
+        // In this order: the store is never behind the view's version.
+        long completeThrough = view.version();
+        BatchRecord record = view.record(version, number);
+        this.view = view;
+        this.id = ModelWire.decode(record.getId());
+        this.version = version;
+        this.halo = ModelWire.decode(record.getHalo());
+        this.times = ModelWire.decode(record.getTimes());
+        this.cells = record.getCells();
+        this.bytes = record.getBytes();
+        this.footprint = new TileRuns(record.getFootprint());
+        this.standIns = List.copyOf(record.getStandInsList().stream()
+                .map(standIn -> new StandIn(view.member(standIn.getNode()), new TileRuns(standIn.getTiles())))
+                .toList());
+        this.units = Ints.toArray(record.getUnitsList());
+        this.hidings = new Hidings(completeThrough, Longs.toArray(record.getHiddenAtList()));
+    }
+
+    @Override
+    public BatchId id() {
+        return id;
+    }
+
+    @Override
+    public long version() {
+        return version;
+    }
+
+    @Override
+    public Halo halo() {
+        return halo;
+    }
+
+    @Override
+    public TimeRange times() {
+        return times;
+    }
+
+    @Override
+    public long cells() {
+        return cells;
+    }
+
+    @Override
+    public long bytes() {
+        return bytes;
+    }
+
+    @Override
+    public List<Tile> footprint() {
+        return footprint.toList();
+    }
+
+    @Override
+    public boolean has(Tile tile) {
+        return footprint.contains(tile);
+    }
+
+    @Override
+    public boolean isVisible(int unit, long snapshot) {
+        int place = Arrays.binarySearch(units, unit);
+        if (place < 0 || snapshot < version) {
+            return false;
+        }
+        long hiddenAt = hidingsThrough(snapshot).hiddenAt()[place];
+        return hiddenAt == 0 || hiddenAt > snapshot;
+    }
+
+    @Override
+    public List<Member> standIns(Tile tile) {
+        return standIns.stream()
+                .filter(standIn -> standIn.tiles().contains(tile))
+                .map(StandIn::member)
+                .toList();
+    }
+
+    @Override
+    public String toString() {
+        return "batch %d of version %d".formatted(id.number(), version);
+    }
+
+    int heapBytes() {
+        return FIXED_HEAP_BYTES
+                + units.length * (Integer.BYTES + Long.BYTES)
+                + footprint.heapBytes()
+                + standIns.stream()
+                        .mapToInt(standIn -> standIn.tiles().heapBytes())
+                        .sum();
+    }
+
+    private Hidings hidingsThrough(long snapshot) {
+        Hidings known = hidings;
+        if (snapshot > known.completeThrough()) {
+            Head head = view.headAt(snapshot);
+            long[] hiddenAt = head.getLastHiding() > known.completeThrough()
+                    ? Longs.toArray(view.record(version, id.number()).getHiddenAtList())
+                    : known.hiddenAt();
+            known = new Hidings(head.getVersion(), hiddenAt);
+            hidings = known;
+        }
+        return known;
+    }
+}

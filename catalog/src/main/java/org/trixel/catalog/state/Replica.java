@@ -1,0 +1,180 @@
+package org.trixel.catalog.state;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.trixel.catalog.CatalogView;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Entry;
+import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.Proposal;
+import org.trixel.catalog.v1.Registration;
+import org.trixel.catalog.v1.StatePage;
+import org.trixel.model.federation.Federation;
+
+/**
+ * One node's copy of the catalog's state, on disk. It is fed committed entries by Raft, by a peer, or by both at once:
+ * an entry that it has already is skipped. It knows nothing of either. Thread-safe.
+ */
+public final class Replica implements AutoCloseable {
+    private static final int ENTRY_BYTES_AT_ONCE = 1 << 20;
+
+    private final Path folder;
+    private final Store store;
+    private final StateView view;
+    private final Rules rules;
+    private final long entriesKept;
+    private final Runnable onChange;
+    private final Map<ByteString, CompletableFuture<Long>> expected = new ConcurrentHashMap<>();
+    /** Replaced each time the state moves on. Waiting for it takes no lock that a long command could hold. */
+    private volatile CountDownLatch moved = new CountDownLatch(1);
+
+    /**
+     * @param entriesKept how many of the latest entries followers can get from here
+     * @param onChange called after all but jobs have changed; must not block
+     */
+    public Replica(Path folder, Federation federation, long entriesKept, Runnable onChange) {
+        this.folder = folder;
+        this.store = new Store(folder.resolve("state"));
+        this.view = new StateView(store, federation);
+        this.rules = new Rules(store, federation, view.tileMap(), view.copyRule());
+        this.entriesKept = entriesKept;
+        this.onChange = onChange;
+    }
+
+    public CatalogView view() {
+        return view;
+    }
+
+    public Head head() {
+        return view.head();
+    }
+
+    public long index() {
+        return head().getIndex();
+    }
+
+    public synchronized void apply(Entry entry) {
+        if (entry.getIndex() <= index()) {
+            return;
+        }
+        checkState(entry.getIndex() == index() + 1, "Entry %s cannot follow entry %s", entry.getIndex(), index());
+        Rules.Outcome outcome = rules.apply(head(), view.datasetsByName(), entry);
+        outcome.changes().put(Table.HEAD.key, outcome.head());
+        outcome.changes().put(Table.RECENT_ENTRIES.key.and(entry.getIndex()), entry);
+        outcome.changes().remove(Table.RECENT_ENTRIES.key.and(entry.getIndex() - entriesKept));
+        store.write(outcome.changes());
+        switch (outcome.kind()) {
+            case CREATE, BEGIN_WIDENING, FINISH_WIDENING -> view.publishFromStore();
+            case COMMIT, DELETE, CONFIRM, REGISTER, KIND_NOT_SET -> view.publish(outcome.head());
+        }
+        CompletableFuture<Long> waiter = expected.get(entry.getProposal().getId());
+        if (waiter != null && outcome.refusal() != null) {
+            waiter.completeExceptionally(outcome.refusal());
+        } else if (waiter != null) {
+            waiter.complete(outcome.value());
+        }
+        announce(entry.getSeatsCount() > 0
+                || (outcome.kind() != Command.KindCase.CONFIRM && outcome.kind() != Command.KindCase.KIND_NOT_SET));
+    }
+
+    /** Completes when this replica applies the proposal, which it does not if a copied state holds it. Cancel it then. */
+    public CompletableFuture<Long> expect(Proposal proposal) {
+        CompletableFuture<Long> outcome = new CompletableFuture<>();
+        expected.put(proposal.getId(), outcome);
+        outcome.whenComplete((_, _) -> expected.remove(proposal.getId()));
+        return outcome;
+    }
+
+    /** Returns whether the condition came true in time. */
+    public boolean await(Predicate<Head> condition, Duration timeout) throws InterruptedException {
+        long start = System.nanoTime();
+        while (true) {
+            CountDownLatch next = moved;
+            if (condition.test(head())) {
+                return true;
+            }
+            if (!next.await(
+                    TimeUnit.NANOSECONDS.convert(timeout) - (System.nanoTime() - start), TimeUnit.NANOSECONDS)) {
+                return false;
+            }
+        }
+    }
+
+    /** Some of the entries that follow an index. None if there are none yet, or if they are no longer kept. */
+    public List<Entry> entriesAfter(long index) {
+        List<Entry> entries = new ArrayList<>();
+        long last = index();
+        for (long next = index + 1, bytes = 0; next <= last && bytes < ENTRY_BYTES_AT_ONCE; next++) {
+            Optional<Entry> entry = store.get(Table.RECENT_ENTRIES.key.and(next), Entry.parser());
+            if (entry.isEmpty()) {
+                break;
+            }
+            entries.add(entry.get());
+            bytes += entry.get().getSerializedSize();
+        }
+        return entries;
+    }
+
+    /** The whole state at one index. Entries go on being applied meanwhile. */
+    public void export(Consumer<StatePage> pages) {
+        StateCopy.export(store, pages);
+    }
+
+    /** For one copy at a time. */
+    public StateCopy beginCopy() throws IOException {
+        return new StateCopy(folder.resolve("incoming"));
+    }
+
+    /** Does nothing if this replica has come as far by itself. */
+    public synchronized void install(StateCopy copy) throws IOException {
+        if (copy.index() > index()) {
+            copy.replace(store);
+            view.publishFromStore();
+            announce(true);
+        }
+    }
+
+    /** Returns a head that will survive a loss of power. */
+    public Head sync() {
+        Head head = head();
+        store.sync();
+        return head;
+    }
+
+    public boolean isRegistered(Registration start) {
+        return Disks.of(store, start.getNode()).equals(Optional.of(start));
+    }
+
+    public boolean isRolledBack(Registration start) {
+        return Disks.isRolledBack(store, start);
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    private void announce(boolean changed) {
+        CountDownLatch waiting = moved;
+        moved = new CountDownLatch(1);
+        waiting.countDown();
+        if (changed) {
+            onChange.run();
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package org.trixel.catalog.state;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.placement.CopyRule;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.store.Changes;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.store.StoreFailure;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Entry;
+import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.Proposal;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+
+/**
+ * The state machine proper: from a state and an entry, the next state. Every node must come to the same, so nothing
+ * here may read a clock, draw a number or depend on the order of a hash table.
+ */
+final class Rules {
+    /** The most that one stamp moves the log's clock, so that a leader's clock may jump without ageing jobs by much. */
+    private static final long LONGEST_TICK_MILLIS = 600_000;
+
+    /**
+     * @param value what the command returns, such as a version, unless it was refused
+     * @param kind what may have changed: nothing after a refusal
+     */
+    record Outcome(
+            Head head,
+            Changes changes,
+            Command.KindCase kind,
+            long value,
+            @Nullable TrixelException refusal) {}
+
+    private final Store store;
+    private final Federation federation;
+    private final ManifestCheck manifests;
+
+    Rules(Store store, Federation federation, TileMap tileMap, CopyRule copyRule) {
+        this.store = store;
+        this.federation = federation;
+        this.manifests = new ManifestCheck(store, federation, tileMap, copyRule);
+    }
+
+    Outcome apply(Head before, Map<String, Dataset> datasets, Entry entry) {
+        Head head = advance(before, entry);
+        if (!entry.hasProposal()) {
+            return unchanged(head, null);
+        }
+        Transition transition = new Transition(store, head.toBuilder(), new Changes());
+        try {
+            Command command = Proposals.unpack(entry.getProposal());
+            long value = run(command, new Datasets(transition, datasets), transition);
+            return new Outcome(transition.head().build(), transition.changes(), command.getKindCase(), value, null);
+        } catch (StoreFailure e) {
+            throw e;
+        } catch (TrixelException e) {
+            return unchanged(head, e);
+        } catch (RuntimeException e) {
+            // It is in the log, so every node meets it, and again after each restart. All refuse it alike.
+            return unchanged(
+                    head,
+                    new TrixelException(ErrorCode.BAD_ARGUMENT, "The request is malformed: %s.", e.getMessage())
+                            .causedBy(e));
+        }
+    }
+
+    private long run(Command command, Datasets datasets, Transition transition) {
+        return switch (command.getKindCase()) {
+            case CREATE -> datasets.create(command.getCreate());
+            case BEGIN_WIDENING -> datasets.beginWidening(command.getBeginWidening());
+            case FINISH_WIDENING -> datasets.finishWidening(command.getFinishWidening());
+            case COMMIT ->
+                new Units(transition, datasets.named(command.getCommit().getDataset()))
+                        .commit(command.getCommit(), manifests);
+            case DELETE ->
+                new Units(transition, datasets.named(command.getDelete().getDataset())).delete(command.getDelete());
+            case CONFIRM -> Jobs.confirm(transition, command.getConfirm());
+            case REGISTER -> Disks.register(transition, federation, command.getRegister());
+            case KIND_NOT_SET -> throw new IllegalArgumentException("it is of no known kind");
+        };
+    }
+
+    private static Outcome unchanged(Head head, @Nullable TrixelException refusal) {
+        return new Outcome(head, new Changes(), Command.KindCase.KIND_NOT_SET, 0, refusal);
+    }
+
+    private static Head advance(Head before, Entry entry) {
+        Head.Builder head = before.toBuilder().setTerm(entry.getTerm()).setIndex(entry.getIndex());
+        if (entry.getSeatsCount() > 0) {
+            head.clearSeats().addAllSeats(entry.getSeatsList());
+            before.getAcknowledgedMap().keySet().stream()
+                    .filter(seat -> !entry.getSeatsList().contains(seat))
+                    .forEach(head::removeAcknowledged);
+        }
+        if (entry.hasProposal()) {
+            Proposal proposal = entry.getProposal();
+            // Only two stamps of one leader say how much time has passed: other clocks may be far off.
+            if (entry.getTerm() == before.getStampTerm()) {
+                long tick = Math.clamp(proposal.getTimeMillis() - before.getStampMillis(), 0, LONGEST_TICK_MILLIS);
+                head.setClockMillis(before.getClockMillis() + tick);
+            }
+            head.setStampTerm(entry.getTerm()).setStampMillis(proposal.getTimeMillis());
+            for (String seat : List.copyOf(head.getSeatsList())) {
+                long told = proposal.getAcknowledgedOrDefault(seat, -1);
+                head.putAcknowledged(seat, Math.max(told, before.getAcknowledgedOrDefault(seat, -1)));
+            }
+        }
+        return head.build();
+    }
+}

@@ -1,0 +1,223 @@
+package org.trixel.catalog.state;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.trixel.catalog.CatalogView;
+import org.trixel.catalog.StoredBatch;
+import org.trixel.catalog.placement.CopyRule;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.store.Key;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.Registration;
+import org.trixel.catalog.v1.Totals;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.v1.JobRecord;
+
+/**
+ * Reads the state without a lock. The store may be a little ahead of the published head, so every answer is cut to a
+ * version; and what is true of a version stays true, so no cache is ever invalidated.
+ */
+final class StateView implements CatalogView {
+    private static final long CACHED_BATCH_BYTES = 48 << 20;
+    private static final long CACHED_ANSWER_BYTES = 48 << 20;
+    private static final int FIXED_ANSWER_BYTES = 200;
+
+    private record Published(Head head, SortedMap<String, Dataset> datasets) {}
+
+    private record Place(long version, int number) {
+        static final Comparator<Place> ORDER =
+                Comparator.comparingLong(Place::version).thenComparingInt(Place::number);
+    }
+
+    private record Search(String dataset, TimeRange times, long snapshot) {}
+
+    private final Store store;
+    private final Federation federation;
+    private final TileMap tileMap;
+    private final CopyRule copyRule;
+    private final Cache<Place, LoadedBatch> batches = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(CACHED_BATCH_BYTES)
+            .weigher((Place _, LoadedBatch batch) -> batch.heapBytes())
+            .build();
+    /** Every tile of a job asks the same question. */
+    private final Cache<Search, List<LoadedBatch>> answers = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(CACHED_ANSWER_BYTES)
+            .weigher((Search _, List<LoadedBatch> answer) -> Ints.saturatedCast(FIXED_ANSWER_BYTES
+                    + answer.stream().mapToLong(LoadedBatch::heapBytes).sum()))
+            .build();
+
+    private volatile Published published;
+
+    StateView(Store store, Federation federation) {
+        this.store = store;
+        this.federation = federation;
+        this.tileMap = TileMap.of(federation);
+        this.copyRule = CopyRule.of(federation);
+        this.published = new Published(storedHead(), Datasets.load(store, Map.of()));
+    }
+
+    void publish(Head head) {
+        published = new Published(head, published.datasets());
+    }
+
+    void publishFromStore() {
+        published = new Published(storedHead(), Datasets.load(store, published.datasets()));
+    }
+
+    Head head() {
+        return published.head();
+    }
+
+    Head headAt(long snapshot) {
+        Head head = head();
+        if (snapshot < 0 || snapshot > head.getVersion()) {
+            throw new TrixelException(
+                    ErrorCode.UNKNOWN_SNAPSHOT,
+                    "There is no version %d; the newest is %d.",
+                    snapshot,
+                    head.getVersion());
+        }
+        return head;
+    }
+
+    Map<String, Dataset> datasetsByName() {
+        return published.datasets();
+    }
+
+    BatchRecord record(long version, int number) {
+        return store.get(Units.batchKey(version, number), BatchRecord.parser()).orElseThrow();
+    }
+
+    Member member(String name) {
+        return federation.member(name);
+    }
+
+    @Override
+    public long version() {
+        return head().getVersion();
+    }
+
+    @Override
+    public List<Dataset> datasets() {
+        return List.copyOf(datasetsByName().values());
+    }
+
+    @Override
+    public Optional<Dataset> dataset(String name) {
+        return Optional.ofNullable(datasetsByName().get(name));
+    }
+
+    @Override
+    public Optional<JobRecord> job(String id) {
+        return Jobs.named(store, id).filter(job -> job.getSnapshot() <= version());
+    }
+
+    @Override
+    public Optional<String> diskOf(Member member) {
+        return Disks.of(store, member.name()).map(Registration::getDisk);
+    }
+
+    @Override
+    public TileMap tileMap() {
+        return tileMap;
+    }
+
+    @Override
+    public CopyRule copyRule() {
+        return copyRule;
+    }
+
+    @Override
+    public List<StoredBatch> batches(String dataset, TimeRange times, long snapshot) {
+        headAt(snapshot);
+        return Collections.unmodifiableList(answers.get(new Search(dataset, times, snapshot), this::search));
+    }
+
+    @Override
+    public List<Ingest> ingestsAfter(long version, int limit) {
+        List<Ingest> ingests = new ArrayList<>();
+        long newest = version();
+        if (version >= newest) {
+            return ingests;
+        }
+        store.scan(Table.BATCHES.key.and(version + 1), Table.BATCHES.key.and(newest + 1), (key, value) -> {
+            Place place = new Place(key.numberFromEnd(1), (int) key.numberFromEnd(0));
+            if (place.number() == 0) {
+                if (ingests.size() >= limit) {
+                    return false;
+                }
+                ingests.add(new Ingest(
+                        place.version(),
+                        Store.parse(value, BatchRecord.parser()).getDataset(),
+                        new ArrayList<>()));
+            }
+            return ingests.getLast().batches().add(load(place));
+        });
+        return ingests;
+    }
+
+    @Override
+    public Summary summary(String name) {
+        Dataset dataset = Datasets.named(datasetsByName(), name);
+        Totals totals = Units.totals(store, name);
+        return new Summary(totals.getUnits(), liveTimes(dataset), totals.getCells(), totals.getBytes());
+    }
+
+    private List<LoadedBatch> search(Search search) {
+        List<Place> places = new ArrayList<>();
+        TimeIndex.search(
+                store,
+                search.dataset(),
+                search.times(),
+                search.snapshot(),
+                (version, number, _, _) -> places.add(new Place(version, number)));
+        return places.stream().sorted(Place.ORDER).map(this::load).toList();
+    }
+
+    private LoadedBatch load(Place place) {
+        return batches.get(place, _ -> new LoadedBatch(this, place.version(), place.number()));
+    }
+
+    private Optional<TimeRange> liveTimes(Dataset dataset) {
+        if (dataset.schema().isTimeless()) {
+            return Optional.empty();
+        }
+        if (dataset.schema().geometry() instanceof Geometry.Swath) {
+            AtomicReference<TimeRange> span = new AtomicReference<>();
+            TimeIndex.search(store, dataset.name(), TimeRange.ALWAYS, version(), (_, _, start, end) -> {
+                TimeRange times = new TimeRange(start, end);
+                span.updateAndGet(sofar -> sofar == null ? times : sofar.span(times));
+            });
+            return Optional.ofNullable(span.get());
+        }
+        Key steps = Table.UNITS.key.and(dataset.name());
+        return Stream.concat(store.firstKey(steps).stream(), store.lastKey(steps).stream())
+                .map(step -> new TimeRange(step.numberFromEnd(0), step.numberFromEnd(0) + 1))
+                .reduce(TimeRange::span);
+    }
+
+    private Head storedHead() {
+        return store.get(Table.HEAD.key, Head.parser())
+                .orElse(Head.newBuilder().setIndex(-1).build());
+    }
+}

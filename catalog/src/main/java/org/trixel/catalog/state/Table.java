@@ -1,0 +1,39 @@
+package org.trixel.catalog.state;
+
+import org.trixel.catalog.store.Key;
+
+/** The layout of the store. A key begins with its table's number, which must never change. */
+enum Table {
+    /** The one {@code Head}. */
+    HEAD(1),
+    /** Name → the {@code Command.Create}, with the halos kept current. */
+    DATASETS(2),
+    /** Dataset → {@code Totals}. */
+    TOTALS(3),
+    /** Node → its latest {@code Registration}. */
+    DISKS(4),
+    /** Disk → nothing, for those that another has replaced. */
+    RETIRED_DISKS(5),
+    /** Ingest id → version. */
+    INGEST_IDS(6),
+    /** Delete id → version. */
+    DELETE_IDS(7),
+    /** Dataset, step or granule → {@code UnitRecord}, for live units only. */
+    UNITS(8),
+    /** Version, batch number → {@code BatchRecord}. */
+    BATCHES(9),
+    /** See {@link TimeIndex}. */
+    TIMES(10),
+    /** Job id → {@code JobRecord}. */
+    JOBS(11),
+    /** Clock at the confirmation, log index, place in the entry → job id. */
+    JOB_AGES(12),
+    /** Index → {@code Entry}, for the latest. Last, since it is no part of the state that nodes copy. */
+    RECENT_ENTRIES(100);
+
+    final Key key;
+
+    Table(int number) {
+        this.key = Key.of((byte) number);
+    }
+}

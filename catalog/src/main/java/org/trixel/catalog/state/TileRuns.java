@@ -1,0 +1,63 @@
+package org.trixel.catalog.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.v1.TileSetProto;
+
+/** A sorted set of tiles in one array, since many thousands of footprints are cached. Immutable. */
+final class TileRuns {
+    /** A run is its period's start and end, its first trixel, and how many follow. */
+    private static final int WIDTH = 4;
+
+    private final long[] runs;
+
+    /** The set must be in its natural order, with no two periods that start alike. */
+    TileRuns(TileSetProto set) {
+        LongStream.Builder all = LongStream.builder();
+        for (TileSetProto.Period period : set.getPeriodsList()) {
+            for (int run = 0; run < period.getRunsCount(); run += 2) {
+                all.add(period.getPeriod().getStart()).add(period.getPeriod().getEnd());
+                all.add(period.getRuns(run)).add(period.getRuns(run + 1));
+            }
+        }
+        this.runs = all.build().toArray();
+    }
+
+    boolean contains(Tile tile) {
+        long start = tile.period().start();
+        long id = tile.trixel().id();
+        int low = 0;
+        int high = runs.length / WIDTH;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            int run = middle * WIDTH;
+            if (start < runs[run] || (start == runs[run] && id < runs[run + 2])) {
+                high = middle;
+            } else if (start > runs[run] || id >= runs[run + 2] + runs[run + 3]) {
+                low = middle + 1;
+            } else {
+                return tile.period().end() == runs[run + 1];
+            }
+        }
+        return false;
+    }
+
+    List<Tile> toList() {
+        List<Tile> tiles = new ArrayList<>();
+        for (int run = 0; run < runs.length; run += WIDTH) {
+            TimeRange period = new TimeRange(runs[run], runs[run + 1]);
+            for (long offset = 0; offset < runs[run + 3]; offset++) {
+                tiles.add(new Tile(new Trixel(runs[run + 2] + offset), period));
+            }
+        }
+        return tiles;
+    }
+
+    int heapBytes() {
+        return runs.length * Long.BYTES;
+    }
+}

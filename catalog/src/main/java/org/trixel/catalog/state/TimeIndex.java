@@ -1,0 +1,66 @@
+package org.trixel.catalog.state;
+
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import org.trixel.catalog.store.Changes;
+import org.trixel.catalog.store.Key;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.ModelWire;
+
+/**
+ * Finds a dataset's batches by time. They are sorted by their start, but within <i>span classes</i>: class n has those
+ * that last less than 2^n ms. A search then has to begin only that much early, and one long batch does not slow the
+ * search among short ones.
+ *
+ * <p>A row: dataset, span class, start, version, batch number → end, the version that hid the batch's last unit.
+ */
+final class TimeIndex {
+    interface Visitor {
+        void visit(long version, int number, long start, long end);
+    }
+
+    private TimeIndex() {}
+
+    /** Returns the batch's span class. */
+    static int put(Changes changes, BatchRecord batch) {
+        TimeRange times = ModelWire.decode(batch.getTimes());
+        int spanClass = Long.SIZE - Long.numberOfLeadingZeros(times.end() - times.start());
+        long goneAt = batch.getHiddenAtList().contains(0L) ? Long.MAX_VALUE : Collections.max(batch.getHiddenAtList());
+        changes.put(
+                prefix(batch.getDataset(), spanClass)
+                        .and(times.start())
+                        .and(batch.getVersion())
+                        .and(batch.getId().getNumber()),
+                ByteBuffer.allocate(2 * Long.BYTES)
+                        .putLong(times.end())
+                        .putLong(goneAt)
+                        .array());
+        return spanClass;
+    }
+
+    /** Visits, in no useful order, the batches that overlap a range and have a unit visible at a snapshot. */
+    static void search(Store store, String dataset, TimeRange range, long snapshot, Visitor visitor) {
+        TimeRange times = range.intersection(TimeRange.ALWAYS);
+        long classes =
+                times.start() < times.end() ? Units.totals(store, dataset).getSpanClasses() : 0;
+        for (; classes != 0; classes &= classes - 1) {
+            int spanClass = Long.numberOfTrailingZeros(classes);
+            Key prefix = prefix(dataset, spanClass);
+            store.scan(prefix.and(times.start() - (1L << spanClass)), prefix.and(times.end()), (key, value) -> {
+                ByteBuffer row = ByteBuffer.wrap(value);
+                long end = row.getLong();
+                long version = key.numberFromEnd(1);
+                if (end > times.start() && version <= snapshot && row.getLong() > snapshot) {
+                    visitor.visit(version, (int) key.numberFromEnd(0), key.numberFromEnd(2), end);
+                }
+                return true;
+            });
+        }
+    }
+
+    private static Key prefix(String dataset, int spanClass) {
+        return Table.TIMES.key.and(dataset).and(spanClass);
+    }
+}

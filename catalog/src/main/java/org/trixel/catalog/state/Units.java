@@ -1,0 +1,151 @@
+package org.trixel.catalog.state;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.trixel.catalog.store.Key;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.catalog.v1.Totals;
+import org.trixel.catalog.v1.UnitRecord;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.DeleteRequest;
+import org.trixel.protocol.v1.IngestManifest;
+
+/** One commit or delete: which of a dataset's units it adds, and which it hides from its version on. */
+final class Units {
+    private final Transition transition;
+    private final Dataset dataset;
+    private final Totals.Builder totals;
+    /** Version, then batch number, to the units that the batch loses. */
+    private final Map<Long, Map<Integer, List<Integer>>> losses = new TreeMap<>();
+
+    Units(Transition transition, Dataset dataset) {
+        this.transition = transition;
+        this.dataset = dataset;
+        this.totals = totals(transition.store(), dataset.name()).toBuilder();
+    }
+
+    static Totals totals(Store store, String dataset) {
+        return store.get(Table.TOTALS.key.and(dataset), Totals.parser()).orElse(Totals.getDefaultInstance());
+    }
+
+    static Key batchKey(long version, long number) {
+        return Table.BATCHES.key.and(version).and(number);
+    }
+
+    long commit(IngestManifest manifest, ManifestCheck check) {
+        Key id = Table.INGEST_IDS.key.and(UUID.fromString(manifest.getIngest()).toString());
+        return once(id, version -> add(manifest, check.check(manifest, dataset), version));
+    }
+
+    long delete(DeleteRequest request) {
+        checkArgument(!request.getId().isEmpty(), "it has no id");
+        return once(Table.DELETE_IDS.key.and(request.getId()), _ -> remove(request));
+    }
+
+    private long once(Key id, LongConsumer change) {
+        return transition.store().number(id).orElseGet(() -> {
+            long version = transition.nextVersion();
+            change.accept(version);
+            losses.forEach((loser, batches) -> batches.forEach((number, units) -> hide(loser, number, units, version)));
+            transition.changes().put(Table.TOTALS.key.and(dataset.name()), totals.build());
+            transition.changes().put(id, version);
+            return version;
+        });
+    }
+
+    private void add(IngestManifest manifest, List<BatchRecord.Builder> batches, long version) {
+        Key prefix = Table.UNITS.key.and(dataset.name());
+        List<Key> keys = Stream.concat(
+                        manifest.getStepsList().stream().map(prefix::and),
+                        manifest.getGranulesList().stream().map(prefix::and))
+                .toList();
+        List<UnitRecord.Builder> units = IntStream.range(0, keys.size())
+                .mapToObj(unit -> UnitRecord.newBuilder().setVersion(version).setUnit(unit))
+                .toList();
+        for (BatchRecord.Builder batch : batches) {
+            batch.getUnitsList()
+                    .forEach(unit -> units.get(unit).addBatches(batch.getId().getNumber()));
+            put(batch.setVersion(version).build());
+        }
+        for (int unit = 0; unit < keys.size(); unit++) {
+            transition.store().get(keys.get(unit), UnitRecord.parser()).ifPresent(this::lose);
+            transition.changes().put(keys.get(unit), units.get(unit).build());
+        }
+        totals.setUnits(totals.getUnits() + keys.size());
+    }
+
+    private void remove(DeleteRequest request) {
+        Key prefix = Table.UNITS.key.and(dataset.name());
+        boolean swath = dataset.schema().geometry() instanceof Geometry.Swath;
+        if (swath && request.hasGranule()) {
+            Key granule = prefix.and(request.getGranule());
+            transition.store().get(granule).ifPresent(record -> remove(granule, record));
+        } else if (!swath && !dataset.schema().isTimeless() && request.hasSteps()) {
+            TimeRange steps = ModelWire.decode(request.getSteps());
+            transition.store().scan(prefix.and(steps.start()), prefix.and(steps.end()), (step, record) -> {
+                remove(step, record);
+                return true;
+            });
+        } else {
+            String remedy = dataset.schema().isTimeless()
+                    ? "is timeless, so it has no steps or granules to delete. Ingest a file to replace it"
+                    : swath ? "is a swath. Delete from it with --granule" : "is a grid. Delete from it with --time";
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Dataset '%s' %s.", dataset.name(), remedy);
+        }
+    }
+
+    private void remove(Key unit, byte[] record) {
+        transition.changes().remove(unit);
+        lose(Store.parse(record, UnitRecord.parser()));
+    }
+
+    private void lose(UnitRecord unit) {
+        totals.setUnits(totals.getUnits() - 1);
+        for (int batch : unit.getBatchesList()) {
+            losses.computeIfAbsent(unit.getVersion(), _ -> new TreeMap<>())
+                    .computeIfAbsent(batch, _ -> new ArrayList<>())
+                    .add(unit.getUnit());
+        }
+    }
+
+    private void hide(long batchVersion, int number, List<Integer> units, long version) {
+        BatchRecord before = transition
+                .store()
+                .get(batchKey(batchVersion, number), BatchRecord.parser())
+                .orElseThrow();
+        BatchRecord.Builder after = before.toBuilder();
+        units.forEach(unit -> after.setHiddenAt(Collections.binarySearch(before.getUnitsList(), unit), version));
+        count(before, -1);
+        put(after.build());
+        transition.head().setLastHiding(version);
+    }
+
+    private void put(BatchRecord batch) {
+        transition.changes().put(batchKey(batch.getVersion(), batch.getId().getNumber()), batch);
+        totals.setSpanClasses(totals.getSpanClasses() | 1L << TimeIndex.put(transition.changes(), batch));
+        count(batch, 1);
+    }
+
+    private void count(BatchRecord batch, int sign) {
+        int live = Collections.frequency(batch.getHiddenAtList(), 0L);
+        int all = batch.getUnitsCount();
+        long cells = batch.getCells() / all * live + batch.getCells() % all * live / all;
+        totals.setCells(totals.getCells() + sign * cells);
+        totals.setBytes(totals.getBytes() + (live > 0 ? sign * batch.getBytes() : 0));
+    }
+}

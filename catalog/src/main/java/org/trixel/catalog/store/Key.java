@@ -1,0 +1,56 @@
+package org.trixel.catalog.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** A key made of parts, whose bytes sort as the parts do. Immutable. */
+public final class Key {
+    private final byte[] bytes;
+
+    private Key(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
+    public static Key of(byte... bytes) {
+        return new Key(bytes);
+    }
+
+    public Key and(long number) {
+        return new Key(Bytes.concat(bytes, Longs.toByteArray(number ^ Long.MIN_VALUE)));
+    }
+
+    /** Ends with a zero byte, so that no text is a prefix of another. Only a key's last text may hold one itself. */
+    public Key and(String text) {
+        return new Key(Bytes.concat(bytes, text.getBytes(UTF_8), new byte[1]));
+    }
+
+    /** The first key past all that begin with this one. */
+    public Key end() {
+        int length = bytes.length;
+        while (bytes[length - 1] == (byte) 0xff) {
+            length--;
+        }
+        byte[] end = Arrays.copyOf(bytes, length);
+        end[length - 1]++;
+        return new Key(end);
+    }
+
+    /** Of a key that ends in numbers: the last for 0, the one before it for 1, and so on. */
+    public long numberFromEnd(int place) {
+        return ByteBuffer.wrap(bytes).getLong(bytes.length - Long.BYTES * (place + 1)) ^ Long.MIN_VALUE;
+    }
+
+    public ByteString toByteString() {
+        return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    byte[] bytes() {
+        return bytes;
+    }
+}

@@ -1,0 +1,255 @@
+package org.trixel.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.trixel.catalog.raft.Retention;
+import org.trixel.catalog.v1.CatalogPeerGrpc;
+import org.trixel.catalog.v1.DescribeRequest;
+import org.trixel.catalog.v1.Description;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.security.Authority;
+
+/** Catalogs on real sockets and disks, and the faults that can befall them. */
+final class TestFederation implements AutoCloseable {
+    /** Only ends a test that would hang. No test passes or fails by its speed. */
+    static final Duration PATIENCE = Duration.ofSeconds(90);
+
+    /** Below the ports that the system hands out to outgoing connections. */
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 19_000));
+
+    final Federation federation;
+
+    private final Path root;
+    private final int[] sizes;
+    private final Map<String, TestNode> nodes = new ConcurrentHashMap<>();
+    private final Map<String, Process> processes = new ConcurrentHashMap<>();
+    private Retention retention = Retention.DEFAULT;
+
+    interface Act {
+        void on(String node) throws Exception;
+    }
+
+    TestFederation(Path root, int... nodesBySite) throws IOException {
+        this.root = root;
+        this.sizes = nodesBySite;
+        this.federation =
+                TestNode.federation(freePorts(2 * IntStream.of(nodesBySite).sum()), nodesBySite);
+        new Authority().issue("node", List.of(TestNode.LOOPBACK), root);
+    }
+
+    static void await(String what, BooleanSupplier condition) throws InterruptedException {
+        long start = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime() - start < PATIENCE.toNanos())
+                    .as("Still waiting until %s", what)
+                    .isTrue();
+            Thread.sleep(20);
+        }
+    }
+
+    /** All at once. */
+    static void each(Collection<String> names, Act act) throws InterruptedException, ExecutionException {
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            List<Callable<Object>> acts = names.stream()
+                    .<Callable<Object>>map(name -> () -> {
+                        act.on(name);
+                        return name;
+                    })
+                    .toList();
+            for (Future<Object> done : threads.invokeAll(acts)) {
+                done.get();
+            }
+        }
+    }
+
+    TestFederation keeping(Retention retention) {
+        this.retention = retention;
+        return this;
+    }
+
+    List<String> names() {
+        return federation.members().stream().map(Member::name).toList();
+    }
+
+    RatisCatalog catalog(String name) {
+        return nodes.get(name).catalog;
+    }
+
+    /** Starts every node, and creates the dataset of rain. */
+    void found() throws Exception {
+        each(names(), this::start);
+        awaitReady(names());
+        catalog(names().getLast()).create(UUID.randomUUID(), Samples.RAIN, PATIENCE);
+    }
+
+    long ingest(String through, long hour) {
+        return catalog(through)
+                .commit(Samples.steps(catalog(through).view(), hour).build(), PATIENCE);
+    }
+
+    TestNode start(String name) throws IOException {
+        return start(name, federation);
+    }
+
+    TestNode start(String name, Federation believed) throws IOException {
+        TestNode node = new TestNode(believed, believed.member(name), root, retention);
+        nodes.put(name, node);
+        return node;
+    }
+
+    void awaitReady(Collection<String> names) throws InterruptedException {
+        for (String name : names) {
+            await(name + " is ready", catalog(name)::isReady);
+        }
+    }
+
+    /** Waits until a node's present disk has a seat, and Raft feeds it. */
+    void awaitSeated(String name) throws InterruptedException {
+        RatisCatalog catalog = catalog(name);
+        await(
+                name + " has its seat",
+                () -> catalog.isReady()
+                        && catalog.votersHealthy()
+                        && !catalog.leader().isEmpty());
+    }
+
+    void stop(String name) throws InterruptedException {
+        nodes.remove(name).close();
+    }
+
+    Path folder(String name) {
+        return root.resolve(name);
+    }
+
+    void wipe(String name) throws IOException {
+        MoreFiles.deleteRecursively(folder(name), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    void backUp(String name) throws IOException {
+        try (Stream<Path> files = Files.walk(folder(name))) {
+            for (Path file : files.toList()) {
+                Files.copy(file, folder(name + "-backup").resolve(folder(name).relativize(file)));
+            }
+        }
+    }
+
+    void rollBack(String name) throws IOException {
+        wipe(name);
+        Files.move(folder(name + "-backup"), folder(name));
+    }
+
+    /** Runs a node in a process of its own, so that it can be frozen or killed. */
+    void spawn(String name) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx256m",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-Djava.io.tmpdir=" + root,
+                "-cp",
+                System.getProperty("java.class.path"),
+                TestNode.class.getName(),
+                root.toString(),
+                name,
+                Integer.toString(federation.members().getFirst().port())));
+        IntStream.of(sizes).mapToObj(Integer::toString).forEach(command::add);
+        ProcessBuilder.Redirect log =
+                ProcessBuilder.Redirect.appendTo(root.resolve(name + ".log").toFile());
+        processes.put(
+                name,
+                new ProcessBuilder(command)
+                        .redirectErrorStream(true)
+                        .redirectOutput(log)
+                        .start());
+    }
+
+    void signal(String name, String signal) throws IOException, InterruptedException {
+        String kill = "kill -%s %d".formatted(signal, processes.get(name).pid());
+        assertThat(new ProcessBuilder("sh", "-c", kill).start().waitFor()).isZero();
+    }
+
+    void kill(String name) throws InterruptedException {
+        processes.remove(name).destroyForcibly().waitFor();
+    }
+
+    /** What a node says of itself, wherever it runs. All defaults if it does not answer. */
+    Description describe(String name) {
+        try {
+            ManagedChannel channel = TestNode.connect(federation.member(name), TestNode.credentials(root));
+            try {
+                return CatalogPeerGrpc.newBlockingStub(channel)
+                        .withDeadlineAfter(Duration.ofSeconds(5))
+                        .describe(DescribeRequest.getDefaultInstance());
+            } finally {
+                channel.shutdownNow();
+            }
+        } catch (IOException | StatusRuntimeException e) {
+            return Description.getDefaultInstance();
+        }
+    }
+
+    /** Waits until a voter hears from a leader. */
+    String leaderKnownTo(String name) throws InterruptedException {
+        AtomicReference<String> leader = new AtomicReference<>();
+        await(
+                name + " knows a leader",
+                () -> !leader.updateAndGet(_ -> describe(name).getLeader()).isEmpty());
+        return leader.get();
+    }
+
+    List<String> allBut(String... left) {
+        return names().stream().filter(name -> !List.of(left).contains(name)).toList();
+    }
+
+    @Override
+    public void close() throws InterruptedException, ExecutionException {
+        each(List.copyOf(processes.keySet()), this::kill);
+        each(List.copyOf(nodes.keySet()), this::stop);
+    }
+
+    private static int freePorts(int count) {
+        while (true) {
+            int first = NEXT_PORT.getAndAdd(count);
+            if (IntStream.range(first, first + count).allMatch(TestFederation::isFree)) {
+                return first;
+            }
+        }
+    }
+
+    private static boolean isFree(int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package org.trixel.catalog;
+
+import io.grpc.Grpc;
+import io.grpc.ManagedChannel;
+import io.grpc.Server;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.trixel.catalog.raft.RaftSettings;
+import org.trixel.catalog.raft.Retention;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tiling;
+import org.trixel.protocol.security.Credentials;
+import org.trixel.protocol.security.Tls;
+
+/** A catalog and the server for its service, on loopback. It runs in the test's process or in one of its own. */
+final class TestNode implements AutoCloseable {
+    static final String LOOPBACK = "127.0.0.1";
+
+    final RatisCatalog catalog;
+    final CompletableFuture<TrixelException> fatal = new CompletableFuture<>();
+
+    private final Map<Member, ManagedChannel> channels = new HashMap<>();
+    private final Server server;
+
+    TestNode(Federation federation, Member self, Path root, Retention retention) throws IOException {
+        Credentials credentials = credentials(root);
+        for (Member member : federation.members()) {
+            channels.put(member, connect(member, credentials));
+        }
+        RaftSettings settings = new RaftSettings(federation, self, credentials, LOOPBACK, retention);
+        try {
+            catalog = new RatisCatalog(settings, root.resolve(self.name()), channels::get, fatal::complete);
+        } catch (RuntimeException e) {
+            channels.values().forEach(ManagedChannel::shutdownNow);
+            throw e;
+        }
+        server = NettyServerBuilder.forAddress(new InetSocketAddress(LOOPBACK, self.port()), Tls.forServer(credentials))
+                .maxInboundMessageSize(64 << 20)
+                .addService(catalog.service())
+                .build()
+                .start();
+    }
+
+    /** Takes the root folder, the node's name, the first port, and the sites' sizes. Ends when its input does. */
+    static void main(String[] arguments) throws IOException {
+        int[] sizes =
+                Arrays.stream(arguments).skip(3).mapToInt(Integer::parseInt).toArray();
+        Federation federation = federation(Integer.parseInt(arguments[2]), sizes);
+        new TestNode(federation, federation.member(arguments[1]), Path.of(arguments[0]), Retention.DEFAULT);
+        System.in.transferTo(OutputStream.nullOutputStream());
+        Runtime.getRuntime().halt(0);
+    }
+
+    static Federation federation(int firstPort, int... nodesBySite) {
+        List<Member> members = new ArrayList<>();
+        for (Member member : Samples.federation(nodesBySite).members()) {
+            int port = firstPort + 2 * members.size();
+            members.add(new Member(member.name(), member.site(), LOOPBACK, port, port + 1));
+        }
+        return new Federation(members, Tiling.DEFAULT);
+    }
+
+    static Credentials credentials(Path root) {
+        return new Credentials(root.resolve("authority.pem"), root.resolve("node.pem"), root.resolve("node.key"));
+    }
+
+    static ManagedChannel connect(Member member, Credentials credentials) throws IOException {
+        return Grpc.newChannelBuilderForAddress(member.host(), member.port(), Tls.forPeer(credentials))
+                .maxInboundMessageSize(64 << 20)
+                .build();
+    }
+
+    @Override
+    public void close() throws InterruptedException {
+        server.shutdownNow().awaitTermination();
+        channels.values().forEach(ManagedChannel::shutdownNow);
+        catalog.close();
+    }
+}
