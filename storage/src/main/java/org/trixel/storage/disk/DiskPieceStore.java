@@ -135,7 +135,7 @@ public final class DiskPieceStore implements PieceStore {
         }
     }
 
-    private static TrixelException failure(String verb, Path folder, Exception cause) {
+    static TrixelException failure(String verb, Path folder, Exception cause) {
         return new TrixelException(
                         ErrorCode.IO_FAILURE,
                         "Cannot %s the pieces in %s: %s. Check that the disk works and has room, and that no other node"

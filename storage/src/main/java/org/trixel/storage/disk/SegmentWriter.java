@@ -70,6 +70,10 @@ final class SegmentWriter {
     }
 
     private FileChannel openSegment() throws IOException {
+        if (channel != null && segments.measure(segment) != syncedLength) {
+            // It was deleted or cut short behind our back, so what we added to it could not be found again.
+            closeSegment();
+        }
         if (channel == null) {
             channel = disk.create(segments.path(++segment));
             Folders.sync(segments.folder());

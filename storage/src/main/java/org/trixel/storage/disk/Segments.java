@@ -84,6 +84,13 @@ final class Segments implements AutoCloseable {
         lengths.put(segment, length);
     }
 
+    /** Asks the disk for a segment's length, which is 0 if its file is gone. */
+    long measure(int segment) {
+        long length = path(segment).toFile().length();
+        lengths.computeIfPresent(segment, (_, known) -> Math.min(known, length));
+        return length;
+    }
+
     /** As far as is known: a file that shrinks behind our back is noticed when a read of it fails. */
     boolean holds(Location location) {
         return location.end() <= lengths.getOrDefault(location.segment(), 0L);
@@ -95,8 +102,7 @@ final class Segments implements AutoCloseable {
             ByteBuffer slice = ByteBuffer.wrap(bytes, done, Math.min(length - done, MAX_READ_BYTES));
             int count = readSome(segment, slice, offset + done);
             if (count < 0) {
-                lengths.computeIfPresent(segment, (_, known) -> Math.min(known, offset + length - 1));
-                throw new EOFException("it ends before byte " + (offset + length));
+                throw new EOFException("it ends at byte " + measure(segment));
             }
             done += count;
         }

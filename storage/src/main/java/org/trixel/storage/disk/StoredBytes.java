@@ -1,6 +1,8 @@
 package org.trixel.storage.disk;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.Objects;
 import org.trixel.model.error.TrixelException;
@@ -39,6 +41,10 @@ record StoredBytes(Segments segments, Location location) implements PieceBytes {
         try {
             return segments.read(location.segment(), offset, length);
         } catch (IOException e) {
+            if (e instanceof FileSystemException && !(e instanceof NoSuchFileException)) {
+                // A file that cannot be opened for now, for want of descriptors say, is no reason to discard a piece.
+                throw DiskPieceStore.failure("read", segments.folder(), e);
+            }
             throw damage(e.toString()).causedBy(e);
         }
     }

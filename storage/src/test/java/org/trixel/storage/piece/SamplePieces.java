@@ -1,0 +1,49 @@
+package org.trixel.storage.piece;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.storage.cut.Scenario;
+
+/** Small pieces of every geometry and encoding. */
+final class SamplePieces {
+    record Sample(Dataset dataset, byte[] bytes) {}
+
+    static final List<Sample> ALL = LongStream.range(0, 24)
+            .mapToObj(seed -> Scenario.random(seed * 7919))
+            .flatMap(scenario -> scenario.cut().stream()
+                    .flatMap(batch -> batch.pieces().values().stream())
+                    .filter(piece -> piece.length < 2500)
+                    .max(Comparator.comparingInt(piece -> piece.length))
+                    .map(piece -> new Sample(scenario.dataset(), piece))
+                    .stream())
+            .toList();
+
+    private SamplePieces() {}
+
+    /** Uses all that a job could. */
+    static void readFully(byte[] bytes, Dataset dataset) {
+        for (Patch patch : Piece.open(PieceBytes.of(bytes)).patches(dataset, _ -> true)) {
+            for (int cell = 0; cell < patch.cellCount(); cell++) {
+                checkState(patch.extent().contains(patch.latitude(cell), patch.longitude(cell)));
+                checkState(patch.times().end() >= patch.time(0, cell));
+            }
+            for (int layer = 0; layer < dataset.schema().layerCount(); layer++) {
+                readFully(patch, patch.layer(layer));
+            }
+        }
+    }
+
+    private static void readFully(Patch patch, Layer layer) {
+        for (int step = 0; step < patch.stepCount(); step++) {
+            layer.decode(step, new double[patch.cellCount()]);
+            layer.bitmaps(step, new long[Layer.WORDS], new long[Layer.WORDS]);
+            if (layer.isFloat32(step)) {
+                layer.nonZeros(step, new float[patch.cellCount()]);
+            }
+        }
+    }
+}
