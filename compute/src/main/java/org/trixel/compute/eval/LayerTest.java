@@ -1,10 +1,7 @@
 package org.trixel.compute.eval;
 
 import java.util.List;
-import java.util.OptionalLong;
-import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
-import org.trixel.job.expression.UnaryOperator;
 import org.trixel.storage.piece.Layer;
 
 /**
@@ -18,8 +15,6 @@ public final class LayerTest {
     private final Program program;
     private final long whenZero;
     private final long whenMissing;
-    /** Set if the condition asks only whether the value is zero or missing, so that no value need be decoded. */
-    private final OptionalLong whenNonZero;
 
     private final long[] missing = new long[Layer.WORDS];
     private final long[] nonZero = new long[Layer.WORDS];
@@ -29,27 +24,10 @@ public final class LayerTest {
         program = Program.of(List.of(condition));
         whenZero = wordFor(condition, 0);
         whenMissing = wordFor(condition, Double.NaN);
-        whenNonZero = ignoresSize(condition) ? OptionalLong.of(wordFor(condition, 1)) : OptionalLong.empty();
     }
 
     private static long wordFor(Expression condition, double value) {
         return -truthOf(condition.evaluate(_ -> value));
-    }
-
-    /** Whether being zero or missing is all that matters, to the expression's being zero or missing. */
-    private static boolean ignoresSize(Expression condition) {
-        return switch (condition) {
-            case Expression.Value _, Expression.Constant _ -> true;
-            case Expression.Unary(UnaryOperator operator, Expression x) ->
-                (operator == UnaryOperator.NOT || operator == UnaryOperator.MISSING) && ignoresSize(x);
-            case Expression.Binary(BinaryOperator operator, Expression x, Expression y) ->
-                switch (operator) {
-                    case AND, OR -> ignoresSize(x) && ignoresSize(y);
-                    case EQUAL, NOT_EQUAL -> ignoresSize(x) && y.equals(new Expression.Constant(0));
-                    default -> false;
-                };
-            default -> false;
-        };
     }
 
     /** 1 if a value is neither zero nor missing, and otherwise 0. It has no branch to mispredict. */
@@ -71,12 +49,10 @@ public final class LayerTest {
         values.bitmaps(step, missing, nonZero);
         for (int word = 0; word < Layer.WORDS; word++) {
             long zero = ~(missing[word] | nonZero[word]);
-            cells[word] &= zero & whenZero | missing[word] & whenMissing | nonZero[word] & whenNonZero.orElse(-1);
+            cells[word] &= zero & whenZero | missing[word] & whenMissing | nonZero[word];
         }
-        if (whenNonZero.isEmpty()) {
-            program.run(values.nonZeros(step, program.inputs().getFirst().values()));
-            keepTrue(program.output(0), nonZero, cells);
-        }
+        program.run(values.nonZeros(step, program.inputs().getFirst().values()));
+        keepTrue(program.output(0), nonZero, cells);
     }
 
     /** Takes a truth for each cell of {@code tested}, in order, and clears from {@code cells} those that are not true. */

@@ -1,0 +1,159 @@
+package org.trixel.compute;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.trixel.job.Job;
+import org.trixel.job.JobSpec;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Schema;
+
+/** Draws jobs whose driver is {@code d}, and whose partners are {@code p}, {@code q} and {@code d} itself. */
+final class RandomJobs {
+    private static final String REGIONS = """
+            {"type": "FeatureCollection", "features": [%s, %s, %s]}""".formatted(
+                    region("[[150, -10], [180, -10], [180, 90], [150, -10]]"),
+                    region("[[172, 19], [179, 19], [179, 27], [172, 27], [172, 19]]"),
+                    region("[[-180, 0], [-150, 20], [-180, 80], [-180, 0]]"));
+
+    private final Random random;
+    private final Map<String, Archive> archives;
+    private final List<String> aliases = new ArrayList<>();
+
+    RandomJobs(Random random, Map<String, Archive> archives) {
+        this.random = random;
+        this.archives = archives;
+    }
+
+    static Job bind(String text, Map<String, Archive> archives) {
+        return Job.bind(
+                JobSpec.parse(text),
+                REGIONS,
+                name -> Optional.ofNullable(archives.get(name)).map(Archive::dataset));
+    }
+
+    private static String region(String ring) {
+        return """
+                {"type": "Feature", "properties": {}, "geometry": {"type": "Polygon", "coordinates": [%s]}}""".formatted(ring);
+    }
+
+    String next() {
+        aliases.clear();
+        aliases.add("d");
+        StringBuilder text = new StringBuilder("from: d\n").append(joins());
+        text.append(pick("time: [2020-02-28, 2020-03-03]\n", "time: ['2020-02-28T21:00:00', '2020-02-29T07:30:00']\n"));
+        text.append(pick(
+                "",
+                "",
+                "region: {south: 20.1, north: 90, west: 171.3, east: -171}\n",
+                "region: {south: -30, north: 25, west: 10, east: 179}\n"));
+        text.append(random.nextInt(5) == 0 ? "" : "where: '" + condition(2) + "'\n")
+                .append(group())
+                .append("compute:\n");
+        for (int entry = random.nextInt(1, 5); entry > 0; entry--) {
+            String arithmetic = random.nextInt(5) == 0 ? pick(" - ", " / ", " * -") + aggregate() : "";
+            text.append("  e")
+                    .append(entry)
+                    .append(": '")
+                    .append(aggregate())
+                    .append(arithmetic)
+                    .append("'\n");
+        }
+        return text.toString();
+    }
+
+    private String joins() {
+        StringBuilder text = new StringBuilder();
+        for (String name : List.of("p", "q", "d")) {
+            Schema schema = archives.get(name).dataset().schema();
+            boolean mayJoin = schema.geometry() instanceof RectilinearGrid && (schema.isTimeless() || !isTimeless());
+            if (mayJoin && random.nextInt(4) < (name.equals("d") ? 1 : 3)) {
+                aliases.add(name + "j");
+                text.append(
+                        "  %sj: {dataset: %s, match: cell%s}\n".formatted(name, name, eligibility(schema.timing())));
+            }
+        }
+        return text.isEmpty() ? "" : "join:\n" + text;
+    }
+
+    private String eligibility(Schema.Timing timing) {
+        if (timing == Schema.Timing.BOUNDED && random.nextBoolean()) {
+            return ", within: bounds";
+        }
+        return timing == Schema.Timing.TIMELESS
+                ? ""
+                : pick("", ", within: 1h", ", within: 3h", ", within: 2h, direction: backward");
+    }
+
+    private boolean isTimeless() {
+        return archives.get("d").dataset().schema().isTimeless();
+    }
+
+    private String group() {
+        String space = pick(
+                "",
+                "degrees: 2.5",
+                "degrees: 7",
+                "degrees: 30",
+                "trixel: 1",
+                "trixel: 5",
+                "trixel: 20",
+                "regions: r.geojson");
+        String time = isTimeless() ? "" : pick("", "", "time: day", "time: day", "time: month", "time: month_of_year");
+        if (!isTimeless() && !space.equals("degrees: 2.5") && random.nextInt(4) == 0) {
+            time = pick("time: hour", "time: hour_of_day");
+        }
+        String keys = Stream.of(space, time).filter(key -> !key.isEmpty()).collect(Collectors.joining(", "));
+        return keys.isEmpty() ? "" : "group: {" + keys + "}\n";
+    }
+
+    private String aggregate() {
+        String x = number(random.nextInt(3));
+        return switch (random.nextInt(10)) {
+            case 0 -> "mean(%s, %s)".formatted(x, pick("cos(radians(lat))", "lon", number(1)));
+            case 1, 2 -> "quantile(%s, %s)".formatted(x, pick("0", "0.1", "0.5", "0.95", "1"));
+            default -> pick("count", "min", "max", "sum", "mean", "var", "std") + "(" + x + ")";
+        };
+    }
+
+    private String condition(int depth) {
+        return switch (depth == 0 ? random.nextInt(4, 9) : random.nextInt(9)) {
+            case 0, 1, 2 -> "(%s %s %s)".formatted(condition(depth - 1), pick("and", "or"), condition(depth - 1));
+            case 3 -> "(not " + condition(depth - 1) + ")";
+            case 4 -> pick(variable(), "missing(" + variable() + ")", "(lat > 22.3)", "(lon < 175)");
+            case 5 -> "(%s %s %s)".formatted(number(depth), comparison(), number(0));
+            default -> "(%s %s %s)".formatted(variable(), comparison(), pick("0", "0", "1", "0.5", "280"));
+        };
+    }
+
+    private String comparison() {
+        return pick("==", "!=", "<", "<=", ">", ">=");
+    }
+
+    private String number(int depth) {
+        if (depth == 0) {
+            return random.nextInt(4) > 0 ? variable() : pick("lat", "lon", "0", "2", "0.1", "1e300");
+        }
+        String x = number(depth - 1);
+        return switch (random.nextInt(9)) {
+            case 0, 1, 2, 3 -> "(%s %s %s)".formatted(x, pick("+", "-", "*", "/"), number(depth - 1));
+            case 4 -> pick("abs", "sqrt", "floor", "exp", "log", "sin", "-") + "(" + x + ")";
+            case 5 -> "%s(%s, %s)".formatted(pick("least", "greatest", "pow"), x, number(depth - 1));
+            case 6 -> "if(%s, %s, %s)".formatted(condition(depth - 1), x, number(depth - 1));
+            case 7 -> "bits(%s, %d, %d)".formatted(x, random.nextInt(2), random.nextInt(1, 63));
+            default -> condition(depth - 1);
+        };
+    }
+
+    private String variable() {
+        return (random.nextInt(3) == 0 ? "d" : aliases.get(random.nextInt(aliases.size()))) + pick(".a", ".a", ".b");
+    }
+
+    private String pick(String... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+}
