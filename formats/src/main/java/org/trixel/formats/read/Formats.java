@@ -1,0 +1,62 @@
+package org.trixel.formats.read;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.trixel.formats.read.array.ArrayFile;
+import org.trixel.formats.read.array.FileBytes;
+import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.grib.Grib2File;
+import org.trixel.formats.read.hdf5.Hdf5File;
+import org.trixel.formats.read.netcdf3.Netcdf3File;
+import org.trixel.formats.read.zarr.ZarrStore;
+
+/** Tells a file's format by its content, never by its name. */
+final class Formats {
+    private static final int HEAD_BYTES = 256;
+
+    private Formats() {}
+
+    static ArrayFile open(Path path, ReadOptions options) throws IOException {
+        if (Files.isDirectory(path)) {
+            return ZarrStore.open(path);
+        }
+        if (!Files.isRegularFile(path)) {
+            throw new Unreadable(
+                    Files.exists(path)
+                            ? "it is not a plain file. Save it as one"
+                            : "there is no such file. Check the path");
+        }
+        var bytes = new FileBytes(path);
+        try {
+            return open(path, bytes, options);
+        } catch (Throwable e) {
+            bytes.close();
+            throw e;
+        }
+    }
+
+    private static ArrayFile open(Path path, FileBytes bytes, ReadOptions options) throws IOException {
+        String head = new String(bytes.read(0, Math.min(HEAD_BYTES, bytes.size())), StandardCharsets.ISO_8859_1);
+        if (head.startsWith("CDF\1") || head.startsWith("CDF\2")) {
+            return Netcdf3File.open(path, bytes);
+        }
+        if (head.startsWith("CDF\5")) {
+            throw new Unreadable("it is CDF-5, which Trixel does not read. Convert it with `nccopy -k netCDF-4`");
+        }
+        if (Hdf5File.recognises(bytes)) {
+            return Hdf5File.open(bytes);
+        }
+        if (head.contains("GRIB")) {
+            return Grib2File.open(path, bytes, options.accumulation());
+        }
+        if (head.startsWith("\037\213") || head.startsWith("BZh") || head.startsWith("PK\3\4")) {
+            throw new Unreadable("it is compressed or archived as a whole. Unpack it first");
+        }
+        throw new Unreadable(
+                head.isEmpty()
+                        ? "it is empty. Copy or download it again"
+                        : "it is not NetCDF, HDF5, Zarr or GRIB2. Convert it to one of those");
+    }
+}

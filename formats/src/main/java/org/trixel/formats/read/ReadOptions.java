@@ -1,0 +1,35 @@
+package org.trixel.formats.read;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.trixel.formats.read.cf.Hints;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.Durations;
+
+/** The options of {@link Readers}, checked. */
+record ReadOptions(Hints hints, Optional<Duration> accumulation) {
+
+    static ReadOptions of(Map<String, String> options) {
+        for (String key : options.keySet()) {
+            if (!Readers.OPTIONS.contains(key)) {
+                throw new TrixelException(
+                        ErrorCode.BAD_ARGUMENT,
+                        "There is no reader option '%s'. Use one of %s.",
+                        key,
+                        String.join(", ", Readers.OPTIONS));
+            }
+        }
+        Function<String, Optional<String>> option =
+                key -> Optional.ofNullable(options.get(key)).map(String::strip);
+        List<String> time = option.apply("time")
+                .map(names -> List.of(names.split("\\s*,\\s*")))
+                .orElse(List.of());
+        return new ReadOptions(
+                new Hints(option.apply("latitude"), option.apply("longitude"), time),
+                option.apply("accumulation").map(Durations::parse));
+    }
+}

@@ -1,0 +1,50 @@
+package org.trixel.formats.read.array;
+
+import com.google.common.primitives.Doubles;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An array's attributes. Formats differ in the types that they give them, so the reader says which it expects.
+ *
+ * @param values lists of strings and numbers; an unsigned 64-bit number may be given as a long with the same bits
+ */
+public record Attributes(Map<String, List<Object>> values) {
+
+    public boolean has(String name) {
+        return !values.getOrDefault(name, List.of()).isEmpty();
+    }
+
+    /** Trimmed, and empty if there is none. */
+    public String text(String name) {
+        List<Object> parts = values.getOrDefault(name, List.of());
+        return String.join(" ", parts.stream().map(String::valueOf).toList()).trim();
+    }
+
+    /** Numbers written as text are included; other text is not. */
+    public List<Number> numbers(String name) {
+        var numbers = new ArrayList<Number>();
+        for (Object value : values.getOrDefault(name, List.of())) {
+            Number number = value instanceof Number given
+                    ? given
+                    : parse(value.toString().trim());
+            if (number != null) {
+                numbers.add(number);
+            }
+        }
+        return numbers;
+    }
+
+    public Attributes with(String name, Object value) {
+        var more = new HashMap<>(values);
+        more.put(name, List.of(value));
+        return new Attributes(more);
+    }
+
+    private static @Nullable Double parse(String text) {
+        return Doubles.tryParse(text.equals("nan") ? "NaN" : text);
+    }
+}

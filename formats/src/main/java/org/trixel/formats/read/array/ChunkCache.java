@@ -1,0 +1,58 @@
+package org.trixel.formats.read.array;
+
+import com.google.common.primitives.ImmutableIntArray;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chunks, or parts of them, that have been decoded but not wholly read. Ingest reads each number once, so an entry
+ * leaves as soon as it has been read out; beyond that the least recently used goes first. Not thread-safe.
+ */
+public final class ChunkCache {
+    /** Covers the key and the map's entry, which matter where chunks are tiny. */
+    private static final int OVERHEAD_BYTES = 200;
+
+    private final long capacityBytes;
+    private final LinkedHashMap<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+    private long heldBytes;
+
+    record Key(Chunks chunks, ImmutableIntArray origin) {}
+
+    static final class Entry {
+        final Strided numbers;
+        long unread;
+
+        Entry(Strided numbers, long unread) {
+            this.numbers = numbers;
+            this.unread = unread;
+        }
+    }
+
+    public ChunkCache(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    public long capacityBytes() {
+        return capacityBytes;
+    }
+
+    @Nullable
+    Entry take(Key key) {
+        Entry entry = entries.remove(key);
+        heldBytes -= entry == null ? 0 : weight(entry);
+        return entry;
+    }
+
+    /** The newest entry stays even if it is too large by itself. */
+    void put(Key key, Entry entry) {
+        heldBytes += weight(entry);
+        while (heldBytes > capacityBytes && !entries.isEmpty()) {
+            heldBytes -= weight(entries.pollFirstEntry().getValue());
+        }
+        entries.put(key, entry);
+    }
+
+    private static long weight(Entry entry) {
+        return entry.numbers.bytes().length + OVERHEAD_BYTES;
+    }
+}

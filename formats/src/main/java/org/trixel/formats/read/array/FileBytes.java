@@ -1,0 +1,57 @@
+package org.trixel.formats.read.array;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** Reads parts of a file, and refuses any that lies past its end: it is never padded with zeros. */
+public final class FileBytes implements Closeable {
+    /** The JDK reads through a native buffer as large as the request, and keeps it. */
+    private static final int SLICE_BYTES = 1 << 20;
+
+    private final FileChannel channel;
+    private final long size;
+
+    public FileBytes(Path file) throws IOException {
+        channel = FileChannel.open(file);
+        size = channel.size();
+    }
+
+    public long size() {
+        return size;
+    }
+
+    public void require(long offset, long length) {
+        if (offset < 0 || length < 0) {
+            throw Unreadable.damaged("it refers to %d bytes at %d".formatted(length, offset));
+        }
+        if (length > size - offset) {
+            throw Unreadable.truncated(offset + length, size);
+        }
+    }
+
+    public byte[] read(long offset, long length) throws IOException {
+        require(offset, length);
+        byte[] bytes = new byte[Math.toIntExact(length)];
+        read(offset, bytes, bytes.length);
+        return bytes;
+    }
+
+    public void read(long offset, byte[] into, int length) throws IOException {
+        require(offset, length);
+        for (int done = 0; done < length; ) {
+            int count = channel.read(ByteBuffer.wrap(into, done, Math.min(SLICE_BYTES, length - done)), offset + done);
+            if (count < 0) {
+                throw Unreadable.truncated(offset + length, offset + done);
+            }
+            done += count;
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}

@@ -1,0 +1,81 @@
+package org.trixel.formats.read.array;
+
+import java.io.IOException;
+import java.util.Arrays;
+
+/** An array stored plainly in row-major order, cut into chunks that suit one read each. */
+public final class FlatChunks implements Chunks {
+    private static final int CHUNK_BYTES = 256 << 10;
+
+    private final FileBytes file;
+    private final long start;
+    private final int[] lengths;
+    private final long[] strides;
+    private final int[] shape;
+    private final int numberBytes;
+
+    /**
+     * Refuses an array that does not lie wholly within the file.
+     *
+     * @param recordBytes the distance between indices of the first dimension, where arrays are interleaved; else 0
+     */
+    public FlatChunks(FileBytes file, long start, int[] lengths, int numberBytes, long recordBytes) {
+        this.file = file;
+        this.start = start;
+        this.lengths = lengths;
+        this.numberBytes = numberBytes;
+        strides = new long[lengths.length];
+        shape = new int[lengths.length];
+        long stride = numberBytes;
+        for (int axis = lengths.length - 1; axis >= 0; axis--) {
+            strides[axis] = axis == 0 ? Math.max(stride, recordBytes) : stride;
+            shape[axis] = evenPart(lengths[axis], CHUNK_BYTES / Math.max(1, strides[axis]));
+            stride = Math.multiplyExact(stride, lengths[axis]);
+        }
+        if (stride > 0) {
+            file.require(start, span(lengths));
+        }
+    }
+
+    @Override
+    public int[] shape() {
+        return shape;
+    }
+
+    @Override
+    public byte[] read(int[] index) throws IOException {
+        long offset = start;
+        int[] present = new int[shape.length];
+        for (int axis = 0; axis < shape.length; axis++) {
+            offset += (long) index[axis] * shape[axis] * strides[axis];
+            present[axis] = Math.min(shape[axis], lengths[axis] - index[axis] * shape[axis]);
+        }
+        byte[] chunk = new byte[Chunks.bytesOf(shape, numberBytes)];
+        if (shape.length == 0 || shape[0] == 1 || strides[0] == chunk.length / shape[0]) {
+            file.read(offset, chunk, (int) span(present));
+        } else {
+            int[] interleaved =
+                    Arrays.stream(strides).mapToInt(Math::toIntExact).toArray();
+            new Strided(file.read(offset, span(present)), 0, interleaved)
+                    .copyTo(Strided.rowMajor(chunk, shape, numberBytes), present, numberBytes);
+        }
+        return chunk;
+    }
+
+    @Override
+    public byte[] fill() {
+        throw new IllegalStateException("Every chunk is written");
+    }
+
+    private long span(int[] box) {
+        long bytes = numberBytes;
+        for (int axis = 0; axis < box.length; axis++) {
+            bytes = Math.addExact(bytes, Math.multiplyExact(box[axis] - 1L, strides[axis]));
+        }
+        return bytes;
+    }
+
+    private static int evenPart(int length, long most) {
+        return length == 0 ? 1 : Math.ceilDiv(length, (int) Math.ceilDiv(length, Math.max(1, most)));
+    }
+}

@@ -1,0 +1,116 @@
+package org.trixel.formats.read.cf;
+
+import java.util.List;
+import org.trixel.formats.read.array.Attributes;
+import org.trixel.formats.read.array.Dimension;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.model.cells.Values;
+import org.trixel.model.time.Calendar;
+
+/** The variables that give times, and how. */
+sealed interface Clock {
+    List<FileArray> arrays();
+
+    Calendar calendar();
+
+    /** From the values of {@link #arrays} at one index; {@link TimeUnits#NONE} if they give no time. */
+    long timeOf(double[] values);
+
+    default List<Dimension> dimensions() {
+        return arrays().stream()
+                .flatMap(array -> array.dimensions().stream())
+                .distinct()
+                .toList();
+    }
+
+    default long[] times(List<Values> columns) {
+        long[] times = new long[columns.getFirst().length()];
+        double[] values = new double[columns.size()];
+        for (int index = 0; index < times.length; index++) {
+            // Whole scans of a swath share one time.
+            boolean changed = index == 0;
+            for (int part = 0; part < values.length; part++) {
+                double value = columns.get(part).value(index);
+                changed |= value != values[part];
+                values[part] = value;
+            }
+            times[index] = changed ? timeOf(values) : times[index - 1];
+        }
+        return times;
+    }
+
+    /** CF's time coordinate. */
+    record Elapsed(FileArray array, TimeUnits units) implements Clock {
+        static Elapsed of(FileArray array) {
+            Attributes attributes = array.attributes();
+            return new Elapsed(array, TimeUnits.parse(attributes.text("units"), attributes.text("calendar")));
+        }
+
+        @Override
+        public List<FileArray> arrays() {
+            return List.of(array);
+        }
+
+        @Override
+        public Calendar calendar() {
+            return units.calendar().kept();
+        }
+
+        @Override
+        public long timeOf(double[] values) {
+            return units.timeOf(values[0]);
+        }
+    }
+
+    /** GHRSST's swaths: one reference time for the file, and each cell's time after it. */
+    record AfterReference(Elapsed reference, FileArray offsets, double unitMillis) implements Clock {
+        @Override
+        public List<FileArray> arrays() {
+            return List.of(reference.array(), offsets);
+        }
+
+        @Override
+        public Calendar calendar() {
+            return reference.calendar();
+        }
+
+        @Override
+        public long timeOf(double[] values) {
+            long start = reference.timeOf(values);
+            double offset = Math.rint(values[1] * unitMillis);
+            return start != TimeUnits.NONE && Math.abs(offset) < 1e15 ? start + (long) offset : TimeUnits.NONE;
+        }
+    }
+
+    /** Year, month and day, and then as many as are given of hour, minute, second and millisecond. */
+    record DateFields(List<FileArray> arrays) implements Clock {
+        private static final int DATE_FIELDS = 3;
+        private static final double[] MILLIS = {Calendar.HOUR_MILLIS, 60_000, 1000, 1};
+
+        /** Second 60, a leap second, runs into the next minute. */
+        private static final int[] LIMITS = {10_000, 13, 32, 24, 60, 61, 1000};
+
+        @Override
+        public Calendar calendar() {
+            return Calendar.STANDARD;
+        }
+
+        @Override
+        public long timeOf(double[] values) {
+            double ofDay = 0;
+            for (int field = 0; field < values.length; field++) {
+                double value = values[field];
+                if (!(value >= 0 && value < LIMITS[field]) || (field < DATE_FIELDS && value != Math.rint(value))) {
+                    return TimeUnits.NONE;
+                }
+                ofDay += field < DATE_FIELDS ? 0 : value * MILLIS[field - DATE_FIELDS];
+            }
+            int year = (int) values[0];
+            int month = (int) values[1];
+            int day = (int) values[2];
+            return calendar().has(year, month, day)
+                    ? calendar().startOf(year, month, day) + (long) Math.rint(ofDay)
+                    : TimeUnits.NONE;
+        }
+    }
+}

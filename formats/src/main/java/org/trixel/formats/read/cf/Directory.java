@@ -1,0 +1,80 @@
+package org.trixel.formats.read.cf;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.trixel.formats.read.array.Dimension;
+import org.trixel.formats.read.array.FileArray;
+
+/** Looks up a file's arrays as CF and users name them. */
+final class Directory {
+    private final Map<String, FileArray> byPath = new LinkedHashMap<>();
+    private final Set<String> bounds = new HashSet<>();
+
+    Directory(List<FileArray> arrays) {
+        arrays.forEach(array -> byPath.put("/" + array.path(), array));
+        for (FileArray array : arrays) {
+            for (String attribute : List.of("bounds", "climatology")) {
+                seenFrom(array, array.attributes().text(attribute)).ifPresent(found -> bounds.add(found.path()));
+            }
+        }
+    }
+
+    Collection<FileArray> all() {
+        return byPath.values();
+    }
+
+    boolean isBounds(FileArray array) {
+        return bounds.contains(array.path());
+    }
+
+    /** What a name in one array's attribute means: a path, or the nearest such array in its group or those above. */
+    Optional<FileArray> seenFrom(FileArray from, String name) {
+        if (name.startsWith("/")) {
+            return Optional.ofNullable(byPath.get(name));
+        }
+        String relative = name.replaceFirst("^(\\.\\.?/)+", "");
+        String group = from.group();
+        for (int up = 0; name.startsWith("../", 3 * up); up++) {
+            group = parentOf(group);
+        }
+        for (; !group.isEmpty(); group = parentOf(group)) {
+            if (byPath.containsKey(group + relative)) {
+                return Optional.of(byPath.get(group + relative));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** What a user's name may mean: the array with that path, or else all with that last part. */
+    List<FileArray> named(String name) {
+        if (name.contains("/")) {
+            return Stream.ofNullable(byPath.get(name.startsWith("/") ? name : "/" + name))
+                    .toList();
+        }
+        return all().stream().filter(array -> array.name().equals(name)).toList();
+    }
+
+    /** The coordinate variable of one of an array's dimensions. */
+    Optional<FileArray> axisOf(FileArray array, Dimension dimension) {
+        return seenFrom(array, dimension.name())
+                .filter(axis -> axis.dimensions().equals(List.of(dimension)));
+    }
+
+    /** For messages. */
+    static String list(Collection<FileArray> arrays) {
+        int shown = 12;
+        String first = arrays.stream().limit(shown).map(FileArray::path).collect(Collectors.joining(", "));
+        return arrays.size() <= shown ? first : first + " and %d more".formatted(arrays.size() - shown);
+    }
+
+    private static String parentOf(String group) {
+        return group.substring(0, group.lastIndexOf('/', group.length() - 2) + 1);
+    }
+}

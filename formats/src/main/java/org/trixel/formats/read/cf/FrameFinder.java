@@ -1,0 +1,222 @@
+package org.trixel.formats.read.cf;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.trixel.formats.read.array.Dimension;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.array.Unreadable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/** Finds each variable's latitude, longitude and time, from the user's hints or else as CF says. */
+final class FrameFinder {
+    private static final int MOST_DATE_FIELDS = 7;
+    private static final String GHRSST_OFFSETS = "sst_dtime";
+
+    private final Directory directory;
+    private final Map<Role, List<FileArray>> hinted = new EnumMap<>(Role.class);
+    private final Map<Role, List<FileArray>> candidates = new EnumMap<>(Role.class);
+
+    FrameFinder(Directory directory, Hints hints) {
+        this.directory = directory;
+        hinted.put(
+                Role.LATITUDE, resolve(Role.LATITUDE, hints.latitude().stream().toList()));
+        hinted.put(
+                Role.LONGITUDE,
+                resolve(Role.LONGITUDE, hints.longitude().stream().toList()));
+        hinted.put(Role.TIME, resolve(Role.TIME, hints.time()));
+        if (hints.time().size() == 2 || hints.time().size() > MOST_DATE_FIELDS) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "Option 'time' takes one variable, or year, month and day and then up to hour, minute, second and"
+                            + " millisecond, with commas between.");
+        }
+        for (Role role : Role.values()) {
+            candidates.put(
+                    role,
+                    directory.all().stream()
+                            .filter(array -> role.fits(array) && !directory.isBounds(array))
+                            .toList());
+        }
+    }
+
+    /** Whether an array describes other arrays, and so is not a variable itself. */
+    boolean isCoordinate(FileArray array) {
+        return array.isAxis()
+                || directory.isBounds(array)
+                || Role.LATITUDE.fits(array)
+                || Role.LONGITUDE.fits(array)
+                || (Role.TIME.fits(array) && Role.isMeantAsTime(array))
+                || hinted.values().stream().flatMap(List::stream).anyMatch(given -> given == array);
+    }
+
+    /** Throws {@link Unreadable} with the reason if the variable's cells cannot be placed. */
+    Frame frameOf(FileArray variable) {
+        var places = new Frame(position(Role.LATITUDE, variable), position(Role.LONGITUDE, variable), Optional.empty());
+        var frame = new Frame(places.latitude(), places.longitude(), clock(variable, places));
+        for (Dimension further : frame.furtherDimensionsOf(variable)) {
+            checkFurther(variable, further, frame);
+        }
+        return frame;
+    }
+
+    private FileArray position(Role role, FileArray variable) {
+        FileArray found = hinted(role, variable).stream()
+                .findFirst()
+                .or(() -> best(role, variable, Comparator.comparing(array -> !isNamedBy(variable, array))))
+                .orElseThrow(() -> new Unreadable(
+                        "it has no %s. If a variable holds that, name it with the option '%s'", role, role));
+        if (found.attributes().text("units").toLowerCase(Locale.ROOT).startsWith("rad")) {
+            throw new Unreadable("its %s, %s, is in radians. Convert that to degrees", role, found.path());
+        }
+        return found;
+    }
+
+    private Optional<Clock> clock(FileArray variable, Frame places) {
+        List<FileArray> given = hinted(Role.TIME, variable);
+        if (given.size() > 1) {
+            return Optional.of(new Clock.DateFields(given));
+        }
+        // A forecast's reference time is the last resort; and a cell's own time beats one for the whole file.
+        Comparator<FileArray> preference = Comparator.<FileArray, Boolean>comparing(
+                        array -> !Role.standardName(array).matches("time|"))
+                .thenComparing(array -> !isNamedBy(variable, array)
+                        && !places.hasAxes()
+                        && array.dimensions().isEmpty())
+                .thenComparing(array -> !isNamedBy(variable, array))
+                .thenComparing(array ->
+                        places.hasAxes() != Collections.disjoint(array.dimensions(), places.positionDimensions()))
+                .thenComparing(array -> !array.isAxis())
+                .thenComparing(array -> !Role.isMeantAsTime(array));
+        Optional<FileArray> time = given.stream().findFirst().or(() -> best(Role.TIME, variable, preference));
+        if (time.isEmpty()) {
+            checkTimeless(variable);
+        }
+        return time.map(Clock.Elapsed::of).map(elapsed -> withOffsets(elapsed, variable, places));
+    }
+
+    private Clock withOffsets(Clock.Elapsed time, FileArray variable, Frame places) {
+        Optional<FileArray> offsets =
+                directory.seenFrom(variable, GHRSST_OFFSETS).filter(array -> spans(variable, array));
+        if (offsets.isEmpty()
+                || places.hasAxes()
+                || !time.dimensions().stream().allMatch(dimension -> dimension.length() == 1)) {
+            return time;
+        }
+        String unit = offsets.get().attributes().text("units");
+        return new Clock.AfterReference(
+                time, offsets.get(), TimeUnits.millisIn(unit, time.units().calendar()));
+    }
+
+    private Optional<FileArray> best(Role role, FileArray variable, Comparator<FileArray> preference) {
+        Comparator<FileArray> order = preference
+                .thenComparing(array -> variable.group().startsWith(array.group())
+                        ? -array.group().length()
+                        : 0)
+                .thenComparing(array -> !role.isDeclaredBy(array));
+        List<FileArray> fitting = candidates.get(role).stream()
+                .filter(array -> array != variable && serves(role, array, variable))
+                .sorted(order)
+                .toList();
+        if (fitting.size() > 1 && order.compare(fitting.get(0), fitting.get(1)) == 0) {
+            throw new Unreadable(
+                    "its %s could be any of %s. Choose with the option '%s'", role, Directory.list(fitting), role);
+        }
+        return fitting.stream().findFirst();
+    }
+
+    private boolean serves(Role role, FileArray coordinate, FileArray variable) {
+        if (isNamedBy(variable, coordinate)) {
+            return spans(variable, coordinate);
+        }
+        boolean isRelated =
+                !coordinate.dimensions().isEmpty() || variable.group().startsWith(coordinate.group());
+        return isRelated && variable.dimensions().containsAll(coordinate.dimensions()) && role.isDeclaredBy(coordinate);
+    }
+
+    private boolean isNamedBy(FileArray variable, FileArray coordinate) {
+        return (coordinate.isAxis() && variable.dimensions().containsAll(coordinate.dimensions()))
+                || listedCoordinates(variable).anyMatch(listed -> listed == coordinate);
+    }
+
+    private Stream<FileArray> listedCoordinates(FileArray variable) {
+        return Arrays.stream(variable.attributes().text("coordinates").split("[\\s,]+"))
+                .flatMap(name -> directory.seenFrom(variable, name).stream());
+    }
+
+    private static boolean spans(FileArray variable, FileArray coordinate) {
+        return coordinate.dimensions().stream()
+                .allMatch(dimension ->
+                        dimension.length() == 1 || variable.dimensions().contains(dimension));
+    }
+
+    private List<FileArray> hinted(Role role, FileArray variable) {
+        for (FileArray coordinate : hinted.get(role)) {
+            // Products with several swaths in one file reuse the names of coordinates and dimensions.
+            boolean hasItsOwn = directory
+                    .seenFrom(variable, coordinate.name())
+                    .filter(own -> own != coordinate && !coordinate.group().startsWith(own.group()))
+                    .isPresent();
+            if (hasItsOwn || !spans(variable, coordinate)) {
+                throw new Unreadable("it does not lie along %s", coordinate.path());
+            }
+        }
+        return hinted.get(role);
+    }
+
+    /** A time that cannot be understood must not pass for none. */
+    private void checkTimeless(FileArray variable) {
+        listedCoordinates(variable).filter(Role::isMeantAsTime).findFirst().ifPresent(time -> {
+            throw notUnderstood(time);
+        });
+    }
+
+    private void checkFurther(FileArray variable, Dimension further, Frame frame) {
+        Optional<FileArray> axis = directory.axisOf(variable, further);
+        if (frame.clock().isEmpty() && axis.filter(Role::isMeantAsTime).isPresent()) {
+            throw notUnderstood(axis.get());
+        }
+        if (frame.clock().isEmpty() && further.name().equalsIgnoreCase("time")) {
+            throw new Unreadable("no variable gives its times. If one does, name it with the option 'time'");
+        }
+        boolean isConfusable = Stream.concat(frame.positionDimensions().stream(), frame.timeDimensions().stream())
+                .anyMatch(own -> own.isUnnamed() && own.length() == further.length());
+        if (further.isUnnamed() && isConfusable) {
+            throw new Unreadable("its dimensions have no names, and their lengths do not tell them apart. Name them");
+        }
+    }
+
+    private static Unreadable notUnderstood(FileArray time) {
+        return new Unreadable(
+                "its time, %s, has the units '%s'. Give it numbers with units like 'hours since 2020-01-01'",
+                time.path(), time.attributes().text("units"));
+    }
+
+    /** A bare name is first sought beside the one before it, so that date fields need their group only once. */
+    private List<FileArray> resolve(Role role, List<String> names) {
+        var arrays = new ArrayList<FileArray>();
+        for (String name : names) {
+            Optional<FileArray> beside =
+                    arrays.isEmpty() ? Optional.empty() : directory.seenFrom(arrays.getLast(), name);
+            List<FileArray> found = beside.map(List::of).orElseGet(() -> directory.named(name));
+            if (found.size() != 1) {
+                throw new Unreadable(
+                        "option '%s' names '%s', which is %s. Name one of %s",
+                        role,
+                        name,
+                        found.isEmpty() ? "not there" : "ambiguous",
+                        Directory.list(found.isEmpty() ? directory.all() : found));
+            }
+            arrays.add(found.getFirst());
+        }
+        return arrays;
+    }
+}

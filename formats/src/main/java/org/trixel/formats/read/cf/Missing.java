@@ -1,0 +1,119 @@
+package org.trixel.formats.read.cf;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.trixel.formats.read.array.NumberType;
+
+/** Which stored numbers mean "no value": the marks, and those outside a range. All are cast to the stored type. */
+sealed interface Missing {
+
+    /** The range is finite, so that infinities and NaN fall outside it. */
+    record Floats(double[] marks, double least, double greatest) implements Missing {
+        static Floats of(NumberType type, List<Number> marks, Optional<Number> least, Optional<Number> greatest) {
+            return new Floats(
+                    marks.stream()
+                            .mapToDouble(mark -> cast(type, mark))
+                            .filter(Double::isFinite)
+                            .distinct()
+                            .toArray(),
+                    least.map(bound -> cast(type, bound))
+                            .filter(Double::isFinite)
+                            .orElse(-Double.MAX_VALUE),
+                    greatest.map(bound -> cast(type, bound))
+                            .filter(Double::isFinite)
+                            .orElse(Double.MAX_VALUE));
+        }
+
+        void blank(float[] values) {
+            float low = (float) Math.max(least, -Float.MAX_VALUE);
+            float high = (float) Math.min(greatest, Float.MAX_VALUE);
+            // One pass serves the usual case of one mark.
+            for (int pass = 0; pass < Math.max(1, marks.length); pass++) {
+                float mark = marks.length == 0 ? Float.NaN : (float) marks[pass];
+                for (int i = 0; i < values.length; i++) {
+                    float value = values[i];
+                    if (!(value >= low && value <= high) || value == mark) {
+                        values[i] = Float.NaN;
+                    }
+                }
+            }
+        }
+
+        void blank(double[] values) {
+            for (int pass = 0; pass < Math.max(1, marks.length); pass++) {
+                double mark = marks.length == 0 ? Double.NaN : marks[pass];
+                for (int i = 0; i < values.length; i++) {
+                    double value = values[i];
+                    if (!(value >= least && value <= greatest) || value == mark) {
+                        values[i] = Double.NaN;
+                    }
+                }
+            }
+        }
+
+        private static double cast(NumberType type, Number number) {
+            return switch (type) {
+                case FLOAT16 -> Float.float16ToFloat(Float.floatToFloat16(number.floatValue()));
+                case FLOAT32 -> number.floatValue();
+                default -> number.doubleValue();
+            };
+        }
+    }
+
+    /**
+     * An attribute is cast by dropping its fraction, and keeping its bits if only its sign does not suit the type.
+     * One that is too large for the type marks nothing and bounds nothing.
+     *
+     * @param flip makes the signed order of 64-bit numbers their unsigned one, where they are unsigned
+     */
+    record Integers(long[] marks, long least, long greatest, long flip) implements Missing {
+        static Integers of(NumberType type, List<Number> marks, Optional<Number> least, Optional<Number> greatest) {
+            long flip = type == NumberType.UINT64 ? Long.MIN_VALUE : 0;
+            return new Integers(
+                    marks.stream()
+                            .flatMap(mark -> cast(type, mark).stream())
+                            .mapToLong(mark -> mark)
+                            .distinct()
+                            .toArray(),
+                    least.flatMap(bound -> cast(type, bound))
+                            .map(bound -> bound ^ flip)
+                            .orElse(Long.MIN_VALUE),
+                    greatest.flatMap(bound -> cast(type, bound))
+                            .map(bound -> bound ^ flip)
+                            .orElse(Long.MAX_VALUE),
+                    flip);
+        }
+
+        boolean includes(long number) {
+            for (long mark : marks) {
+                if (number == mark) {
+                    return true;
+                }
+            }
+            return (number ^ flip) < least || (number ^ flip) > greatest;
+        }
+
+        /** The same rule, for integers small enough to be floats exactly. */
+        Floats asFloats() {
+            return new Floats(Arrays.stream(marks).asDoubleStream().toArray(), (double) least, (double) greatest);
+        }
+
+        private static Optional<Long> cast(NumberType type, Number number) {
+            if (!Double.isFinite(number.doubleValue())) {
+                return Optional.empty();
+            }
+            boolean isFloat = number instanceof Float || number instanceof Double;
+            BigInteger whole =
+                    (isFloat ? new BigDecimal(number.doubleValue()) : new BigDecimal(number.toString())).toBigInteger();
+            int bits = 8 * type.bytes();
+            if (whole.bitLength() > (whole.signum() < 0 ? bits - 1 : bits)) {
+                return Optional.empty();
+            }
+            long high = whole.longValue() << (64 - bits);
+            return Optional.of(type.isUnsigned() ? high >>> (64 - bits) : high >> (64 - bits));
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package org.trixel.formats.read.cf;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.trixel.formats.read.array.ChunkCache;
+import org.trixel.mesh.Microdegrees;
+import org.trixel.model.cells.Positions;
+import org.trixel.model.cells.Values;
+import org.trixel.model.error.TrixelException;
+
+/** Reads the positions of a curvilinear grid or a swath, and a swath's times. */
+final class PositionReader {
+    private static final int BAND_CELLS = 1 << 19;
+
+    private final Plane plane;
+    private final PlaneReader latitudes;
+    private final PlaneReader longitudes;
+    private final Optional<Clock> clock;
+    private final List<PlaneReader> clockReaders;
+
+    PositionReader(Frame frame, Plane plane, ChunkCache cache) {
+        this.plane = plane;
+        latitudes = new PlaneReader(frame.latitude(), plane, cache);
+        longitudes = new PlaneReader(frame.longitude(), plane, cache);
+        clock = frame.clock().filter(_ -> frame.isSwath());
+        clockReaders = clock.stream()
+                .flatMap(time -> time.arrays().stream())
+                .map(array -> new PlaneReader(array, plane, cache))
+                .toList();
+    }
+
+    Positions read(int firstRow, int rowCount) throws IOException {
+        Values north = latitudes.read(Map.of(), firstRow, rowCount);
+        Values east = longitudes.read(Map.of(), firstRow, rowCount);
+        var positions = new Positions(new int[north.length()], new int[north.length()], times(firstRow, rowCount));
+        boolean isTimed = clock.isPresent();
+        for (int cell = 0; cell < north.length(); cell++) {
+            double latitude = north.value(cell);
+            double longitude = east.value(cell);
+            if (isPosition(latitude, longitude) && !(isTimed && positions.times()[cell] == TimeUnits.NONE)) {
+                positions.latitudes()[cell] = Microdegrees.round(latitude);
+                positions.longitudes()[cell] = Microdegrees.longitude(longitude);
+            } else {
+                positions.latitudes()[cell] = Positions.DROPPED;
+                if (isTimed) {
+                    positions.times()[cell] = 0;
+                }
+            }
+        }
+        return positions;
+    }
+
+    void forEachBand(Consumer<Positions> action) throws IOException {
+        int rows = plane.rows();
+        int bandRows = Math.max(1, BAND_CELLS / plane.columns());
+        for (long row = 0; row < rows; row += bandRows) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw TrixelException.interrupted();
+            }
+            action.accept(read((int) row, (int) Math.min(bandRows, rows - row)));
+        }
+    }
+
+    static boolean isPosition(double latitude, double longitude) {
+        return Math.abs(latitude) <= 90 && Double.isFinite(longitude);
+    }
+
+    private long[] times(int firstRow, int rowCount) throws IOException {
+        if (clock.isEmpty()) {
+            return new long[0];
+        }
+        var columns = new ArrayList<Values>();
+        for (PlaneReader reader : clockReaders) {
+            columns.add(reader.read(Map.of(), firstRow, rowCount));
+        }
+        return clock.get().times(columns);
+    }
+}

@@ -1,0 +1,146 @@
+package org.trixel.formats.read.cf;
+
+import com.google.common.primitives.UnsignedLong;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.trixel.formats.read.array.Attributes;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.array.NumberType;
+import org.trixel.formats.read.array.Unreadable;
+import org.trixel.model.cells.Packing;
+import org.trixel.model.cells.Values;
+
+/** The one place that interprets fill values, valid ranges, {@code _Unsigned} and packing. */
+final class ValueDecoder {
+    private static final double NETCDF_DEFAULT_FILL = 9.9692099683868690e+36;
+
+    private final NumberType type;
+    private final ByteOrder order;
+    private final Packing packing;
+    private final Missing missing;
+
+    ValueDecoder(FileArray array) {
+        Attributes attributes = array.attributes();
+        type = withSign(array.numbers().type(), attributes.text("_Unsigned").toLowerCase(Locale.ROOT));
+        order = array.numbers().order();
+        packing = new Packing(
+                single(array, "scale_factor", Packing.NONE.scale()),
+                single(array, "add_offset", Packing.NONE.offset()));
+
+        var marks = new ArrayList<>(attributes.numbers("_FillValue"));
+        if (marks.isEmpty() && type.isFloat()) {
+            marks.add(NETCDF_DEFAULT_FILL);
+        }
+        marks.addAll(attributes.numbers("missing_value"));
+        Optional<Number> least = bound(attributes, 0, "valid_min");
+        Optional<Number> greatest = bound(attributes, 1, "valid_max");
+        missing = type.isFloat()
+                ? Missing.Floats.of(type, marks, least, greatest)
+                : Missing.Integers.of(type, marks, least, greatest);
+    }
+
+    NumberType type() {
+        return type;
+    }
+
+    boolean isPacked() {
+        return packing.scale() != 1 || packing.offset() != 0;
+    }
+
+    Values decode(byte[] stored) {
+        ByteBuffer numbers = ByteBuffer.wrap(stored).order(order);
+        int count = stored.length / type.bytes();
+        return switch (missing) {
+            case Missing.Floats rule when type == NumberType.FLOAT64 -> doubles(numbers, count, rule);
+            case Missing.Floats rule -> floats(numbers, count, rule);
+            case Missing.Integers rule when type.bytes() <= 2 -> shortIntegers(numbers, count, rule);
+            case Missing.Integers rule -> longIntegers(numbers, count, rule);
+        };
+    }
+
+    private Values floats(ByteBuffer numbers, int count, Missing.Floats rule) {
+        float[] values = new float[count];
+        if (type == NumberType.FLOAT32) {
+            numbers.asFloatBuffer().get(values);
+        } else {
+            for (int i = 0; i < count; i++) {
+                values[i] = Float.float16ToFloat(numbers.getShort(2 * i));
+            }
+        }
+        rule.blank(values);
+        return new Values.Floats(values, packing);
+    }
+
+    private Values doubles(ByteBuffer numbers, int count, Missing.Floats rule) {
+        double[] values = new double[count];
+        numbers.asDoubleBuffer().get(values);
+        rule.blank(values);
+        return new Values.Doubles(values, packing);
+    }
+
+    private Values shortIntegers(ByteBuffer numbers, int count, Missing.Integers rule) {
+        float[] values = new float[count];
+        if (type.bytes() == 1) {
+            byte[] bytes = numbers.array();
+            int mask = type.isUnsigned() ? 0xff : -1;
+            for (int i = 0; i < count; i++) {
+                values[i] = bytes[i] & mask;
+            }
+        } else {
+            short[] shorts = new short[count];
+            numbers.asShortBuffer().get(shorts);
+            int mask = type.isUnsigned() ? 0xffff : -1;
+            for (int i = 0; i < count; i++) {
+                values[i] = shorts[i] & mask;
+            }
+        }
+        rule.asFloats().blank(values);
+        return new Values.Floats(values, packing);
+    }
+
+    private Values longIntegers(ByteBuffer numbers, int count, Missing.Integers rule) {
+        double[] values = new double[count];
+        long mask = type == NumberType.UINT32 ? 0xffffffffL : -1;
+        for (int i = 0; i < count; i++) {
+            long number = type.bytes() == 4 ? numbers.getInt(4 * i) & mask : numbers.getLong(8 * i);
+            if (rule.includes(number)) {
+                values[i] = Double.NaN;
+            } else if (type == NumberType.UINT64) {
+                values[i] = UnsignedLong.fromLongBits(number).doubleValue();
+            } else {
+                values[i] = (double) number;
+            }
+        }
+        return new Values.Doubles(values, packing);
+    }
+
+    private static NumberType withSign(NumberType stored, String unsigned) {
+        if (stored.isFloat() || !(unsigned.equals("true") || unsigned.equals("false"))) {
+            return stored;
+        }
+        return NumberType.named((unsigned.equals("true") ? "uint" : "int") + 8 * stored.bytes())
+                .orElseThrow();
+    }
+
+    private static Optional<Number> bound(Attributes attributes, int end, String name) {
+        List<Number> range = attributes.numbers("valid_range");
+        return range.size() == 2
+                ? Optional.of(range.get(end))
+                : attributes.numbers(name).stream().findFirst();
+    }
+
+    private static double single(FileArray array, String name, double otherwise) {
+        if (!array.attributes().has(name)) {
+            return otherwise;
+        }
+        List<Number> numbers = array.attributes().numbers(name);
+        if (numbers.size() != 1 || !Double.isFinite(numbers.getFirst().doubleValue())) {
+            throw new Unreadable("the %s of %s is not one finite number. Correct that attribute", name, array.path());
+        }
+        return numbers.getFirst().doubleValue();
+    }
+}

@@ -1,0 +1,90 @@
+package org.trixel.formats.read.grib;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.trixel.formats.read.array.Attributes;
+import org.trixel.formats.read.array.Chunks;
+import org.trixel.formats.read.array.Dimension;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.array.NumberType;
+import org.trixel.model.time.TimeRange;
+
+/** Makes the coordinate variables that GRIB implies. Variables with equal coordinates share them. */
+final class Coordinates {
+    private static final String TIME_UNITS = "milliseconds since 1970-01-01";
+    private static final Dimension ENDS = Dimension.named("ends", 2);
+
+    private final Map<Object, Dimension> made = new HashMap<>();
+    private final Map<Grid, List<Dimension>> grids = new HashMap<>();
+    private final Map<String, Integer> uses = new HashMap<>();
+    private final List<FileArray> arrays = new ArrayList<>();
+
+    List<FileArray> arrays() {
+        return arrays;
+    }
+
+    /** In the order in which a field's values are stored. */
+    List<Dimension> of(Grid grid) {
+        return grids.computeIfAbsent(grid, _ -> {
+            var both = List.of(
+                    axis(
+                            "latitude",
+                            "degrees_north",
+                            Arrays.stream(grid.latitudes()).boxed().toList()),
+                    axis(
+                            "longitude",
+                            "degrees_east",
+                            Arrays.stream(grid.longitudes()).boxed().toList()));
+            return grid.isByColumn() ? both.reversed() : both;
+        });
+    }
+
+    Dimension axis(String name, String units, List<Double> values) {
+        return made.computeIfAbsent(List.of(name, values), _ -> {
+            Dimension dimension = dimension(name, values.size());
+            add(dimension.name(), List.of(dimension), Map.of("units", List.of(units)), values);
+            return dimension;
+        });
+    }
+
+    Dimension time(List<TimeRange> periods, boolean hasBounds) {
+        List<Double> ends =
+                periods.stream().map(period -> (double) period.end()).toList();
+        if (!hasBounds) {
+            return axis("time", TIME_UNITS, ends);
+        }
+        return made.computeIfAbsent(periods, _ -> {
+            Dimension time = dimension("time", periods.size());
+            String bounds = time.name() + "_bounds";
+            add(time.name(), List.of(time), Map.of("units", List.of(TIME_UNITS), "bounds", List.of(bounds)), ends);
+            add(
+                    bounds,
+                    List.of(time, ENDS),
+                    Map.of(),
+                    periods.stream()
+                            .flatMap(period -> Stream.of((double) period.start(), (double) period.end()))
+                            .toList());
+            return time;
+        });
+    }
+
+    private Dimension dimension(String name, int length) {
+        int use = uses.merge(name, 1, Integer::sum);
+        return Dimension.named(use == 1 ? name : name + use, length);
+    }
+
+    private void add(
+            String name, List<Dimension> dimensions, Map<String, List<Object>> attributes, List<Double> values) {
+        ByteBuffer bytes = ByteBuffer.allocate(values.size() * Double.BYTES);
+        values.forEach(bytes::putDouble);
+        Chunks chunks =
+                Chunks.of(dimensions.stream().mapToInt(Dimension::length).toArray(), bytes.array());
+        var numbers = new FileArray.Numbers(NumberType.FLOAT64, bytes.order(), chunks);
+        arrays.add(new FileArray("/", name, dimensions, new Attributes(attributes), numbers));
+    }
+}

@@ -1,0 +1,147 @@
+package org.trixel.formats.read.grib;
+
+import com.google.common.collect.ImmutableMap;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.trixel.formats.read.array.ArrayFile;
+import org.trixel.formats.read.array.Attributes;
+import org.trixel.formats.read.array.Dimension;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.array.FileBytes;
+import org.trixel.formats.read.array.NumberType;
+import org.trixel.formats.read.array.Unreadable;
+import org.trixel.model.time.Durations;
+import org.trixel.model.time.TimeRange;
+import ucar.unidata.io.RandomAccessFile;
+
+/** GRIB2, shown as the CF arrays that its fields make up. Nothing is written beside the file. */
+public final class Grib2File {
+    private final RandomAccessFile input;
+    private final Optional<Duration> accumulation;
+    private final Coordinates coordinates = new Coordinates();
+
+    private Grib2File(RandomAccessFile input, Optional<Duration> accumulation) {
+        this.input = input;
+        this.accumulation = accumulation;
+    }
+
+    /** @param accumulation of fields that cover an interval, only those of this length are read */
+    public static ArrayFile open(Path path, FileBytes bytes, Optional<Duration> accumulation) throws IOException {
+        var input = new RandomAccessFile(path.toString(), "r");
+        try (bytes) {
+            input.order(RandomAccessFile.BIG_ENDIAN);
+            List<FileArray> arrays = new Grib2File(input, accumulation).arraysOf(new Messages(bytes, input).read());
+            return new ArrayFile("GRIB2", arrays, input::close);
+        } catch (Throwable e) {
+            input.close();
+            throw e;
+        }
+    }
+
+    private List<FileArray> arraysOf(List<Field> fields) throws IOException {
+        var byName = fields.stream().collect(Collectors.groupingBy(Field::name, TreeMap::new, Collectors.toList()));
+        var arrays = new ArrayList<FileArray>();
+        for (var entry : byName.entrySet()) {
+            String name = entry.getKey() + levelSuffix(entry.getValue());
+            try {
+                arrays.add(variable(name, ofOneLength(entry.getValue())));
+            } catch (Unreadable e) {
+                arrays.add(new FileArray(
+                        "/", name, List.of(), new Attributes(Map.of()), new FileArray.Opaque(e.getMessage())));
+            }
+        }
+        arrays.addAll(coordinates.arrays());
+        return arrays;
+    }
+
+    private FileArray variable(String name, List<Field> fields) throws IOException {
+        Field first = fields.getFirst();
+        first.grid().check();
+        for (Field field : fields) {
+            field.values().check(input);
+            if (!field.grid().equals(first.grid())) {
+                throw new Unreadable("its fields have different grids. Separate them with `grib_copy`");
+            }
+        }
+        var dimensions = new ArrayList<Dimension>();
+        var indexers = new ArrayList<Function<Field, Integer>>();
+        List<TimeRange> periods = fields.stream()
+                .map(Field::period)
+                .distinct()
+                .sorted(Comparator.comparing(TimeRange::end))
+                .toList();
+        dimensions.add(coordinates.time(periods, first.isInterval()));
+        indexers.add(field -> periods.indexOf(field.period()));
+        Map<String, Function<Field, Double>> further = ImmutableMap.of(
+                "member",
+                field -> (double) field.member(),
+                first.levelName(),
+                field -> field.level().orElse(0.0));
+        further.forEach((dimension, valueOf) -> {
+            List<Double> values =
+                    fields.stream().map(valueOf).distinct().sorted().toList();
+            if (values.size() > 1) {
+                dimensions.add(coordinates.axis(dimension, "", values));
+                indexers.add(field -> values.indexOf(valueOf.apply(field)));
+            }
+        });
+        dimensions.addAll(coordinates.of(first.grid()));
+
+        int[] shape = IntStream.range(0, dimensions.size())
+                .map(axis -> axis < indexers.size() ? 1 : dimensions.get(axis).length())
+                .toArray();
+        var byIndex = fields.stream()
+                .collect(Collectors.groupingBy(field ->
+                        indexers.stream().map(indexer -> indexer.apply(field)).toList()));
+        var numbers =
+                new FileArray.Numbers(NumberType.FLOAT32, FieldChunks.ORDER, new FieldChunks(input, shape, byIndex));
+        return new FileArray("/", name, dimensions, new Attributes(Map.of("units", List.of(first.units()))), numbers);
+    }
+
+    /** Forecasts hold overlapping intervals, and a sum over all of them would count the same rain many times. */
+    private List<Field> ofOneLength(List<Field> fields) {
+        if (!fields.getFirst().isPlain()) {
+            throw new Unreadable(
+                    "it is not a plain analysis or forecast. Convert it to NetCDF, with cfgrib for example");
+        }
+        var byLength =
+                fields.stream().collect(Collectors.groupingBy(Field::lengthMillis, TreeMap::new, Collectors.toList()));
+        if (byLength.size() == 1
+                && (accumulation.isEmpty() || !fields.getFirst().isInterval())) {
+            return fields;
+        }
+        return accumulation
+                .map(length -> byLength.get(length.toMillis()))
+                .orElseThrow(() -> new Unreadable(
+                        "its fields cover intervals of %s. Choose one of those with the option 'accumulation'",
+                        byLength.keySet().stream().map(Durations::format).collect(Collectors.joining(", "))));
+    }
+
+    /** A lone level is part of the name, so that a file of another level is not taken for the same variable. */
+    private static String levelSuffix(List<Field> fields) {
+        Field first = fields.getFirst();
+        if (!first.isPlain() || fields.stream().map(Field::level).distinct().count() > 1) {
+            return "";
+        }
+        return Stream.concat(first.level().stream(), first.secondLevel().stream())
+                .filter(level -> level != 0)
+                .map(level -> "_"
+                        + BigDecimal.valueOf(level)
+                                .stripTrailingZeros()
+                                .toPlainString()
+                                .replaceAll("\\W", "_"))
+                .collect(Collectors.joining());
+    }
+}

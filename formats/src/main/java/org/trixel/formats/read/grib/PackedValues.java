@@ -1,0 +1,121 @@
+package org.trixel.formats.read.grib;
+
+import java.io.IOException;
+import java.util.Set;
+import org.trixel.formats.read.array.Unreadable;
+import ucar.nc2.grib.grib2.Grib2DataReader2;
+import ucar.nc2.grib.grib2.Grib2Drs;
+import ucar.nc2.grib.grib2.Grib2SectionBitMap;
+import ucar.nc2.grib.grib2.Grib2SectionData;
+import ucar.nc2.grib.grib2.Grib2SectionDataRepresentation;
+import ucar.unidata.io.RandomAccessFile;
+
+/**
+ * A field's values, bit for bit as cfgrib gives them: scaled in float64, and then rounded to float32. The library
+ * would scale in float32, so it is asked only for the packed integers. Packings that it gets wrong are refused.
+ */
+record PackedValues(
+        int points, Grib2SectionDataRepresentation packing, Grib2SectionBitMap bitmap, Grib2SectionData data) {
+    private static final int SIMPLE = 0;
+    private static final int COMPLEX = 2;
+    private static final int DIFFERENCED = 3;
+    private static final int JPEG_2000 = 40;
+    private static final int NO_BITMAP = 255;
+
+    /** The library holds the integers in float32, and in undoing differences it adds up to three times as much. */
+    private static final int EXACT_BITS = 24;
+
+    private static final int EXACT_DIFFERENCED_BITS = 22;
+
+    void check(RandomAccessFile input) throws IOException {
+        int template = packing.getDataTemplate();
+        if (!Set.of(SIMPLE, COMPLEX, DIFFERENCED, JPEG_2000).contains(template) || !isReadCorrectly(scaling(input))) {
+            throw unsupported();
+        }
+    }
+
+    /** In the file's order, with NaN for missing. */
+    float[] read(RandomAccessFile input) throws IOException {
+        Grib2Drs.Type0 scaling = scaling(input);
+        int template = packing.getDataTemplate();
+        boolean isConstant = scaling.numberOfBits == 0 && !(scaling instanceof Grib2Drs.Type2);
+        if (template == SIMPLE
+                && (long) packing.getDataPoints() * scaling.numberOfBits > 8 * (data.getMsgLength() - 5L)) {
+            throw Unreadable.damaged("a field has too few bits");
+        }
+        double reference = scaling.referenceValue;
+        double binary = Math.scalb(1.0, scaling.binaryScaleFactor);
+        double decimal = isConstant ? 1 : powerOfTen(-scaling.decimalScaleFactor);
+        scaling.referenceValue = 0;
+        scaling.binaryScaleFactor = 0;
+        scaling.decimalScaleFactor = 0;
+        var reader = new Grib2DataReader2(
+                isConstant ? SIMPLE : template,
+                points,
+                packing.getDataPoints(),
+                0,
+                points,
+                data.getStartingPosition(),
+                data.getMsgLength());
+        float[] values = reader.getData(input, bitmap, scaling);
+        checkIntegers(values, scaling);
+        for (int point = 0; point < values.length; point++) {
+            values[point] = (float) ((values[point] * binary + reference) * decimal);
+        }
+        return values;
+    }
+
+    private boolean isReadCorrectly(Grib2Drs.Type0 scaling) {
+        boolean hasBitmap = bitmap.getBitMapIndicator() != NO_BITMAP;
+        if (scaling.numberOfBits > EXACT_BITS || (hasBitmap && bitmap.getBitMapIndicator() != 0)) {
+            return false;
+        }
+        return switch (scaling) {
+            case Grib2Drs.Type2 groups when groups.numberOfGroups < 0 || groups.numberOfGroups > points -> false;
+            case Grib2Drs.Type2 groups when groups.numberOfGroups == 0 -> !hasBitmap;
+            case Grib2Drs.Type3 groups ->
+                (groups.orderSpatial == 1 || groups.orderSpatial == 2)
+                        && groups.descriptorSpatial > 0
+                        && !(hasBitmap && groups.missingValueManagement != 0);
+            case Grib2Drs.Type2 groups -> groups.missingValueManagement == 0 && groups.referenceGroupWidths == 0;
+            default -> true;
+        };
+    }
+
+    /** Where its own checks fail, the library gives a field of NaN. */
+    private void checkIntegers(float[] integers, Grib2Drs.Type0 scaling) {
+        int limit = 1 << (scaling instanceof Grib2Drs.Type3 ? EXACT_DIFFERENCED_BITS : EXACT_BITS);
+        int present = 0;
+        for (float integer : integers) {
+            if (Math.abs(integer) >= limit) {
+                throw unsupported();
+            }
+            present += Float.isNaN(integer) ? 0 : 1;
+        }
+        boolean marksMissing = scaling instanceof Grib2Drs.Type2 groups && groups.missingValueManagement != 0;
+        if (!marksMissing && present != packing.getDataPoints()) {
+            throw Unreadable.damaged(
+                    "a field has %d values in place of %d".formatted(present, packing.getDataPoints()));
+        }
+    }
+
+    private Grib2Drs.Type0 scaling(RandomAccessFile input) throws IOException {
+        return (Grib2Drs.Type0) packing.getDrs(input);
+    }
+
+    private Unreadable unsupported() {
+        return new Unreadable(
+                "Trixel cannot read its packing (template 5.%d) exactly."
+                        + " Repack it with `grib_set -r -s packingType=grid_simple,bitsPerValue=24`",
+                packing.getDataTemplate());
+    }
+
+    /** A digit at a time, as ecCodes does, which rounds differently from {@link Math#pow}. */
+    private static double powerOfTen(int exponent) {
+        double power = 1;
+        for (int digit = 0; digit < Math.abs(exponent); digit++) {
+            power = exponent < 0 ? power / 10 : power * 10;
+        }
+        return power;
+    }
+}

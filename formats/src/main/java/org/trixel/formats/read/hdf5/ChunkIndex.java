@@ -1,0 +1,117 @@
+package org.trixel.formats.read.hdf5;
+
+import com.google.common.primitives.ImmutableLongArray;
+import com.google.common.primitives.Longs;
+import io.jhdf.Constants;
+import io.jhdf.Utils;
+import io.jhdf.btree.BTreeV1;
+import io.jhdf.dataset.chunked.Chunk;
+import io.jhdf.dataset.chunked.ChunkedDatasetBase;
+import io.jhdf.dataset.chunked.DatasetInfo;
+import io.jhdf.dataset.chunked.indexing.BTreeIndex;
+import io.jhdf.dataset.chunked.indexing.ExtensibleArrayIndex;
+import io.jhdf.dataset.chunked.indexing.FixedArrayIndex;
+import io.jhdf.dataset.chunked.indexing.ImplicitChunkIndex;
+import io.jhdf.dataset.chunked.indexing.SingleChunkIndex;
+import io.jhdf.object.message.DataLayoutMessage;
+import io.jhdf.object.message.DataLayoutMessage.ChunkedDataLayoutMessage;
+import io.jhdf.object.message.DataLayoutMessage.ChunkedDataLayoutMessageV4;
+import io.jhdf.storage.HdfBackingStorage;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.trixel.formats.read.array.Unreadable;
+
+/**
+ * Lists a dataset's written chunks with jHDF's index readers. Some indices number the chunks in place of naming them.
+ * HDF5 numbers them across the dataset's greatest possible shape, with the unlimited dimension first; jHDF assumes the
+ * present shape, so it is told of the other.
+ */
+record ChunkIndex(HdfBackingStorage structure, ChunkedDatasetBase dataset, int chunkBytes) {
+
+    Map<ImmutableLongArray, Chunk> read() {
+        var chunks = new HashMap<ImmutableLongArray, Chunk>();
+        switch (dataset.getHeader().getMessageOfType(DataLayoutMessage.class)) {
+            case ChunkedDataLayoutMessage old
+            when old.getBTreeAddress() != Constants.UNDEFINED_ADDRESS ->
+                add(
+                        BTreeV1.createDataBTree(structure, old.getBTreeAddress(), rank())
+                                .getChunks(),
+                        0,
+                        chunks);
+            case ChunkedDataLayoutMessageV4 layout
+            when layout.getAddress() != Constants.UNDEFINED_ADDRESS -> addIndexed(layout, chunks);
+            default -> {}
+        }
+        return chunks;
+    }
+
+    private void addIndexed(ChunkedDataLayoutMessageV4 layout, Map<ImmutableLongArray, Chunk> chunks) {
+        long address = layout.getAddress();
+        switch (layout.getIndexingType()) {
+            case ChunkedDataLayoutMessageV4.SINGLE_CHUNK_INDEX ->
+                add(new SingleChunkIndex(layout, numbering(0)).getAllChunks(), 0, chunks);
+            case ChunkedDataLayoutMessageV4.IMPLICIT_INDEX ->
+                add(new ImplicitChunkIndex(address, numbering(0)).getAllChunks(), 0, chunks);
+            case ChunkedDataLayoutMessageV4.FIXED_ARRAY_INDEX ->
+                add(new FixedArrayIndex(structure, address, numbering(0)).getAllChunks(), 0, chunks);
+            case ChunkedDataLayoutMessageV4.B_TREE_V2_INDEX ->
+                add(new BTreeIndex(structure, address, numbering(0)).getAllChunks(), 0, chunks);
+            case ChunkedDataLayoutMessageV4.EXTENSIBLE_ARRAY_INDEX -> addExtensible(address, chunks);
+            default -> throw Unreadable.damaged("an unknown kind of chunk index");
+        }
+    }
+
+    /** jHDF loses its count at a gap in this index. There is none if it finds as many chunks as were numbered. */
+    private void addExtensible(long address, Map<ImmutableLongArray, Chunk> chunks) {
+        int unlimited = Longs.indexOf(dataset.getMaxSize(), -1);
+        Collection<Chunk> found = new ExtensibleArrayIndex(structure, address, numbering(unlimited)).getAllChunks();
+        int lengthBytes = structure.getSizeOfLengths();
+        ByteBuffer maxIndexSet = structure.readBufferFromAddress(address + 12 + 4L * lengthBytes, lengthBytes);
+        if (found.size() != Utils.readBytesAsUnsignedLong(maxIndexSet, lengthBytes)) {
+            throw new Unreadable(
+                    "%s has unwritten chunks among written ones, in an index that cannot then be read."
+                            + " Rewrite the file with `h5repack --high=1`",
+                    dataset.getPath());
+        }
+        add(found, unlimited, chunks);
+    }
+
+    private DatasetInfo numbering(int firstAxis) {
+        long[] present = dataset.getDimensionsAsLong();
+        long[] greatest = dataset.getMaxSize();
+        int[] chunkShape = dataset.getChunkDimensions();
+        int[] axes = axes(firstAxis);
+        return new DatasetInfo(
+                chunkBytes,
+                Arrays.stream(axes)
+                        .mapToLong(axis -> Math.max(present[axis], greatest[axis]))
+                        .toArray(),
+                Arrays.stream(axes).map(axis -> chunkShape[axis]).toArray());
+    }
+
+    private void add(Collection<Chunk> found, int firstAxis, Map<ImmutableLongArray, Chunk> chunks) {
+        int[] axes = axes(firstAxis);
+        for (Chunk chunk : found) {
+            long[] origin = new long[axes.length];
+            for (int place = 0; place < axes.length; place++) {
+                origin[axes[place]] = chunk.getChunkOffset()[place];
+            }
+            if (chunk.getAddress() != Constants.UNDEFINED_ADDRESS) {
+                chunks.put(ImmutableLongArray.copyOf(origin), chunk);
+            }
+        }
+    }
+
+    private int[] axes(int first) {
+        return IntStream.concat(IntStream.of(first), IntStream.range(0, rank()).filter(axis -> axis != first))
+                .toArray();
+    }
+
+    private int rank() {
+        return dataset.getDimensions().length;
+    }
+}

@@ -1,0 +1,86 @@
+package org.trixel.formats.read.hdf5;
+
+import io.jhdf.ObjectHeader;
+import io.jhdf.filter.BitShuffleFilter;
+import io.jhdf.filter.ByteShuffleFilter;
+import io.jhdf.filter.Lz4Filter;
+import io.jhdf.filter.LzfFilter;
+import io.jhdf.object.message.FilterPipelineMessage;
+import io.jhdf.object.message.FilterPipelineMessage.FilterInfo;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.trixel.formats.read.array.Compression;
+import org.trixel.formats.read.array.Unreadable;
+
+/** Undoes the filters of a dataset's chunks. The numbers are those of the HDF Group's register. */
+final class Hdf5Filters {
+    private static final int FLETCHER32 = 3;
+    private static final int CHECKSUM_BYTES = 4;
+
+    private final List<FilterInfo> filters;
+    private final List<Compression.Stage> stages;
+
+    Hdf5Filters(ObjectHeader header) {
+        filters = header.getMessagesOfType(FilterPipelineMessage.class).stream()
+                .flatMap(pipeline -> pipeline.getFilters().stream())
+                .toList();
+        stages = filters.stream().map(Hdf5Filters::stageOf).toList();
+    }
+
+    /** @param skipped the filters that the writer left out for this chunk, as it may if they do not shrink it */
+    byte[] decode(byte[] encoded, BitSet skipped, int chunkBytes) throws IOException {
+        byte[] bytes = encoded;
+        for (int stage = stages.size() - 1; stage >= 0; stage--) {
+            if (!skipped.get(stage)) {
+                boolean checksummed = filters.subList(0, stage).stream().anyMatch(inner -> inner.getId() == FLETCHER32);
+                bytes = stages.get(stage).decode(bytes, chunkBytes + (checksummed ? CHECKSUM_BYTES : 0));
+            }
+        }
+        return bytes;
+    }
+
+    private static Compression.Stage stageOf(FilterInfo filter) {
+        int[] settings = filter.getData();
+        return switch (filter.getId()) {
+            case 1 -> Compression::zlib;
+            case 2 -> (bytes, _) -> unshuffled(bytes, settings);
+            case FLETCHER32 -> (bytes, _) -> withoutChecksum(bytes);
+            case 32000 -> (bytes, _) -> new LzfFilter().decode(bytes, settings);
+            case 32001 -> Compression::blosc;
+            case 32004 -> (bytes, _) -> new Lz4Filter().decode(bytes, settings);
+            case 32008 -> (bytes, _) -> new BitShuffleFilter().decode(bytes, settings);
+            case 32015 -> Compression::zstd;
+            default ->
+                throw new Unreadable(
+                        "it needs HDF5 filter %d (%s), which Trixel lacks. Rewrite the file with `h5repack -f GZIP=1`",
+                        filter.getId(), filter.getName());
+        };
+    }
+
+    private static byte[] unshuffled(byte[] bytes, int[] settings) {
+        if (settings.length < 1 || settings[0] < 1 || settings[0] > Long.BYTES) {
+            throw Unreadable.damaged("the shuffle filter has the wrong size of number");
+        }
+        return new ByteShuffleFilter().decode(bytes, settings);
+    }
+
+    /** Fletcher's sums of big-endian 16-bit words, an odd byte being the high half of one. */
+    private static byte[] withoutChecksum(byte[] bytes) {
+        int length = bytes.length - CHECKSUM_BYTES;
+        int low = 0;
+        int high = 0;
+        for (int at = 0; at < length; at += 2) {
+            low = (low + ((bytes[at] & 0xff) << 8 | (at + 1 < length ? bytes[at + 1] & 0xff : 0))) % 0xffff;
+            high = (high + low) % 0xffff;
+        }
+        int stored = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(length);
+        if ((stored & 0xffff) % 0xffff != low || (stored >>> 16) % 0xffff != high) {
+            throw Unreadable.damaged("a chunk fails its checksum");
+        }
+        return Arrays.copyOf(bytes, length);
+    }
+}

@@ -1,0 +1,68 @@
+package org.trixel.formats.read.hdf5;
+
+import io.jhdf.Utils;
+import io.jhdf.checksum.ChecksumUtils;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.trixel.formats.read.array.FileBytes;
+
+/**
+ * Shows version 5 of the data layout message, which HDF5 2.0 writes for compressed datasets of its latest format, as
+ * version 4, the last that jHDF accepts. The two have the same fields; version 5 only widens a chunk's size in the
+ * index, whose header states that width. This class can go once jHDF accepts version 5.
+ */
+final class NewLayouts {
+    private static final byte[] SIGNATURE = "OHDR\2".getBytes(StandardCharsets.US_ASCII);
+    private static final int LAYOUT_MESSAGE = 8;
+    private static final int CHECKSUM_BYTES = 4;
+
+    /** jHDF begins each object header by reading its signature, version and flags. */
+    private static final int PREFIX_BYTES = 6;
+
+    private final FileBytes file;
+    private final NavigableMap<Long, Byte> changes = new TreeMap<>();
+
+    NewLayouts(FileBytes file) {
+        this.file = file;
+    }
+
+    void rewrite(long offset, byte[] bytes) throws IOException {
+        if (bytes.length == PREFIX_BYTES && Arrays.equals(bytes, 0, SIGNATURE.length, SIGNATURE, 0, SIGNATURE.length)) {
+            examine(offset, bytes[SIGNATURE.length]);
+        }
+        changes.subMap(offset, offset + bytes.length).forEach((at, value) -> bytes[(int) (at - offset)] = value);
+    }
+
+    /** Looks only at the header's first block, where the library writes the layout when it creates a dataset. */
+    private void examine(long offset, int flags) throws IOException {
+        int sizeAt = PREFIX_BYTES + ((flags & 0x20) != 0 ? 16 : 0) + ((flags & 0x10) != 0 ? 4 : 0);
+        int sizeBytes = 1 << (flags & 3);
+        int first = sizeAt + sizeBytes;
+        int end = Math.addExact(first, Utils.readBytesAsUnsignedInt(read(offset + sizeAt, sizeBytes), sizeBytes));
+        ByteBuffer header = read(offset, end + CHECKSUM_BYTES);
+        int prefix = (flags & 0x04) != 0 ? 6 : 4;
+        for (int at = first; at + prefix < end; at += prefix + Short.toUnsignedInt(header.getShort(at + 1))) {
+            if (header.get(at) == LAYOUT_MESSAGE
+                    && header.get(at + prefix) == 5
+                    && header.getInt(end) == checksum(header, end)) {
+                header.put(at + prefix, (byte) 4).putInt(end, checksum(header, end));
+                IntStream.concat(IntStream.of(at + prefix), IntStream.range(end, end + CHECKSUM_BYTES))
+                        .forEach(changed -> changes.put(offset + changed, header.get(changed)));
+            }
+        }
+    }
+
+    private ByteBuffer read(long offset, int length) throws IOException {
+        return ByteBuffer.wrap(file.read(offset, length)).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    private static int checksum(ByteBuffer header, int length) {
+        return ChecksumUtils.checksum(Arrays.copyOf(header.array(), length));
+    }
+}

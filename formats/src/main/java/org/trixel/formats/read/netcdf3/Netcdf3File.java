@@ -1,0 +1,146 @@
+package org.trixel.formats.read.netcdf3;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.reflect.Array;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.trixel.formats.read.array.ArrayFile;
+import org.trixel.formats.read.array.Attributes;
+import org.trixel.formats.read.array.Chunks;
+import org.trixel.formats.read.array.Dimension;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.array.FileBytes;
+import org.trixel.formats.read.array.FlatChunks;
+import org.trixel.formats.read.array.NumberType;
+import org.trixel.formats.read.array.Unreadable;
+import ucar.ma2.DataType;
+import ucar.ma2.InvalidRangeException;
+import ucar.ma2.Section;
+import ucar.nc2.Attribute;
+import ucar.nc2.NetcdfFile;
+import ucar.nc2.Variable;
+import ucar.nc2.iosp.Layout;
+import ucar.nc2.iosp.netcdf3.N3raf;
+import ucar.unidata.io.RandomAccessFile;
+
+/**
+ * Classic and 64-bit-offset NetCDF. netCDF-Java reads the header and says where each variable lies. The numbers are
+ * read in bulk from there, since the library converts them one at a time, and pads a truncated file with zeros.
+ */
+public final class Netcdf3File {
+    private final Locator locator = new Locator();
+    private final FileBytes bytes;
+
+    private Netcdf3File(FileBytes bytes) {
+        this.bytes = bytes;
+    }
+
+    public static ArrayFile open(Path path, FileBytes bytes) throws IOException {
+        var file = new Netcdf3File(bytes);
+        var header = new NetcdfFile() {};
+        var arrays = new ArrayList<FileArray>();
+        try (var input = new StrictInput(path)) {
+            file.locator.open(input, header, null);
+            for (Variable variable : header.getVariables()) {
+                arrays.add(file.array(variable));
+            }
+        }
+        return new ArrayFile("NetCDF-3", arrays, bytes);
+    }
+
+    private FileArray array(Variable variable) throws IOException {
+        List<Dimension> dimensions = variable.getDimensions().stream()
+                .map(dimension -> Dimension.named(dimension.getShortName(), dimension.getLength()))
+                .toList();
+        // Text is located too, so that a file cut short within it is refused like any other.
+        Chunks chunks = chunks(variable);
+        FileArray.Content content = switch (variable.getDataType()) {
+            case BYTE -> numbers(NumberType.INT8, chunks);
+            case SHORT -> numbers(NumberType.INT16, chunks);
+            case INT -> numbers(NumberType.INT32, chunks);
+            case FLOAT -> numbers(NumberType.FLOAT32, chunks);
+            case DOUBLE -> numbers(NumberType.FLOAT64, chunks);
+            default -> FileArray.Opaque.NOT_NUMBERS;
+        };
+        return new FileArray("/", variable.getShortName(), dimensions, attributes(variable), content);
+    }
+
+    private Chunks chunks(Variable variable) throws IOException {
+        int[] shape = variable.getShape();
+        long start = Arrays.stream(shape).allMatch(length -> length > 0) ? locator.offsetOf(variable, 0) : 0;
+        long recordBytes = 0;
+        if (variable.isUnlimited() && shape[0] > 1) {
+            // The library works out the padding of such records wrongly.
+            if (variable.getSize() / shape[0] * variable.getElementSize() > Integer.MAX_VALUE) {
+                throw new Unreadable("it has records of over 2 GiB. Convert it with `nccopy -k netCDF-4`");
+            }
+            recordBytes = locator.offsetOf(variable, 1) - start;
+        }
+        return new FlatChunks(bytes, start, shape, variable.getElementSize(), recordBytes);
+    }
+
+    private static FileArray.Numbers numbers(NumberType type, Chunks chunks) {
+        return new FileArray.Numbers(type, ByteOrder.BIG_ENDIAN, chunks);
+    }
+
+    private static Attributes attributes(Variable variable) {
+        var values = new HashMap<String, List<Object>>();
+        for (Attribute attribute : variable.getAttributes()) {
+            // The plain value keeps the sign that the file gives it, whatever `_Unsigned` says.
+            values.put(
+                    attribute.getShortName(),
+                    IntStream.range(0, attribute.getLength())
+                            .mapToObj(index -> attribute.getValues().getObject(index))
+                            .toList());
+        }
+        return new Attributes(values);
+    }
+
+    /** Learns a number's place in the file by asking for it, and noting where the library would have read. */
+    private static final class Locator extends N3raf {
+        private long offset;
+
+        long offsetOf(Variable variable, int record) throws IOException {
+            int[] origin = new int[variable.getRank()];
+            int[] one = new int[origin.length];
+            Arrays.fill(one, 1);
+            if (record > 0) {
+                origin[0] = record;
+            }
+            try {
+                readData(variable, new Section(origin, one));
+            } catch (InvalidRangeException e) {
+                throw new IOException(e);
+            }
+            return offset;
+        }
+
+        @Override
+        protected Object readData(Layout layout, DataType type) throws IOException {
+            offset = layout.next().getSrcPos();
+            return Array.newInstance(type.getPrimitiveClassType(), 1);
+        }
+    }
+
+    /** Stops at the end of the file, where the library would go on taking -1 for the bytes of an attribute. */
+    private static final class StrictInput extends RandomAccessFile {
+        StrictInput(Path path) throws IOException {
+            super(path.toString(), "r");
+        }
+
+        @Override
+        public int read() throws IOException {
+            int next = super.read();
+            if (next < 0) {
+                throw new EOFException("the header ends early");
+            }
+            return next;
+        }
+    }
+}

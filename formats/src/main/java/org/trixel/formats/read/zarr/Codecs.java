@@ -1,0 +1,118 @@
+package org.trixel.formats.read.zarr;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.jhdf.filter.ByteShuffleFilter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.trixel.formats.read.array.Chunks;
+import org.trixel.formats.read.array.Compression;
+import org.trixel.formats.read.array.Strided;
+import org.trixel.formats.read.array.Unreadable;
+
+/** How a chunk was encoded, in the order in which that was done. */
+final class Codecs {
+    private static final int CHECKSUM_BYTES = 4;
+
+    private final int[] shape;
+    private final int numberBytes;
+    private final int chunkBytes;
+    private final List<Compression.Stage> stages = new ArrayList<>();
+    private ByteOrder order = ByteOrder.LITTLE_ENDIAN;
+    private int checksums;
+
+    /** The chunk's dimensions in the order in which they are stored. */
+    private int[] storedAxes;
+
+    Codecs(int[] shape, int numberBytes) {
+        this.shape = shape;
+        this.numberBytes = numberBytes;
+        chunkBytes = Chunks.bytesOf(shape, numberBytes);
+        storedAxes = IntStream.range(0, shape.length).toArray();
+    }
+
+    void add(String name, JsonNode settings) {
+        switch (name) {
+            case "transpose" -> transpose(ZarrArray.integers(settings.path("order"), shape.length));
+            case "bytes" -> order = settings.path("endian").asText().equals("big") ? ByteOrder.BIG_ENDIAN : order;
+            case "zlib" -> stages.add(Compression::zlib);
+            case "gzip" -> stages.add(Compression::gzip);
+            case "zstd" -> stages.add(Compression::zstd);
+            case "blosc" -> stages.add(Compression::blosc);
+            case "shuffle" -> addShuffle(settings.path("elementsize").asInt(4));
+            case "crc32c" -> {
+                checksums++;
+                stages.add((bytes, _) -> withoutChecksum(bytes));
+            }
+            // These lose digits when writing, and need no undoing.
+            case "bitround" -> {}
+            default ->
+                throw new Unreadable("it needs the Zarr codec '%s', which Trixel lacks. Rewrite it with zstd", name);
+        }
+    }
+
+    void transpose(int[] axes) {
+        if (!Arrays.equals(
+                Arrays.stream(axes).sorted().toArray(),
+                IntStream.range(0, shape.length).toArray())) {
+            throw Unreadable.damaged("a transposition does not name each dimension once");
+        }
+        int[] before = storedAxes;
+        storedAxes = Arrays.stream(axes).map(axis -> before[axis]).toArray();
+    }
+
+    int[] shape() {
+        return shape;
+    }
+
+    ByteOrder order() {
+        return order;
+    }
+
+    /** The length of an encoded chunk if it is not compressed. */
+    int plainBytes() {
+        return chunkBytes + checksums * CHECKSUM_BYTES;
+    }
+
+    byte[] decode(byte[] encoded) throws IOException {
+        byte[] bytes = encoded;
+        for (Compression.Stage stage : stages.reversed()) {
+            bytes = stage.decode(bytes, plainBytes());
+        }
+        if (bytes.length != chunkBytes) {
+            throw Unreadable.damaged("a chunk has %d bytes in place of %d".formatted(bytes.length, chunkBytes));
+        }
+        return IntStream.range(0, shape.length).allMatch(axis -> storedAxes[axis] == axis) ? bytes : rowMajor(bytes);
+    }
+
+    private byte[] rowMajor(byte[] stored) {
+        int[] storedShape = Arrays.stream(storedAxes).map(axis -> shape[axis]).toArray();
+        Strided chunk = Strided.rowMajor(new byte[chunkBytes], shape, numberBytes);
+        int[] strides =
+                Arrays.stream(storedAxes).map(axis -> chunk.strides()[axis]).toArray();
+        Strided.rowMajor(stored, storedShape, numberBytes)
+                .copyTo(new Strided(chunk.bytes(), 0, strides), storedShape, numberBytes);
+        return chunk.bytes();
+    }
+
+    private void addShuffle(int elementBytes) {
+        int[] settings = {Math.clamp(elementBytes, 1, chunkBytes)};
+        stages.add((bytes, _) -> new ByteShuffleFilter().decode(bytes, settings));
+    }
+
+    private static byte[] withoutChecksum(byte[] bytes) {
+        int length = bytes.length - CHECKSUM_BYTES;
+        var checksum = new CRC32C();
+        checksum.update(bytes, 0, length);
+        if ((int) checksum.getValue()
+                != ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(length)) {
+            throw Unreadable.damaged("a chunk fails its checksum");
+        }
+        return Arrays.copyOf(bytes, length);
+    }
+}

@@ -1,0 +1,21 @@
+package org.trixel.formats.read.zarr;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.trixel.formats.read.array.Chunks;
+import org.trixel.formats.read.array.FileBytes;
+
+/** One file for each chunk. */
+record PlainChunks(ChunkFiles files, Codecs codecs, byte[] fill) implements Chunks {
+    @Override
+    public int[] shape() {
+        return codecs.shape();
+    }
+
+    @Override
+    public byte @Nullable [] read(int[] index) throws IOException {
+        try (FileBytes file = files.open(index)) {
+            return file == null ? null : codecs.decode(file.read(0, file.size()));
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package org.trixel.formats.read.zarr;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.trixel.formats.read.array.Attributes;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.array.NumberType;
+
+/** {@code .zarray} and {@code .zattrs}. */
+record Version2Array(Path folder, JsonNode metadata, JsonNode attributes) implements ZarrArray {
+
+    @Override
+    public JsonNode dimensionNames() {
+        return attributes.path("_ARRAY_DIMENSIONS");
+    }
+
+    @Override
+    public Optional<NumberType> type() {
+        String dtype = metadata.path("dtype").asText();
+        if (!dtype.matches("[<>|][biuf][1248]")) {
+            return Optional.empty();
+        }
+        String kind = dtype.charAt(1) == 'f' ? "float" : dtype.charAt(1) == 'i' ? "int" : "uint";
+        return NumberType.named(kind + 8 * (dtype.charAt(2) - '0'));
+    }
+
+    /** xarray keeps {@code _FillValue} as the array's fill value. Zarr's own default of 0 must not spoil an axis. */
+    @Override
+    public Attributes attributes(boolean isAxis) {
+        Attributes given = ZarrArray.attributesOf(attributes);
+        JsonNode fill = metadata.path("fill_value");
+        if (given.has("_FillValue") || !(fill.isNumber() || fill.isTextual()) || (isAxis && fill.asDouble() == 0)) {
+            return given;
+        }
+        return given.with("_FillValue", fill.isNumber() ? fill.numberValue() : fill.asText());
+    }
+
+    @Override
+    public FileArray.Numbers numbers(NumberType type, int rank) {
+        ByteOrder order =
+                metadata.path("dtype").asText().startsWith(">") ? ByteOrder.BIG_ENDIAN : ByteOrder.LITTLE_ENDIAN;
+        var codecs = new Codecs(ZarrArray.integers(metadata.path("chunks"), rank), type.bytes());
+        if (metadata.path("order").asText().equals("F")) {
+            codecs.transpose(
+                    IntStream.range(0, rank).map(axis -> rank - 1 - axis).toArray());
+        }
+        Stream.concat(metadata.path("filters").valueStream(), Stream.of(metadata.path("compressor")))
+                .filter(JsonNode::isObject)
+                .forEach(codec -> codecs.add(codec.path("id").asText(), codec));
+        var keys =
+                new ChunkFiles(folder, "", metadata.path("dimension_separator").asText("."));
+        byte[] fill = type.encode(ZarrArray.fillValue(metadata.path("fill_value"), type), order);
+        return new FileArray.Numbers(type, order, new PlainChunks(keys, codecs, fill));
+    }
+}

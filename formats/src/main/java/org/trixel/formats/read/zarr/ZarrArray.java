@@ -1,0 +1,93 @@
+package org.trixel.formats.read.zarr;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.trixel.formats.read.array.Attributes;
+import org.trixel.formats.read.array.Dimension;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.array.NumberType;
+import org.trixel.formats.read.array.Unreadable;
+
+/** One array's metadata. The two versions say the same things in different words. */
+sealed interface ZarrArray permits Version2Array, Version3Array {
+    JsonNode metadata();
+
+    JsonNode dimensionNames();
+
+    Optional<NumberType> type();
+
+    Attributes attributes(boolean isAxis);
+
+    /** Throws {@link Unreadable} if the array needs a codec that is not here. */
+    FileArray.Numbers numbers(NumberType type, int rank);
+
+    default FileArray describe(String group, String name) {
+        int[] shape = integers(metadata().path("shape"));
+        var dimensions = new ArrayList<Dimension>();
+        for (int axis = 0; axis < shape.length; axis++) {
+            JsonNode given = dimensionNames().path(axis);
+            dimensions.add(
+                    given.isTextual()
+                            ? Dimension.named(given.asText(), shape[axis])
+                            : Dimension.unnamed(shape[axis], dimensions));
+        }
+        FileArray.Content content;
+        try {
+            content = type().isEmpty() ? FileArray.Opaque.NOT_NUMBERS : numbers(type().get(), shape.length);
+        } catch (Unreadable e) {
+            content = new FileArray.Opaque(e.getMessage());
+        }
+        boolean isAxis = shape.length == 1 && dimensions.getFirst().name().equals(name);
+        return new FileArray(group, name, dimensions, attributes(isAxis), content);
+    }
+
+    static int[] integers(JsonNode list) {
+        if (!list.isArray() || !list.valueStream().allMatch(JsonNode::isInt)) {
+            throw Unreadable.damaged("'%s' is not a list of lengths".formatted(list));
+        }
+        return list.valueStream().mapToInt(JsonNode::intValue).toArray();
+    }
+
+    static int[] integers(JsonNode list, int count) {
+        if (list.size() != count) {
+            throw Unreadable.damaged("'%s' should have %d numbers".formatted(list, count));
+        }
+        return integers(list);
+    }
+
+    static Attributes attributesOf(JsonNode object) {
+        var values = new HashMap<String, List<Object>>();
+        for (var entry : object.properties()) {
+            JsonNode value = entry.getValue();
+            Stream<JsonNode> parts = value.isArray() ? value.valueStream() : Stream.of(value);
+            values.put(
+                    entry.getKey(),
+                    parts.filter(part -> part.isValueNode() && !part.isNull())
+                            .<Object>map(part -> part.isNumber() ? part.numberValue() : part.asText())
+                            .toList());
+        }
+        return new Attributes(values);
+    }
+
+    /** None is zero, as zarr-python reads it. */
+    static Number fillValue(JsonNode fill, NumberType type) {
+        String text = fill.asText();
+        if (fill.isNumber()) {
+            return fill.numberValue();
+        } else if (!fill.isTextual()) {
+            return fill.asInt();
+        } else if (type.isFloat() && text.matches("NaN|[-+]?Infinity")) {
+            return Double.valueOf(text);
+        } else if (type == NumberType.FLOAT32 && text.matches("0x\\p{XDigit}{8}")) {
+            return Float.intBitsToFloat(HexFormat.fromHexDigits(text, 2, 10));
+        } else if (type == NumberType.FLOAT64 && text.matches("0x\\p{XDigit}{16}")) {
+            return Double.longBitsToDouble(HexFormat.fromHexDigitsToLong(text, 2, 18));
+        }
+        throw new Unreadable("its fill value '%s' is not understood. Rewrite it with a plain number", text);
+    }
+}

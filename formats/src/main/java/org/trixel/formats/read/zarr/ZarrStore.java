@@ -1,0 +1,89 @@
+package org.trixel.formats.read.zarr;
+
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.trixel.formats.read.array.ArrayFile;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.array.Unreadable;
+
+/** A Zarr store of version 2 or 3 in a folder. */
+public final class ZarrStore {
+    private static final int DEEPEST_GROUP = 16;
+    private static final ObjectMapper JSON = JsonMapper.builder()
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .build();
+
+    private final Path root;
+    private final boolean isVersion3;
+    private final List<FileArray> arrays = new ArrayList<>();
+
+    private ZarrStore(Path root) {
+        this.root = root;
+        isVersion3 = Files.exists(root.resolve("zarr.json"));
+    }
+
+    public static ArrayFile open(Path root) throws IOException {
+        var store = new ZarrStore(root);
+        if (!store.isGroup(root)) {
+            throw new Unreadable(
+                    "it is a folder, but not a Zarr group. Name the files in it, or the store's top folder");
+        }
+        store.addGroup(root, "/", 0);
+        store.checkComplete();
+        return new ArrayFile(store.isVersion3 ? "Zarr v3" : "Zarr v2", store.arrays, () -> {});
+    }
+
+    private void addGroup(Path folder, String group, int depth) throws IOException {
+        if (depth > DEEPEST_GROUP) {
+            throw Unreadable.damaged("its groups have no end");
+        }
+        List<Path> children;
+        try (Stream<Path> listing = Files.list(folder)) {
+            children = listing.filter(Files::isDirectory).sorted().toList();
+        }
+        for (Path child : children) {
+            if (isGroup(child)) {
+                addGroup(child, group + child.getFileName() + "/", depth + 1);
+            } else if (Files.exists(child.resolve(isVersion3 ? "zarr.json" : ".zarray"))) {
+                ZarrArray array = isVersion3
+                        ? new Version3Array(child, json(child, "zarr.json"))
+                        : new Version2Array(child, json(child, ".zarray"), json(child, ".zattrs"));
+                arrays.add(array.describe(group, child.getFileName().toString()));
+            }
+        }
+    }
+
+    /** Consolidated metadata, where there is some, shows whether a partial copy lacks whole arrays or attributes. */
+    private void checkComplete() throws IOException {
+        JsonNode listed = isVersion3 ? json(root, "zarr.json").path("consolidated_metadata") : json(root, ".zmetadata");
+        for (var entry : listed.path("metadata").properties()) {
+            String file = entry.getKey() + (isVersion3 ? "/zarr.json" : "");
+            if (!entry.getValue().isEmpty() && !Files.exists(root.resolve(file))) {
+                throw Unreadable.damaged(file + " is listed but absent");
+            }
+        }
+    }
+
+    private boolean isGroup(Path folder) throws IOException {
+        return isVersion3
+                ? json(folder, "zarr.json").path("node_type").asText().equals("group")
+                : Files.exists(folder.resolve(".zgroup"));
+    }
+
+    private static JsonNode json(Path folder, String name) throws IOException {
+        Path file = folder.resolve(name);
+        JsonNode content = Files.exists(file) ? JSON.readTree(file.toFile()) : JSON.createObjectNode();
+        if (!content.isObject()) {
+            throw Unreadable.damaged(file + " is not a JSON object");
+        }
+        return content;
+    }
+}
