@@ -13,6 +13,8 @@
 
   <properties>
     <antlr.version>4.13.2</antlr.version>
+    <!-- Jazzer reports every class that it instruments. -->
+    <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
   </properties>
 
   <dependencies>

@@ -1,41 +1,49 @@
 package org.trixel.formats.write;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
+import java.nio.file.StandardOpenOption;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.result.ResultLayout;
-import ucar.ma2.Array;
-import ucar.ma2.DataType;
-import ucar.ma2.InvalidRangeException;
-import ucar.nc2.Attribute;
-import ucar.nc2.NetcdfFileWriter;
-import ucar.nc2.Variable;
 
 /**
- * Writes NetCDF-3 with 64-bit offsets, the one kind that needs no C library. It has no 64-bit integers, so counts and
- * fine trixel ids are float64. A variable of 2 GiB or more is stored as records along its first dimension.
+ * Writes NetCDF-3 with 64-bit offsets, the one kind that needs no C library. The library copies values a byte at a
+ * time, so it writes only the {@link NetcdfFrame}, and the entries' values are put into the room that it leaves.
+ *
+ * <p>That room is the end of the file, with one entry after another. But a variable may not pass 4 GiB, so a large
+ * result is stored as records: for each index along the first dimension, its coordinate and then its part of each entry.
  */
 final class NetcdfWriter implements TableWriter {
-    /** The format allows twice this, but not every reader does. */
+    /** Not every reader takes the 4 GiB that the format allows. */
     private static final long LARGEST_FIXED_BYTES = Integer.MAX_VALUE;
 
     private static final long LARGEST_RECORD_BYTES = (1L << 32) - 4;
+    private static final int BUFFER_BYTES = 1 << 20;
 
-    private final NetcdfFileWriter file;
-    private final List<Variable> entries = new ArrayList<>();
-    private final SlabWriter slabs;
-    private boolean isOpen;
+    private final FileChannel file;
+    private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+    /** A file without records is treated as having one, with no coordinate. */
+    private final long groupsPerRecord;
 
-    private NetcdfWriter(NetcdfFileWriter file, Table table) {
-        this.file = file;
-        this.slabs = new SlabWriter(table.shape(), table.entries().size(), this::writeSlab);
+    private final long recordBytes;
+    private final long firstValueAt;
+    private long written;
+
+    private NetcdfWriter(Path path, Table table, boolean hasRecords) throws IOException {
+        int records = hasRecords ? table.dimensions().getFirst().length() : 1;
+        int coordinateBytes =
+                hasRecords ? NetcdfFrame.bytesOf(table.dimensions().getFirst()) : 0;
+        this.groupsPerRecord = Table.groupCount(table.dimensions()) / records;
+        this.recordBytes = coordinateBytes
+                + groupsPerRecord * Double.BYTES * table.entries().size();
+        this.firstValueAt = Files.size(path) - records * recordBytes + coordinateBytes;
+        checkState(firstValueAt > 0, "The library left no room for the values");
+        this.file = FileChannel.open(path, StandardOpenOption.WRITE);
     }
 
     static NetcdfWriter open(Path path, Table table) throws IOException {
@@ -44,20 +52,25 @@ final class NetcdfWriter implements TableWriter {
 
     static NetcdfWriter open(Path path, Table table, long largestFixedBytes) throws IOException {
         checkFits(path, table);
-        NetcdfWriter writer =
-                new NetcdfWriter(NetcdfFileWriter.createNew(NetcdfFileWriter.Version.netcdf3, path.toString()), table);
-        try {
-            writer.start(table, Table.groupCount(table.dimensions()) > largestFixedBytes / Double.BYTES);
-            return writer;
-        } catch (IOException | RuntimeException e) {
-            writer.close();
-            throw e;
-        }
+        boolean hasRecords = Table.groupCount(table.dimensions()) > largestFixedBytes / Double.BYTES;
+        NetcdfFrame.write(path, table, hasRecords);
+        return new NetcdfWriter(path, table, hasRecords);
     }
 
     @Override
     public void append(double[][] values, int from) throws IOException {
-        slabs.append(values, from);
+        for (int next = from; next < values[0].length; ) {
+            long inRecord = written % groupsPerRecord;
+            int count = (int) Math.min(
+                    groupsPerRecord - inRecord, Math.min(values[0].length - next, BUFFER_BYTES / Double.BYTES));
+            long record = firstValueAt + written / groupsPerRecord * recordBytes;
+            for (int entry = 0; entry < values.length; entry++) {
+                buffer.clear().limit(count * Double.BYTES).asDoubleBuffer().put(values[entry], next, count);
+                writeBufferAt(record + (entry * groupsPerRecord + inRecord) * Double.BYTES);
+            }
+            next += count;
+            written += count;
+        }
     }
 
     @Override
@@ -67,98 +80,13 @@ final class NetcdfWriter implements TableWriter {
 
     @Override
     public void close() throws IOException {
-        if (isOpen) {
-            isOpen = false;
-            file.close();
-        }
+        file.close();
     }
 
-    private void start(Table table, boolean hasRecords) throws IOException {
-        file.setLargeFile(true);
-        file.setFill(false);
-        table.attributes().forEach((name, value) -> file.addGroupAttribute(null, attribute(name, value)));
-        List<ucar.nc2.Dimension> dimensions = new ArrayList<>();
-        List<Variable> coordinates = new ArrayList<>();
-        for (Dimension dimension : table.dimensions()) {
-            dimensions.add(
-                    hasRecords && dimensions.isEmpty()
-                            ? file.addUnlimitedDimension(dimension.name())
-                            : file.addDimension(null, dimension.name(), dimension.length()));
-            DataType type = dimension.type() == Dimension.Type.INT ? DataType.INT : DataType.DOUBLE;
-            coordinates.add(define(dimension.name(), type, List.of(dimensions.getLast()), dimension.attributes()));
+    private void writeBufferAt(long position) throws IOException {
+        while (buffer.hasRemaining()) {
+            file.write(buffer, position + buffer.position());
         }
-        Optional<Array> names = table.regionNames().map(NetcdfWriter::characters);
-        Optional<Variable> namesVariable = names.map(array -> defineNames(dimensions.getLast(), array));
-        for (ResultLayout.Entry entry : table.entries()) {
-            Map<String, Object> attributes = Table.attributes(entry);
-            attributes.put("_FillValue", Double.NaN);
-            names.ifPresent(_ -> attributes.put("coordinates", Dimension.REGION_NAME));
-            entries.add(define(entry.name(), DataType.DOUBLE, dimensions, attributes));
-        }
-        file.create();
-        isOpen = true;
-
-        for (int i = 0; i < coordinates.size(); i++) {
-            Variable coordinate = coordinates.get(i);
-            SlabWriter.writeCoordinate(
-                    table.dimensions().get(i),
-                    (origin, extent, values) -> write(coordinate, origin, extent, values[0]));
-        }
-        if (names.isPresent()) {
-            write(namesVariable.orElseThrow(), new int[2], names.get());
-        }
-    }
-
-    private Variable defineNames(ucar.nc2.Dimension regions, Array characters) {
-        ucar.nc2.Dimension length =
-                file.addDimension(null, "region_name_length", characters.getShape()[1]);
-        return define(Dimension.REGION_NAME, DataType.CHAR, List.of(regions, length), Map.of("_Encoding", "utf-8"));
-    }
-
-    private Variable define(
-            String name, DataType type, List<ucar.nc2.Dimension> dimensions, Map<String, Object> attributes) {
-        Variable variable = file.addVariable(null, name, type, dimensions);
-        attributes.forEach((key, value) -> file.addVariableAttribute(variable, attribute(key, value)));
-        return variable;
-    }
-
-    private void writeSlab(int[] origin, int[] extent, double[][] values) throws IOException {
-        for (int entry = 0; entry < values.length; entry++) {
-            write(entries.get(entry), origin, extent, values[entry]);
-        }
-    }
-
-    private void write(Variable variable, int[] origin, int[] extent, double[] values) throws IOException {
-        write(variable, origin, Array.factory(DataType.DOUBLE, extent, Arrays.copyOf(values, SlabWriter.size(extent))));
-    }
-
-    private void write(Variable variable, int[] origin, Array values) throws IOException {
-        try {
-            file.write(variable, origin, values);
-        } catch (InvalidRangeException e) {
-            throw new IllegalStateException(e);
-        }
-    }
-
-    private static Attribute attribute(String name, Object value) {
-        return switch (value) {
-            case Long whole when whole == whole.intValue() -> new Attribute(name, whole.intValue());
-            case Number number -> new Attribute(name, number.doubleValue());
-            default -> new Attribute(name, value.toString());
-        };
-    }
-
-    private static Array characters(List<String> names) {
-        List<byte[]> encoded = names.stream()
-                .map(name -> name.getBytes(StandardCharsets.UTF_8))
-                .toList();
-        int width = encoded.stream().mapToInt(bytes -> bytes.length).max().orElseThrow();
-        char[] characters = new char[names.size() * width];
-        for (int name = 0; name < names.size(); name++) {
-            new String(encoded.get(name), StandardCharsets.ISO_8859_1)
-                    .getChars(0, encoded.get(name).length, characters, name * width);
-        }
-        return Array.factory(DataType.CHAR, new int[] {names.size(), width}, characters);
     }
 
     private static void checkFits(Path path, Table table) throws IOException {

@@ -3,6 +3,7 @@ package org.trixel.formats.write;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.luben.zstd.Zstd;
+import com.google.common.base.Throwables;
 import dev.zarr.zarrjava.ZarrException;
 import dev.zarr.zarrjava.core.Attributes;
 import dev.zarr.zarrjava.v3.Array;
@@ -15,11 +16,15 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.model.result.ResultLayout;
@@ -28,10 +33,12 @@ import org.trixel.model.result.ResultLayout;
 final class ZarrWriter implements TableWriter {
     private static final String METADATA = "zarr.json";
     private static final int ZSTD_LEVEL = 1;
+    private static final int CHUNKS_AT_ONCE = 6;
 
     private final Group group;
     private final List<Array> entries = new ArrayList<>();
     private final SlabWriter slabs;
+    private final Queue<CompletableFuture<Void>> underWay = new ArrayDeque<>();
 
     private ZarrWriter(Path path, Table table) throws IOException, ZarrException {
         this.group = Group.create(path, new GroupMetadata(attributes(table.attributes())));
@@ -55,12 +62,16 @@ final class ZarrWriter implements TableWriter {
         slabs.append(values, from);
     }
 
-    /** Each chunk was written whole, so nothing is left to do. */
     @Override
-    public void finish() {}
+    public void finish() {
+        awaitChunks(0);
+    }
 
+    /** Only waits, so that no chunk lands in a folder that is being removed. */
     @Override
-    public void close() {}
+    public void close() {
+        underWay.forEach(chunk -> chunk.exceptionally(_ -> null).join());
+    }
 
     private void start(Table table) throws IOException, ZarrException {
         for (Dimension dimension : table.dimensions()) {
@@ -101,7 +112,23 @@ final class ZarrWriter implements TableWriter {
     }
 
     private void writeSlab(int[] origin, double[][] values) {
-        IntStream.range(0, values.length).parallel().forEach(entry -> write(entries.get(entry), origin, values[entry]));
+        for (int entry = 0; entry < values.length; entry++) {
+            awaitChunks(CHUNKS_AT_ONCE - 1);
+            Array array = entries.get(entry);
+            double[] chunk = values[entry].clone();
+            underWay.add(CompletableFuture.runAsync(() -> write(array, origin, chunk)));
+        }
+    }
+
+    private void awaitChunks(int leaving) {
+        while (underWay.size() > leaving) {
+            try {
+                underWay.remove().join();
+            } catch (CompletionException e) {
+                Throwables.throwIfUnchecked(e.getCause());
+                throw e;
+            }
+        }
     }
 
     private static void write(Array array, int[] origin, double[] values) {

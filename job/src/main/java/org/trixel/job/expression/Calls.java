@@ -9,7 +9,31 @@ final class Calls {
     private static final List<String> AGGREGATES =
             List.of("count", "min", "max", "sum", "mean", "var", "std", "quantile");
 
+    private static final List<String> FUNCTIONS = List.of(
+            "abs",
+            "sqrt",
+            "floor",
+            "least",
+            "greatest",
+            "if",
+            "missing",
+            "bits",
+            "radians",
+            "exp",
+            "log",
+            "pow",
+            "sin",
+            "cos");
+
     private Calls() {}
+
+    static void checkExists(String name, Field place) {
+        if (!FUNCTIONS.contains(name) && !isAggregate(name)) {
+            throw place.refusal(
+                    "the function '%s' is unknown. There are %s, and the aggregates %s.",
+                    name, String.join(", ", FUNCTIONS), aggregateNames());
+        }
+    }
 
     static boolean isAggregate(String name) {
         return AGGREGATES.contains(name);
@@ -38,11 +62,7 @@ final class Calls {
                 checkArguments(name, arguments, place, "x", "first", "count");
                 yield new Expression.Bits(arguments.get(0), arguments.get(1), arguments.get(2));
             }
-            default ->
-                throw place.refusal(
-                        "the function '%s' is unknown. There are abs, sqrt, floor, least, greatest, if, missing, bits, "
-                                + "radians, exp, log, pow, sin and cos, and the aggregates %s.",
-                        name, aggregateNames());
+            default -> throw new IllegalArgumentException("Not a function: " + name);
         };
     }
 

@@ -13,7 +13,7 @@ public final class FormulaReader {
     private static final int MOST_AGGREGATES = 1000;
     private static final int LONGEST_NAME_BYTES = 128;
     /** What NetCDF, and a folder of a Zarr store, can be called. */
-    private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}_ .+@%()-]*(?<! )");
+    private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.+@%()-]*");
 
     private FormulaReader() {}
 

@@ -143,6 +143,7 @@ final class TreeBuilder {
 
     private Expression build(CallContext node) {
         String name = node.NAME().getText();
+        Calls.checkExists(name, field);
         if (!Calls.isAggregate(name)) {
             return Calls.function(name, arguments(node), field);
         }

@@ -31,7 +31,7 @@ public final class GroupReader {
     }
 
     public Grouping read(Field time, Field region, String regionsGeoJson, Formulas formulas) {
-        Box box = region.isPresent() ? box(region) : Box.WORLD;
+        Box box = box(region);
         TimeRange range = driver.schema().isTimeless() ? TimeRange.ALWAYS : range(time);
         return new Grouping(timeGroups(range), spaceGroups(box, regionsGeoJson), box, groupsPerChunk(formulas));
     }
@@ -68,9 +68,9 @@ public final class GroupReader {
     private static Box box(Field region) {
         region.withKeys("south", "north", "west", "east");
         Box box = new Box(
-                edge(region, "south", 90),
+                edge(region, "south", -90),
                 edge(region, "north", 90),
-                edge(region, "west", 180),
+                edge(region, "west", -180),
                 edge(region, "east", 180));
         if (box.south() >= box.north()) {
             throw region.refusal("south must be less than north, by at least a microdegree.");
@@ -82,9 +82,10 @@ public final class GroupReader {
         return box;
     }
 
-    private static int edge(Field region, String side, int limit) {
-        Field edge = region.get(side).required("A region needs south, north, west and east, in degrees.");
-        return Microdegrees.round(edge.number(-limit, limit));
+    /** An edge that is left out is the world's. */
+    private static int edge(Field region, String side, int ofWorld) {
+        Field edge = region.get(side);
+        return Microdegrees.round(edge.isPresent() ? edge.number(-Math.abs(ofWorld), Math.abs(ofWorld)) : ofWorld);
     }
 
     private TimeGroups timeGroups(TimeRange range) {

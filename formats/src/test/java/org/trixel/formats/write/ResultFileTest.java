@@ -1,0 +1,217 @@
+package org.trixel.formats.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zarr.zarrjava.v3.Array;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.result.Axis;
+import org.trixel.model.result.ResultBlock;
+import org.trixel.model.result.ResultLayout;
+import org.trixel.model.time.Calendar;
+import ucar.nc2.NetcdfFile;
+
+class ResultFileTest {
+    private static final List<ResultLayout.Entry> ENTRIES = List.of(
+            new ResultLayout.Entry("mean", "mean(x.y)", "K", false, Double.NaN),
+            new ResultLayout.Entry("n", "count(x.y)", "", true, 0));
+    private static final Axis DAYS =
+            new Axis.Time(Calendar.DAY_360, new long[] {-Calendar.DAY_MILLIS, 0, 59 * Calendar.DAY_MILLIS});
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"out.nc", "out.zarr", "out.csv"})
+    void blocksMayComeInAnyOrderAndTwice(String name) throws Exception {
+        // More than one slab, and neither slabs nor blocks end with a row.
+        double[][] values = randomValues(3 * 701 * 800);
+        Random random = new Random(1);
+        List<ResultBlock> blocks = new ArrayList<>();
+        for (int copy = 0; copy < 2; copy++) {
+            for (int first = 0, end; first < values[0].length; first = end) {
+                end = Math.min(values[0].length, first + 1 + random.nextInt(200_000));
+                blocks.add(block(values, first, end));
+            }
+        }
+        Collections.shuffle(blocks, random);
+
+        Path path = write(
+                name, List.of(DAYS, new Axis.Latitude(new double[701]), new Axis.Longitude(new double[800])), blocks);
+
+        assertThat(Arrays.mismatch(read(path, "mean"), values[0])).isEqualTo(-1);
+        assertThat(Arrays.mismatch(read(path, "n"), values[1])).isEqualTo(-1);
+        assertThat(folder.toFile().list()).containsExactly(name);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"out.nc", "out.zarr", "out.csv"})
+    void aResultMayHaveNoAxes(String name) throws Exception {
+        Path path = write(name, List.of(), List.of(new ResultBlock.Dense(0, new double[][] {{0.1}, {5e9}})));
+        assertThat(read(path, "mean")).containsExactly(0.1);
+        assertThat(read(path, "n")).containsExactly(5e9);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"out.nc", "out.zarr", "out.csv"})
+    void trixelsOfAllBlocksMakeTheAxis(String name) throws Exception {
+        long low = (8L << 40) + 1;
+        long high = (16L << 40) - 1;
+        ResultBlock first = new ResultBlock.Sparse(
+                new int[] {2, 0, 2}, new long[] {high, high, low}, new double[][] {{1, 2, 3}, {4, 5, 6}});
+        ResultBlock repeat = new ResultBlock.Sparse(new int[] {2}, new long[] {low}, new double[][] {{3}, {6}});
+
+        Path path = write(name, List.of(DAYS, new Axis.Trixels(20)), List.of(repeat, first));
+
+        assertThat(read(path, "n")).containsExactly(0, 5, 0, 0, 6, 4);
+        assertThat(read(path, "mean")).containsExactly(Double.NaN, 2, Double.NaN, Double.NaN, 3, 1);
+        assertThat(read(path, "trixel")).startsWith(low, high);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"out.nc", "out.zarr", "out.csv"})
+    void aResultByTrixelMayBeEmpty(String name) throws Exception {
+        assertThat(read(write(name, List.of(new Axis.Trixels(3)), List.of()), "n"))
+                .containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"out.nc", "out.zarr", "out.csv"})
+    void onlyAWholeResultReplacesAnother(String name) throws Exception {
+        Path path =
+                write(name, List.of(DAYS), List.of(new ResultBlock.Dense(0, new double[][] {{1, 2, 3}, {1, 1, 1}})));
+
+        assertThatThrownBy(() ->
+                        write(name, List.of(DAYS), List.of(block(randomValues(3), 0, 1), block(randomValues(3), 2, 3))))
+                .hasMessageContaining("never came");
+        assertThat(read(path, "mean")).containsExactly(1, 2, 3);
+
+        write(name, List.of(), List.of(new ResultBlock.Dense(0, new double[][] {{7}, {1}})));
+        assertThat(read(path, "mean")).containsExactly(7);
+        assertThat(folder.toFile().list()).containsExactly(name);
+    }
+
+    @Test
+    void aLargeNetcdfIsStoredAsRecords() throws Exception {
+        for (Axis first : List.of(DAYS, new Axis.Latitude(new double[] {-24, 0, 1416}))) {
+            List<Axis> axes = List.of(first, new Axis.Regions(List.of("Zürich", "", "x")));
+            Table table = new Table(
+                    new ResultLayout(axes, ENTRIES, "", 1),
+                    axes.stream().map(Dimension::of).toList());
+            double[][] values = randomValues(9);
+            Path path = folder.resolve("records.nc");
+            try (NetcdfWriter writer = NetcdfWriter.open(path, table, 8)) {
+                writer.append(block(values, 0, 4).values(), 0);
+                writer.append(values, 4);
+                writer.finish();
+            }
+            assertThat(Arrays.mismatch(read(path, "mean"), values[0])).isEqualTo(-1);
+            assertThat(read(path, "n")).isEqualTo(values[1]);
+            assertThat(read(path, table.dimensions().getFirst().name())).containsExactly(-24, 0, 1416);
+        }
+    }
+
+    @Test
+    void netcdfSaysHowItWasMade() throws Exception {
+        NetcdfFile file = NetcdfFile.open(write("out.nc", List.of(DAYS), List.of(block(randomValues(3), 0, 3)))
+                .toString());
+        assertThat(file.findGlobalAttribute("job").getStringValue()).isEqualTo("from: x # é");
+        assertThat(file.findGlobalAttribute("snapshot").getNumericValue()).isEqualTo(17);
+        assertThat(file.getRootGroup()
+                        .findVariable("time")
+                        .findAttribute("calendar")
+                        .getStringValue())
+                .isEqualTo("360_day");
+        file.close();
+    }
+
+    @Test
+    void csvSpellsOutTimesAndRegions() throws Exception {
+        Path path = write(
+                "out.csv",
+                List.of(DAYS, new Axis.Regions(List.of("a, \"b\""))),
+                List.of(new ResultBlock.Dense(0, new double[][] {{0.5, Double.NaN, 1e-7}, {2, 0, 1}})));
+        assertThat(path).hasContent("""
+                time,region,region_name,mean,n
+                1969-12-30T00:00:00,0,"a, ""b\""",0.5,2
+                1970-01-01T00:00:00,0,"a, ""b\""",NaN,0
+                1970-02-30T00:00:00,0,"a, ""b\""",1.0E-7,1
+                """);
+    }
+
+    @Test
+    void badDestinationsAreRefusedAtOnce() throws Exception {
+        Files.writeString(Files.createDirectory(folder.resolve("photos.zarr")).resolve("cat.jpg"), "precious");
+        Files.createDirectory(folder.resolve("folder.nc"));
+        for (String name : List.of("photos.zarr", "folder.nc", "out.txt", "out", "absent/out.nc")) {
+            assertThatThrownBy(() -> ResultFile.create(folder.resolve(name)))
+                    .as(name)
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_ARGUMENT);
+        }
+        assertThat(folder.toFile().list()).containsExactlyInAnyOrder("photos.zarr", "folder.nc");
+        assertThat(folder.resolve("photos.zarr/cat.jpg")).hasContent("precious");
+    }
+
+    private Path write(String name, List<Axis> axes, List<ResultBlock> blocks) {
+        Path path = folder.resolve(name);
+        try (ResultFile file = ResultFile.create(path)) {
+            file.begin(new ResultLayout(axes, ENTRIES, "from: x # é", 17));
+            blocks.forEach(file::accept);
+            file.finish();
+        }
+        return path;
+    }
+
+    private static ResultBlock block(double[][] values, int first, int end) {
+        return new ResultBlock.Dense(
+                first,
+                Stream.of(values)
+                        .map(entry -> Arrays.copyOfRange(entry, first, end))
+                        .toArray(double[][]::new));
+    }
+
+    private static double[][] randomValues(int groups) {
+        double[] anyBits = new Random(groups)
+                .longs(groups)
+                .mapToDouble(Double::longBitsToDouble)
+                .toArray();
+        Arrays.setAll(anyBits, group -> Double.isFinite(anyBits[group]) ? anyBits[group] : Double.NaN);
+        return new double[][] {
+            anyBits, IntStream.range(0, groups).asDoubleStream().toArray()
+        };
+    }
+
+    private static double[] read(Path path, String variable) throws Exception {
+        return switch (Format.of(path)) {
+            case NETCDF -> {
+                NetcdfFile file = NetcdfFile.open(path.toString());
+                double[] values = (double[])
+                        file.getRootGroup().findVariable(variable).read().get1DJavaArray(double.class);
+                file.close();
+                yield values;
+            }
+            case ZARR -> (double[]) Array.open(path.resolve(variable)).read().get1DJavaArray(double.class);
+            case CSV -> {
+                List<String> lines = Files.readAllLines(path);
+                int column = List.of(lines.getFirst().split(",")).indexOf(variable);
+                yield lines.stream()
+                        .skip(1)
+                        .mapToDouble(line -> Double.parseDouble(line.split(",")[column]))
+                        .toArray();
+            }
+        };
+    }
+}
