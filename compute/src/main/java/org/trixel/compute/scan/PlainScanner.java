@@ -8,13 +8,12 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.TileInput;
-import org.trixel.compute.cell.CellMatcher;
 import org.trixel.compute.eval.Program;
 import org.trixel.compute.match.Matcher;
+import org.trixel.compute.match.Matchers;
 import org.trixel.job.Job;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.join.Join;
-import org.trixel.job.join.Match;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.storage.piece.Patch;
 
@@ -64,8 +63,8 @@ public final class PlainScanner implements TileScanner {
 
     @Override
     public void scan(TileInput tile) {
-        Supplier<List<Matcher>> matchers = com.google.common.base.Suppliers.memoize(
-                () -> job.joins().stream().map(join -> matcherOf(join, tile)).toList());
+        Supplier<List<Matcher>> matchers = com.google.common.base.Suppliers.memoize(() ->
+                job.joins().stream().map(join -> Matchers.of(job, join, tile)).toList());
         for (Patch patch : scope.patchesOf(tile)) {
             Scope.checkInterrupt();
             Centres centres = Centres.of(patch);
@@ -82,13 +81,6 @@ public final class PlainScanner implements TileScanner {
                                         .toList()));
             }
         }
-    }
-
-    private Matcher matcherOf(Join join, TileInput tile) {
-        if (join.match() instanceof Match.Cell) {
-            return new CellMatcher(job, join, tile);
-        }
-        throw new UnsupportedOperationException("No matcher for " + join.match());
     }
 
     private void scan(Patch patch, Prepared prepared) {

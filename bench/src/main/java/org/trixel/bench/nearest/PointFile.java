@@ -1,0 +1,69 @@
+package org.trixel.bench.nearest;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.Packing;
+import org.trixel.model.cells.Positions;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.Values;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.time.Calendar;
+
+/** A granule whose one variable is each cell's own index. The file has all latitudes, longitudes and times, as longs. */
+record PointFile(String name, LongBuffer numbers) implements CellSource {
+    static final Schema SCHEMA = new Schema(
+            new Geometry.Swath(), Schema.Timing.INSTANTS, Calendar.STANDARD, List.of(new Variable("index", "", List.of())));
+
+    static PointFile read(Path file) throws IOException {
+        return new PointFile(file.getFileName().toString(), ByteBuffer.wrap(Files.readAllBytes(file)).asLongBuffer());
+    }
+
+    @Override
+    public Schema schema() {
+        return SCHEMA;
+    }
+
+    @Override
+    public List<Unit> units() {
+        return List.of(new Unit.Granule(name));
+    }
+
+    @Override
+    public int rows() {
+        return numbers.capacity() / 3;
+    }
+
+    @Override
+    public int columns() {
+        return 1;
+    }
+
+    @Override
+    public Values read(int unit, int layer, int firstRow, int rowCount) {
+        return new Values.Doubles(IntStream.range(firstRow, firstRow + rowCount).asDoubleStream().toArray(), Packing.NONE);
+    }
+
+    @Override
+    public Positions positions(int firstRow, int rowCount) {
+        return new Positions(
+                field(0, firstRow, rowCount).mapToInt(Math::toIntExact).toArray(),
+                field(1, firstRow, rowCount).mapToInt(Math::toIntExact).toArray(),
+                field(2, firstRow, rowCount).toArray());
+    }
+
+    private LongStream field(int field, int firstRow, int rowCount) {
+        return IntStream.range(firstRow, firstRow + rowCount).mapToLong(row -> numbers.get(field * rows() + row));
+    }
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,136 @@
+package org.trixel.compute.match;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.trixel.compute.match.reduce.RunReducer;
+import org.trixel.compute.match.reduce.Totals;
+import org.trixel.compute.match.search.Queries;
+import org.trixel.compute.match.search.Timeline;
+import org.trixel.compute.wire.WireReader;
+import org.trixel.compute.wire.WireWriter;
+import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.time.TimeRange;
+import org.trixel.storage.piece.Layer;
+import org.trixel.storage.piece.Patch;
+
+/**
+ * Serves a {@code trixel} match whose trixels are larger than a tile. Each tile in the trixel reduces its own cells,
+ * exactly, for each distinct time; a driving tile then needs only those summaries.
+ *
+ * <p>A summary is the number of its times; for each, ascending, the step from the time before it (at first from 0) and
+ * its bounds' start and end relative to it; and then each time's {@link Totals}.
+ */
+public final class TrixelSummary implements Matcher {
+    private final Timeline timeline;
+    private final Totals byTime;
+    private final RunReducer reducer;
+
+    TrixelSummary(Join join, List<byte[]> summaries) {
+        List<WireReader> readers = summaries.stream().map(WireReader::new).toList();
+        List<List<Unit.Step>> steps = readers.stream().map(TrixelSummary::readSteps).toList();
+        timeline = new Timeline(join.eligibility(), steps.stream().flatMap(List::stream).toList());
+        byTime = totals(join, timeline.size());
+        for (int summary = 0; summary < readers.size(); summary++) {
+            WireReader in = readers.get(summary);
+            steps.get(summary).forEach(step -> byTime.merge(timeline.numberOf(step.time()), in));
+            in.require(in.isAtEnd());
+        }
+        reducer = new RunReducer(byTime, timeline.size());
+    }
+
+    /** Summarises the patches of the join's dataset that one tile owns. */
+    public static byte[] of(Join join, List<Patch> owned) {
+        Set<Unit.Step> steps = new HashSet<>();
+        owned.forEach(patch -> addSteps(patch, steps));
+        Timeline timeline = new Timeline(join.eligibility(), steps);
+        Totals totals = totals(join, timeline.size());
+        owned.forEach(patch -> addValues(patch, join.layers(), timeline, totals));
+        WireWriter out = new WireWriter();
+        writeSteps(timeline, out);
+        for (int number = 0; number < timeline.size(); number++) {
+            totals.write(number, out);
+        }
+        return out.toBytes();
+    }
+
+    @Override
+    public Partners partnersOf(Patch driver) {
+        return (step, cells, count, values) -> {
+            long[] times = Queries.times(driver, step, cells, count);
+            Totals totals = byTime.alike(count);
+            int unmatched = 0;
+            int first = 0;
+            for (int i = 0; i < count; i++) {
+                if (i == 0 || times[i] != times[first]) {
+                    first = i;
+                    for (Timeline.Span span : timeline.eligible(times[i])) {
+                        reducer.addTo(totals, i, span.from(), span.to());
+                    }
+                }
+                unmatched += totals.finish(first, values, i) ? 0 : 1;
+            }
+            return unmatched;
+        };
+    }
+
+    private static Totals totals(Join join, int times) {
+        return new Totals(((Match.InTrixel) join.match()).reduce(), join.layers().length, times);
+    }
+
+    private static void addSteps(Patch patch, Set<Unit.Step> steps) {
+        for (int step = 0; step < patch.stepCount(); step++) {
+            if (patch.unit(step) instanceof Unit.Step ofGrid) {
+                steps.add(ofGrid);
+            } else {
+                for (int cell = 0; cell < patch.cellCount(); cell++) {
+                    steps.add(Unit.Step.at(patch.time(step, cell)));
+                }
+            }
+        }
+    }
+
+    private static void addValues(Patch patch, int[] layers, Timeline timeline, Totals totals) {
+        List<Layer> stored = Arrays.stream(layers).mapToObj(patch::layer).toList();
+        double[][] values = new double[layers.length][Patch.MAX_CELLS];
+        for (int step = 0; step < patch.stepCount(); step++) {
+            for (int layer = 0; layer < layers.length; layer++) {
+                stored.get(layer).decode(step, values[layer]);
+            }
+            if (patch.unit(step) instanceof Unit.Step(long time, _)) {
+                totals.add(timeline.numberOf(time), values, 0, patch.cellCount());
+            } else {
+                for (int cell = 0; cell < patch.cellCount(); cell++) {
+                    totals.add(timeline.numberOf(patch.time(step, cell)), values, cell, cell + 1);
+                }
+            }
+        }
+    }
+
+    private static void writeSteps(Timeline timeline, WireWriter out) {
+        out.writeUnsigned(timeline.size());
+        for (int number = 0; number < timeline.size(); number++) {
+            long time = timeline.time(number);
+            out.writeSigned(time - (number == 0 ? 0 : timeline.time(number - 1)));
+            out.writeSigned(timeline.bounds(number).start() - time);
+            out.writeSigned(timeline.bounds(number).end() - time);
+        }
+    }
+
+    private static List<Unit.Step> readSteps(WireReader in) {
+        List<Unit.Step> steps = new ArrayList<>();
+        long time = 0;
+        for (int left = in.readLength(); left > 0; left--) {
+            time += in.readSigned();
+            long start = time + in.readSigned();
+            long end = time + in.readSigned();
+            in.require(start <= end);
+            steps.add(new Unit.Step(time, new TimeRange(start, end)));
+        }
+        return steps;
+    }
+}

@@ -1,0 +1,47 @@
+package org.trixel.compute.match.grid;
+
+import com.google.common.primitives.ImmutableLongArray;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.trixel.compute.match.search.KeyIndex;
+import org.trixel.compute.match.search.Orders;
+import org.trixel.compute.match.search.Queries;
+import org.trixel.compute.match.search.Runs;
+
+/**
+ * Where in a grid the partners of some driving cells lie, whatever the time. Driving cells that have the same partners
+ * may share a <i>target</i>.
+ *
+ * @param targets for each driving cell, its target
+ * @param identity equal for neighbourhoods whose targets have the same partners, which then share their totals
+ * @param runsIn the targets' partners among a stack's cells
+ */
+record Neighbourhood(int[] targets, int targetCount, Object identity, Function<Stack, Runs> runsIn) {
+
+    /** Every driving cell is a target of its own. */
+    static Neighbourhood ofEach(Queries queries, Function<Stack, Runs> runsIn) {
+        return new Neighbourhood(Orders.identity(queries.count()), queries.count(), new Object(), runsIn);
+    }
+
+    /** A driving cell's partners are the cells with its key. */
+    static Neighbourhood ofKeys(long[] keys, Function<Stack, KeyIndex> indexOf) {
+        long[] distinct = new long[keys.length];
+        int[] targets = new int[keys.length];
+        int count = 0;
+        for (int query : Orders.sortedBy(keys)) {
+            if (count == 0 || distinct[count - 1] != keys[query]) {
+                distinct[count++] = keys[query];
+            }
+            targets[query] = count - 1;
+        }
+        ImmutableLongArray wanted = ImmutableLongArray.copyOf(Arrays.copyOf(distinct, count));
+        return new Neighbourhood(targets, count, wanted, stack -> {
+            KeyIndex index = indexOf.apply(stack);
+            Runs runs = new Runs(index.order());
+            for (int target = 0; target < wanted.length(); target++) {
+                index.find(wanted.get(target), 0, 0, target, runs);
+            }
+            return runs;
+        });
+    }
+}

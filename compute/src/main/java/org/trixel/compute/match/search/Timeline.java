@@ -1,0 +1,103 @@
+package org.trixel.compute.match.search;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.trixel.job.join.Eligibility;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.time.TimeRange;
+
+/** Distinct times in order, each with its bounds, and which of them are eligible for a driving time. */
+public final class Timeline {
+    private final Eligibility eligibility;
+    private final long[] times;
+    private final TimeRange[] bounds;
+
+    /** Bounds may overlap or nest. These two never fall, so they can be searched: over the times up to each, and on. */
+    private final long[] greatestEnds;
+
+    private final long[] leastStarts;
+
+    /** Times by their numbers; the end is excluded. */
+    public record Span(int from, int to) {}
+
+    /** Takes steps in any order, repeated or not. */
+    public Timeline(Eligibility eligibility, Collection<Unit.Step> steps) {
+        this.eligibility = eligibility;
+        SortedMap<Long, TimeRange> distinct = new TreeMap<>();
+        steps.forEach(step -> distinct.put(step.time(), step.bounds()));
+        times = distinct.keySet().stream().mapToLong(Long::longValue).toArray();
+        bounds = distinct.values().toArray(TimeRange[]::new);
+        greatestEnds = new long[times.length];
+        leastStarts = new long[times.length];
+        for (int up = 0, down = times.length - 1; down >= 0; up++, down--) {
+            greatestEnds[up] = Math.max(bounds[up].end(), up == 0 ? Long.MIN_VALUE : greatestEnds[up - 1]);
+            leastStarts[down] = Math.min(bounds[down].start(), up == 0 ? Long.MAX_VALUE : leastStarts[down + 1]);
+        }
+    }
+
+    public int size() {
+        return times.length;
+    }
+
+    public long time(int number) {
+        return times[number];
+    }
+
+    public TimeRange bounds(int number) {
+        return bounds[number];
+    }
+
+    /** Of a time that is on the line. */
+    public int numberOf(long time) {
+        return Arrays.binarySearch(times, time);
+    }
+
+    /** Ascending, and none of them empty. */
+    public List<Span> eligible(long drivingTime) {
+        return switch (eligibility) {
+            case Eligibility.Always _ -> span(0, times.length);
+            case Eligibility.Within within ->
+                span(first(times, within.earliest(drivingTime)), first(times, within.latest(drivingTime) + 1));
+            case Eligibility.Bounds _ -> holding(drivingTime);
+        };
+    }
+
+    /** The closest eligible time alone, if there is one; of two, the earlier. */
+    public List<Span> closest(long drivingTime) {
+        int after = first(times, drivingTime);
+        int best = -1;
+        for (Span span : eligible(drivingTime)) {
+            for (int side = after - 1; side <= after; side++) {
+                int number = Math.clamp(side, span.from, span.to - 1);
+                if (best < 0 || Math.abs(times[number] - drivingTime) < Math.abs(times[best] - drivingTime)) {
+                    best = number;
+                }
+            }
+        }
+        return best < 0 ? List.of() : span(best, best + 1);
+    }
+
+    private List<Span> holding(long time) {
+        List<Span> spans = new ArrayList<>();
+        int end = first(leastStarts, time + 1);
+        for (int number = first(greatestEnds, time + 1); number < end; number++) {
+            if (bounds[number].contains(time)) {
+                boolean continues = !spans.isEmpty() && spans.getLast().to == number;
+                spans.add(new Span(continues ? spans.removeLast().from : number, number + 1));
+            }
+        }
+        return spans;
+    }
+
+    private static List<Span> span(int from, int to) {
+        return from < to ? List.of(new Span(from, to)) : List.of();
+    }
+
+    private static int first(long[] ascending, long atLeast) {
+        return Orders.firstAtLeast(ascending, 0, ascending.length, atLeast);
+    }
+}

@@ -1,0 +1,72 @@
+package org.trixel.compute.match.search;
+
+import org.trixel.job.join.Eligibility;
+
+/** What searches of a {@link PointTree} share: the query in hand, and the chords that leave no doubt about it. */
+abstract sealed class TreeSearch permits NearestSearch, RadiusSearch {
+    final Queries queries;
+    final long radiusMillimetres;
+    private final double[] vectors;
+    private final long[] times;
+    private final Eligibility.Within within;
+
+    PointTree tree;
+    int query;
+    double x;
+    double y;
+    double z;
+    long time;
+    long earliest;
+    long latest;
+
+    /** A cell whose squared chord is less than this is surely nearer than the limit, in whole millimetres. */
+    double surelyNearer;
+
+    /** And one whose squared chord is greater than this is surely farther. */
+    double surelyFarther;
+
+    TreeSearch(Queries queries, long[] times, Eligibility.Within within, long radiusMillimetres) {
+        this.queries = queries;
+        this.vectors = queries.vectors();
+        this.times = times;
+        this.within = within;
+        this.radiusMillimetres = radiusMillimetres;
+    }
+
+    final void begin(PointTree tree, int query) {
+        this.tree = tree;
+        this.query = query;
+        x = vectors[3 * query];
+        y = vectors[3 * query + 1];
+        z = vectors[3 * query + 2];
+        time = times[query];
+        earliest = within.earliest(time);
+        latest = within.latest(time);
+    }
+
+    final void setLimit(double chord) {
+        double below = chord - PointTree.CHORD_DOUBT;
+        double above = chord + PointTree.CHORD_DOUBT;
+        surelyNearer = below * Math.abs(below);
+        surelyFarther = above * above;
+    }
+
+    final boolean repeatsPrevious(int query) {
+        return query > 0 && queries.isSamePlace(query, query - 1) && times[query] == times[query - 1];
+    }
+
+    final boolean isEligible(int place) {
+        return tree.time(place) >= earliest && tree.time(place) <= latest;
+    }
+
+    /** The least squared chord to a node, or infinity if none of its times is eligible. */
+    final double gapTo(int node) {
+        return tree.latest(node) < earliest || tree.earliest(node) > latest
+                ? Double.POSITIVE_INFINITY
+                : tree.leastChordSquared(node, x, y, z);
+    }
+
+    final long millimetresTo(Candidate candidate) {
+        return candidate.millimetresFrom(queries.latitude(query), queries.longitude(query));
+    }
+}
