@@ -50,7 +50,7 @@ final class Download {
         return FetchRequest.newBuilder()
                 .setJob(job)
                 .addAllDoneChunks(doneChunks)
-                .setTimeoutMillis(timeout.toMillis())
+                .setTimeoutMillis(timeout.toMillis()).setCatalogTimeoutMillis(Nodes.millisForTry(patience))
                 .build();
     }
 

@@ -1,21 +1,94 @@
 package org.trixel.node;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.RatisCatalog;
+import org.trixel.catalog.placement.CopyRule;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.node.job.KeptChunks;
+import org.trixel.node.net.GrpcNetwork;
+import org.trixel.node.net.GrpcServer;
+import org.trixel.node.net.Routes;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.storage.disk.DiskPieceStore;
+import org.trixel.storage.disk.PieceStore;
 
-/** One running node. */
+/** One running node: its port, its disk and its part in the catalog. Every node is the same. */
 public final class Node implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final String CARRIERS = "jdk.virtualThreadScheduler.parallelism";
+    /** A virtual thread keeps its carrier during a disk read or sync. With one core, that must not hold up pings. */
+    private static final int FEWEST_CARRIERS = 16;
+
+    private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+    private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+
     private Node() {}
 
     /** Returns once the node listens; it joins the catalog in the background. */
     public static Node start(NodeConfig config) throws IOException {
-        throw new TrixelException(ErrorCode.INTERNAL, "The node is not assembled yet.");
+        CopyRule rule = CopyRule.of(config.federation());
+        if (!rule.isFullSize() && !config.allowSmall()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "This federation would survive only %s. Give it three sites of five nodes, or set 'allow_small: true'.",
+                    rule.description());
+        }
+        System.getProperties().putIfAbsent(CARRIERS, String.valueOf(Math.max(FEWEST_CARRIERS, Runtime.getRuntime().availableProcessors())));
+        Node node = new Node();
+        try {
+            node.assemble(config);
+            return node;
+        } catch (IOException | RuntimeException e) {
+            node.close();
+            throw e;
+        }
     }
 
-    /** Blocks until the node has stopped. */
-    public void awaitStop() {}
+    private synchronized void assemble(NodeConfig config) throws IOException {
+        Federation federation = config.federation();
+        Member self = config.self();
+        Path dir = Files.createDirectories(config.dir());
+        Routes routes = new Routes();
+        PieceStore store = own(DiskPieceStore.open(dir.resolve("pieces")));
+        GrpcNetwork network = own(new GrpcNetwork(federation, self, config.credentials(), routes));
+        Catalog catalog = own(RatisCatalog.start(
+                federation, self, dir.resolve("catalog"), config.credentials(), config.listen(), network::channel, stopped::completeExceptionally));
+        own(new Services(network, federation, config.limits(), catalog, store, new KeptChunks(dir.resolve("results")), routes));
+        own(new GrpcServer(config.listen(), self, federation, config.credentials(), config.tokenSha256(), routes, catalog.service()));
+        LOG.info("Node {} of {} listens on {}:{}", self, self.site(), config.listen(), self.port());
+    }
 
+    private <T extends AutoCloseable> T own(T part) {
+        parts.push(part);
+        return part;
+    }
+
+    /** Blocks until the node is closed, or throws the reason why it cannot go on. */
+    public void awaitStop() {
+        Waits.join(stopped);
+    }
+
+    /** Needed only to free ports and files: a node may be killed at any moment. */
     @Override
-    public void close() {}
+    public synchronized void close() {
+        while (!parts.isEmpty()) {
+            try {
+                parts.pop().close();
+            } catch (Exception e) {
+                LOG.warn("A part of the node did not close", e);
+            }
+        }
+        stopped.complete(true);
+    }
 }

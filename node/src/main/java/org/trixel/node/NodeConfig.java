@@ -8,6 +8,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.trixel.node.job.Limits;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;

@@ -1,0 +1,124 @@
+package org.trixel.node;
+
+import java.time.Duration;
+import java.util.UUID;
+import org.trixel.catalog.Catalog;
+import org.trixel.model.federation.Federation;
+import org.trixel.node.data.Datasets;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.node.data.RimExchange;
+import org.trixel.node.ingest.Replicator;
+import org.trixel.node.ingest.SiteRelay;
+import org.trixel.node.job.Admission;
+import org.trixel.node.job.Coordinator;
+import org.trixel.node.job.KeptChunks;
+import org.trixel.node.job.Merger;
+import org.trixel.node.net.Network;
+import org.trixel.node.net.Routes;
+import org.trixel.node.plan.Plans;
+import org.trixel.node.repair.Caretaker;
+import org.trixel.node.repair.Census;
+import org.trixel.node.repair.Refill;
+import org.trixel.node.repair.Widening;
+import org.trixel.node.scan.Scanner;
+import org.trixel.node.scan.Summaries;
+import org.trixel.node.work.Cpu;
+import org.trixel.node.work.MemoryBudget;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Committed;
+import org.trixel.protocol.v1.DatasetList;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Pong;
+import org.trixel.storage.disk.PieceStore;
+
+/** Puts a node's parts together, and routes each call to its part. The network, catalog and disk are handed in. */
+final class Services implements AutoCloseable {
+    /** Of the heap, what chunks being merged may hold. */
+    private static final int MERGE_SHARE = 4;
+
+    private final Network network;
+    private final Federation federation;
+    private final Catalog catalog;
+    private final Routes routes;
+    private final Cpu cpu = new Cpu(Runtime.getRuntime().availableProcessors());
+    private final LocalPieces pieces;
+    private final Datasets datasets;
+    private final RimExchange rims;
+    private final Caretaker caretaker;
+
+    Services(Network network, Federation federation, Limits limits, Catalog catalog, PieceStore store, KeptChunks kept, Routes routes) {
+        this.network = network;
+        this.federation = federation;
+        this.catalog = catalog;
+        this.routes = routes;
+        pieces = new LocalPieces(store);
+        datasets = new Datasets(catalog);
+        rims = new RimExchange(network, catalog.view(), datasets, pieces, cpu);
+        Refill refill = new Refill(network, catalog.view(), pieces, rims, cpu);
+        caretaker = new Caretaker(network.self(), federation.tiling(), catalog, pieces, refill);
+
+        routeUpkeep(refill);
+        routeDatasets();
+        routeIngests();
+        routeJobs(limits, kept);
+    }
+
+    private void routeUpkeep(Refill refill) {
+        Census census = new Census(network, federation, catalog, caretaker, pieces);
+        routes.unary(ClientsGrpc.getPingMethod(), _ -> Pong.newBuilder().setReady(catalog.isReady()).build());
+        routes.unary(ClientsGrpc.getStatusMethod(), _ -> census.status());
+        routes.unary(PeersGrpc.getHealthMethod(), census::health);
+        routes.stream(PeersGrpc.getCopyMethod(), (_, request, replies) -> refill.serve(request, replies));
+    }
+
+    private void routeDatasets() {
+        Widening widening = new Widening(network, federation, catalog, datasets, caretaker);
+        routes.unary(ClientsGrpc.getCreateDatasetMethod(), request -> {
+            catalog.create(UUID.fromString(request.getId()), DatasetWire.decode(request.getDataset()), Duration.ofMillis(request.getTimeoutMillis()));
+            return Empty.getDefaultInstance();
+        });
+        routes.unary(ClientsGrpc.getDescribeDatasetsMethod(), request -> DatasetList.newBuilder()
+                .addAllDatasets(datasets.describe(request.getDataset(), Duration.ofMillis(request.getTimeoutMillis())))
+                .setTileLevel(federation.tiling().level())
+                .setBucketMillis(federation.tiling().bucketMillis())
+                .build());
+        routes.stream(ClientsGrpc.getAlterDatasetMethod(), (_, request, replies) -> widening.widen(request, replies));
+        routes.unary(PeersGrpc.getBackfillMethod(), widening::backfill);
+    }
+
+    private void routeIngests() {
+        SiteRelay relay = new SiteRelay(network, federation, catalog, pieces);
+        routes.unary(ClientsGrpc.getReplicateMethod(), new Replicator(network, federation, catalog.view(), cpu)::replicate);
+        routes.unary(PeersGrpc.getRelayMethod(), relay::relay);
+        routes.unary(PeersGrpc.getStoreMethod(), relay::store);
+        routes.unary(ClientsGrpc.getCommitMethod(), request -> committed(catalog.commit(request.getManifest(), Duration.ofMillis(request.getTimeoutMillis()))));
+        routes.unary(ClientsGrpc.getDeleteMethod(), request -> committed(catalog.delete(request, Duration.ofMillis(request.getTimeoutMillis()))));
+    }
+
+    private void routeJobs(Limits limits, KeptChunks kept) {
+        Plans plans = new Plans(catalog, datasets, federation.tiling());
+        Admission admission = new Admission(network, catalog, plans, limits);
+        Coordinator coordinator = new Coordinator(network, federation, admission, limits);
+        MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory() / MERGE_SHARE);
+        Summaries summaries = new Summaries(network, catalog.view(), plans, pieces, cpu);
+        routes.unary(ClientsGrpc.getExplainMethod(), admission::explain);
+        routes.unary(ClientsGrpc.getSubmitMethod(), coordinator::submit);
+        routes.stream(ClientsGrpc.getFetchMethod(), (_, request, replies) -> coordinator.fetch(request, replies));
+        routes.stream(PeersGrpc.getMergeMethod(), new Merger(network, catalog.view(), plans, kept, cpu, memory)::merge);
+        routes.stream(PeersGrpc.getScanMethod(), new Scanner(network, catalog.view(), plans, pieces, rims, summaries, cpu)::scan);
+        routes.stream(PeersGrpc.getExtractMethod(), rims::extract);
+        routes.stream(PeersGrpc.getSummariseMethod(), summaries::summarise);
+    }
+
+    private static Committed committed(long version) {
+        return Committed.newBuilder().setVersion(version).build();
+    }
+
+    @Override
+    public void close() {
+        caretaker.close();
+        cpu.close();
+    }
+}

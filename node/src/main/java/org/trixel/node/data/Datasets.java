@@ -1,0 +1,59 @@
+package org.trixel.node.data;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.CatalogView;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.DatasetDescription;
+
+/** Looks up datasets in a catalog view that may be behind. */
+public final class Datasets {
+    private final Catalog catalog;
+
+    public Datasets(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    /** Says "none" only after catching up. A dataset's schema never changes, but its halo may be out of date. */
+    public Optional<Dataset> find(String name, Duration timeout) {
+        return catalog.view().dataset(name).or(() -> {
+            catalog.sync(timeout);
+            return catalog.view().dataset(name);
+        });
+    }
+
+    public Dataset require(String name, Duration timeout) {
+        return find(name, timeout).orElseThrow(() -> {
+            String names = catalog.view().datasets().stream().map(Dataset::name).collect(Collectors.joining(", "));
+            return new TrixelException(
+                    ErrorCode.UNKNOWN_DATASET,
+                    "There is no dataset '%s'. Create it with 'trixel dataset create'. %s",
+                    name, names.isEmpty() ? "The federation has none yet." : "The federation has: " + names + ".");
+        });
+    }
+
+    /** As of now: with all that was acknowledged before this call. */
+    public List<DatasetDescription> describe(String nameOrEmpty, Duration timeout) {
+        catalog.sync(timeout);
+        List<Dataset> datasets = nameOrEmpty.isEmpty() ? catalog.view().datasets() : List.of(require(nameOrEmpty, timeout));
+        return datasets.stream().map(this::describe).toList();
+    }
+
+    private DatasetDescription describe(Dataset dataset) {
+        CatalogView.Summary summary = catalog.view().summary(dataset.name());
+        DatasetDescription.Builder description = DatasetDescription.newBuilder()
+                .setDataset(DatasetWire.encode(dataset))
+                .setUnits(summary.units())
+                .setCells(summary.cells())
+                .setBytes(summary.bytes());
+        summary.times().ifPresent(times -> description.setTimes(ModelWire.encode(times)));
+        return description.build();
+    }
+}

@@ -1,0 +1,80 @@
+package org.trixel.node.data;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.storage.disk.PieceStore;
+import org.trixel.storage.piece.Piece;
+import org.trixel.storage.piece.PieceBytes;
+
+/** This node's pieces. One that is absent or damaged fails whoever needs it: it never reads as empty. */
+public final class LocalPieces {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalPieces.class);
+
+    private final PieceStore store;
+    private final List<Runnable> lossListeners = new CopyOnWriteArrayList<>();
+
+    public LocalPieces(PieceStore store) {
+        this.store = store;
+    }
+
+    /** Calls back when a piece was found damaged, and is now absent. */
+    public void onLoss(Runnable listener) {
+        lossListeners.add(listener);
+    }
+
+    public boolean has(PieceKey key) {
+        return store.has(key);
+    }
+
+    /** Returns once the pieces would survive a power loss. */
+    public void put(Map<PieceKey, byte[]> pieces) {
+        if (!pieces.isEmpty()) {
+            store.put(pieces);
+        }
+    }
+
+    /** Verifies the header. Whoever meets damage further in must call {@link #readIntact}, so that it is repaired. */
+    public Piece open(PieceKey key) {
+        try {
+            return Piece.open(store.open(key).orElseThrow(() -> new TrixelException(ErrorCode.DATA_UNAVAILABLE, "This node lacks %s.", key)));
+        } catch (TrixelException e) {
+            discardIfDamaged(key, e);
+            throw e;
+        }
+    }
+
+    /** The whole piece, if it is here and passes every check. A damaged one is discarded. */
+    public Optional<byte[]> readIntact(PieceKey key) {
+        try {
+            Optional<byte[]> bytes = store.open(key).map(PieceBytes::readAll);
+            bytes.ifPresent(Piece::verify);
+            return bytes;
+        } catch (TrixelException e) {
+            if (!discardIfDamaged(key, e)) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    public long bytesStored() {
+        return store.bytesStored();
+    }
+
+    private boolean discardIfDamaged(PieceKey key, TrixelException failure) {
+        if (failure.code() != ErrorCode.CORRUPT_DATA || Thread.currentThread().isInterrupted()) {
+            return false;
+        }
+        LOG.warn("Discarding {}, to copy it again: {}", key, failure.getMessage());
+        store.discard(key);
+        lossListeners.forEach(Runnable::run);
+        return true;
+    }
+}

@@ -1,0 +1,129 @@
+package org.trixel.node.data;
+
+import com.google.protobuf.UnsafeByteOperations;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.trixel.catalog.CatalogView;
+import org.trixel.catalog.StoredBatch;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.net.Meter;
+import org.trixel.node.net.Network;
+import org.trixel.node.net.Scatter;
+import org.trixel.node.net.TileReplicas;
+import org.trixel.node.work.Cpu;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.v1.Answer;
+import org.trixel.protocol.v1.ExtractRequest;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.storage.cut.Rims;
+import org.trixel.storage.piece.Piece;
+import org.trixel.storage.piece.PieceBytes;
+
+/**
+ * Gathers the halo cells that a batch was not cut with, from the tiles that own them. A job with {@code halo:
+ * exchange} uses the rim once; a widening stores it.
+ */
+public final class RimExchange {
+    /** A rim is held in memory, and several are gathered at once. */
+    private static final long LARGEST_RIM_BYTES = 64L << 20;
+    private static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
+
+    private final Network network;
+    private final CatalogView catalog;
+    private final Datasets datasets;
+    private final LocalPieces pieces;
+    private final Cpu cpu;
+
+    private record Source(StoredBatch batch, Tile tile) {}
+
+    public RimExchange(Network network, CatalogView catalog, Datasets datasets, LocalPieces pieces, Cpu cpu) {
+        this.network = network;
+        this.catalog = catalog;
+        this.datasets = datasets;
+        this.pieces = pieces;
+        this.cpu = cpu;
+    }
+
+    /** The batch's other tiles that may own cells within the halo of a target. With none, its rim is empty. */
+    public static Stream<Tile> sources(Dataset dataset, StoredBatch batch, Tile target, Halo halo) {
+        return batch.footprint().stream()
+                .filter(tile -> !tile.equals(target) && Rims.mayContribute(dataset, tile, target, halo));
+    }
+
+    /** Returns each batch's rim in parts, or fails with {@link ErrorCode#DATA_UNAVAILABLE}. */
+    public Map<BatchId, List<byte[]>> gather(Dataset dataset, List<StoredBatch> batches, Tile target, Halo halo, Meter meter) {
+        List<Source> sources = batches.stream()
+                .flatMap(batch -> sources(dataset, batch, target, halo).map(tile -> new Source(batch, tile)))
+                .toList();
+        ExtractRequest template = ExtractRequest.newBuilder()
+                .setDataset(dataset.name())
+                .setTarget(ModelWire.encode(target))
+                .setHalo(ModelWire.encode(halo))
+                .build();
+        Map<BatchId, List<byte[]>> rims = new HashMap<>();
+        AtomicLong bytes = new AtomicLong();
+        Scatter.Task<Source> task = (node, items, answers) -> meter.ask(node, PeersGrpc.getExtractMethod(), request(template, items), frame -> {
+            Answer answer = frame.getHalo();
+            answers.accept(answer.getItemsList(), () -> {
+                checkSize(bytes.addAndGet(answer.getContent().size()), dataset, halo);
+                if (!answer.getContent().isEmpty()) {
+                    rims.computeIfAbsent(items.get(answer.getItems(0)).batch().id(), _ -> new ArrayList<>()).add(answer.getContent().toByteArray());
+                }
+            });
+        });
+        TileReplicas<Source> replicas = new TileReplicas<>(catalog, Source::tile, source -> List.of(source.batch()));
+        List<Source> lacking = new Scatter<>(network, replicas, task, new Patience(Duration.ZERO), meter::countRetry).run(sources);
+        if (!lacking.isEmpty()) {
+            throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "No node has %s, for the halo of %s.", lacking.getFirst().tile(), target);
+        }
+        return rims;
+    }
+
+    private static ExtractRequest request(ExtractRequest template, List<Source> sources) {
+        ExtractRequest.Builder request = template.toBuilder();
+        sources.forEach(source -> request.addSources(ModelWire.encode(new PieceKey(source.batch().id(), source.tile()))));
+        return request.build();
+    }
+
+    private static void checkSize(long bytes, Dataset dataset, Halo halo) {
+        if (bytes > LARGEST_RIM_BYTES) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "Looking %s into '%s' would fetch over %d MiB for a single tile. Reduce the join's reach.",
+                    halo, dataset.name(), LARGEST_RIM_BYTES >> 20);
+        }
+    }
+
+    /** Answers for each source piece that this node has intact; with no content if none of its cells are in reach. */
+    public void extract(Member caller, ExtractRequest request, Consumer<JobFrame> replies) {
+        Consumer<JobFrame.Builder> out = new Meter(network).replyingTo(caller, replies);
+        Dataset dataset = datasets.require(request.getDataset(), CATALOG_WAIT);
+        Tile target = ModelWire.decode(request.getTarget());
+        Halo halo = ModelWire.decode(request.getHalo());
+        Cpu.Share share = Cpu.Share.background();
+        for (int item = 0; item < request.getSourcesCount(); item++) {
+            PieceKey key = ModelWire.decode(request.getSources(item));
+            Optional<byte[]> rim = cpu.compute(share, () -> pieces.readIntact(key)
+                    .map(source -> Rims.extract(Piece.open(PieceBytes.of(source)), dataset, target, halo).orElse(new byte[0])));
+            if (rim.isPresent()) {
+                out.accept(JobFrame.newBuilder().setHalo(Answer.newBuilder().addItems(item).setContent(UnsafeByteOperations.unsafeWrap(rim.get()))));
+            }
+        }
+    }
+}

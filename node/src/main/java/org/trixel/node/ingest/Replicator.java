@@ -1,0 +1,136 @@
+package org.trixel.node.ingest;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.CatalogView;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.net.Network;
+import org.trixel.node.work.Cpu;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.Parcel;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Receipts;
+import org.trixel.protocol.v1.RelayRequest;
+import org.trixel.protocol.v1.ReplicateRequest;
+import org.trixel.protocol.v1.TilePiece;
+import org.trixel.storage.piece.Piece;
+
+/**
+ * Takes a parcel from a client, and has it copied until the copy rule holds for every piece. Each site gets the bytes
+ * once, through a {@link SiteRelay}. If a site fails, the others are asked for a third copy.
+ */
+public final class Replicator {
+    private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
+    /** What the copy rule can ask of one site. */
+    private static final int MOST_COPIES_AT_A_SITE = 3;
+    private static final Duration PAUSE = Duration.ofMillis(500);
+
+    private final Network network;
+    private final Federation federation;
+    private final CatalogView catalog;
+    private final Cpu cpu;
+    private final AtomicInteger relayTurn = new AtomicInteger();
+
+    public Replicator(Network network, Federation federation, CatalogView catalog, Cpu cpu) {
+        this.network = network;
+        this.federation = federation;
+        this.catalog = catalog;
+        this.cpu = cpu;
+    }
+
+    public Receipts replicate(ReplicateRequest request) {
+        Parcel parcel = request.getParcel();
+        cpu.run(Cpu.Share.background(), () -> parcel.getPiecesList().forEach(piece -> Piece.verify(piece.getPiece().toByteArray())));
+        Patience patience = new Patience(Duration.ofMillis(request.getTimeoutMillis()));
+        Copies copies = new Copies(federation);
+        List<TilePiece> lacking = parcel.getPiecesList();
+        for (int round = 0; ; round++) {
+            List<TilePiece> pieces = lacking;
+            Set<String> failing = round == 0 ? silentSites() : Set.copyOf(federation.sites());
+            int turn = relayTurn.incrementAndGet();
+            Crew.forEach(federation.sites(), site -> relay(site, turn, request(parcel, pieces, site, failing, copies), copies));
+            lacking = pieces.stream().filter(piece -> !catalog.copyRule().isMet(copies.of(tileOf(piece)))).toList();
+            if (lacking.isEmpty()) {
+                return copies.receipts();
+            }
+            if (round > 0 && patience.isOver()) {
+                throw tooFew(copies.of(tileOf(lacking.getFirst())));
+            }
+            Waits.sleep(round == 0 ? Duration.ZERO : PAUSE);
+        }
+    }
+
+    private Set<String> silentSites() {
+        return federation.sites().stream()
+                .filter(site -> federation.membersAt(site).stream().allMatch(network::isSuspect))
+                .collect(Collectors.toSet());
+    }
+
+    private RelayRequest request(Parcel parcel, List<TilePiece> pieces, String site, Set<String> failing, Copies copies) {
+        RelayRequest.Builder request = RelayRequest.newBuilder();
+        request.getParcelBuilder().setBatch(parcel.getBatch());
+        for (TilePiece piece : pieces) {
+            int wanted = wantedAt(site, tileOf(piece), failing);
+            if (copies.of(tileOf(piece)).stream().filter(node -> node.site().equals(site)).count() < wanted) {
+                request.addCopies(wanted).getParcelBuilder().addPieces(piece);
+            }
+        }
+        return request.build();
+    }
+
+    private int wantedAt(String site, Tile tile, Set<String> failing) {
+        int nodes = federation.membersAt(site).size();
+        if (tile.isTimeless()) {
+            // Any tile may be joined with it.
+            return nodes;
+        }
+        List<Member> holders = catalog.tileMap().holders(tile);
+        return holders.stream().anyMatch(holder -> failing.contains(holder.site()))
+                ? Math.min(nodes, MOST_COPIES_AT_A_SITE)
+                : (int) holders.stream().filter(holder -> holder.site().equals(site)).count();
+    }
+
+    private void relay(String site, int turn, RelayRequest request, Copies copies) {
+        if (request.getCopiesCount() == 0) {
+            return;
+        }
+        List<Member> relays = new ArrayList<>(site.equals(network.self().site()) ? List.of(network.self()) : federation.membersAt(site));
+        Collections.rotate(relays, turn);
+        for (Member relay : relays) {
+            try {
+                if (!network.isSuspect(relay)) {
+                    network.call(relay, PeersGrpc.getRelayMethod(), request).getReceiptsList().forEach(copies::add);
+                    return;
+                }
+            } catch (TrixelException e) {
+                LOG.info("Node {} did not relay a parcel: {}", relay, e.getMessage());
+            }
+        }
+    }
+
+    private TrixelException tooFew(Set<Member> copies) {
+        return new TrixelException(
+                ErrorCode.TOO_FEW_COPIES,
+                "Only the nodes %s could store some of the cells, too few to survive %s. Nothing was ingested. See"
+                        + " 'trixel status', bring nodes back or free their disks, and repeat the ingest.",
+                copies, catalog.copyRule().description());
+    }
+
+    private static Tile tileOf(TilePiece piece) {
+        return ModelWire.decode(piece.getTile());
+    }
+}

@@ -1,0 +1,91 @@
+package org.trixel.node.ingest;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.Catalog;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.node.net.Network;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.v1.Parcel;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Receipt;
+import org.trixel.protocol.v1.Receipts;
+import org.trixel.protocol.v1.RelayRequest;
+import org.trixel.protocol.v1.TilePiece;
+
+/** Spreads a parcel within this node's site: to each piece's holders, and to stand-ins for those that fail. */
+public final class SiteRelay {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteRelay.class);
+
+    private final Network network;
+    private final Federation federation;
+    private final Catalog catalog;
+    private final LocalPieces pieces;
+
+    public SiteRelay(Network network, Federation federation, Catalog catalog, LocalPieces pieces) {
+        this.network = network;
+        this.federation = federation;
+        this.catalog = catalog;
+        this.pieces = pieces;
+    }
+
+    /** Makes as many of the copies as the site can. The sender judges whether that is enough. */
+    public Receipts relay(RelayRequest request) {
+        Copies copies = new Copies(federation);
+        Set<Member> failed = ConcurrentHashMap.newKeySet();
+        for (var shares = shares(request, copies, failed); !shares.isEmpty(); shares = shares(request, copies, failed)) {
+            Crew.forEach(shares.entrySet(), share -> {
+                try {
+                    copies.add(network.call(share.getKey(), PeersGrpc.getStoreMethod(), share.getValue().build()));
+                } catch (TrixelException e) {
+                    LOG.info("Node {} did not store its pieces: {}", share.getKey(), e.getMessage());
+                    failed.add(share.getKey());
+                }
+            });
+        }
+        return copies.receipts();
+    }
+
+    private Map<Member, Parcel.Builder> shares(RelayRequest request, Copies copies, Set<Member> failed) {
+        Map<Member, Parcel.Builder> shares = new LinkedHashMap<>();
+        for (int index = 0; index < request.getCopiesCount(); index++) {
+            TilePiece piece = request.getParcel().getPieces(index);
+            Tile tile = ModelWire.decode(piece.getTile());
+            Set<Member> have = copies.of(tile);
+            catalog.view().tileMap().candidates(tile, network.self().site()).stream()
+                    .filter(node -> !have.contains(node) && !failed.contains(node) && !network.isSuspect(node))
+                    .limit(Math.max(0, request.getCopies(index) - have.size()))
+                    .forEach(node -> shares.computeIfAbsent(node, _ -> Parcel.newBuilder().setBatch(request.getParcel().getBatch())).addPieces(piece));
+        }
+        return shares;
+    }
+
+    public Receipt store(Parcel parcel) {
+        if (!catalog.isReady()) {
+            // Until the catalog knows this disk, it would not honour a receipt from it.
+            throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "Node %s is still catching up.", network.self());
+        }
+        BatchId batch = ModelWire.decode(parcel.getBatch());
+        Map<PieceKey, byte[]> byKey = new LinkedHashMap<>();
+        parcel.getPiecesList().forEach(piece -> byKey.put(new PieceKey(batch, ModelWire.decode(piece.getTile())), piece.getPiece().toByteArray()));
+        pieces.put(byKey);
+        return Receipt.newBuilder()
+                .setNode(network.self().name())
+                .setDisk(catalog.disk())
+                .setTiles(TileSetWire.encode(byKey.keySet().stream().map(PieceKey::tile).toList()))
+                .build();
+    }
+}

@@ -1,0 +1,116 @@
+package org.trixel.node.job;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Random;
+import org.trixel.catalog.Catalog;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.net.Network;
+import org.trixel.node.plan.Plan;
+import org.trixel.node.plan.Plans;
+import org.trixel.protocol.v1.Explanation;
+import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.SubmitRequest;
+
+/** Decides whether a job may run, and fixes its snapshot. */
+public final class Admission {
+    /** Enough tiles to tell what share of a job's work must go to other sites. */
+    private static final int TILES_SAMPLED = 256;
+
+    private final Network network;
+    private final Catalog catalog;
+    private final Plans plans;
+    private final Limits limits;
+
+    public Admission(Network network, Catalog catalog, Plans plans, Limits limits) {
+        this.network = network;
+        this.catalog = catalog;
+        this.plans = plans;
+        this.limits = limits;
+    }
+
+    public Plan confirm(SubmitRequest request) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        JobRecord record = record(request);
+        plans.check(record, timeout);
+        catalog.confirm(record, request.hasSnapshot() ? OptionalLong.of(request.getSnapshot()) : OptionalLong.empty(), timeout);
+        return admitted(record.getId(), timeout);
+    }
+
+    /** A job's size is known only at its snapshot, so a confirmed job may yet be refused: at each fetch too. */
+    Plan admitted(String id, Duration timeout) {
+        Plan plan = plans.ofId(id, timeout);
+        checkLimits(plan);
+        return plan;
+    }
+
+    public Explanation explain(SubmitRequest request) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        catalog.sync(timeout);
+        long newest = catalog.view().version();
+        long snapshot = request.hasSnapshot() ? request.getSnapshot() : newest;
+        if (snapshot < 0 || snapshot > newest) {
+            throw new TrixelException(ErrorCode.UNKNOWN_SNAPSHOT, "There is no version %d. The newest is %d.", snapshot, newest);
+        }
+        JobRecord record = record(request).toBuilder().setSnapshot(snapshot).build();
+        Plan plan = plans.draft(record, plans.check(record, timeout));
+        List<Tile> tiles = plan.tiles();
+        Explanation.Builder explanation = Explanation.newBuilder()
+                .setSnapshot(snapshot)
+                .setTiles(tiles.size())
+                .addAllNodes(tiles.stream().flatMap(tile -> workers(tile).stream()).map(Member::name).distinct().sorted().toList())
+                .setCells(plan.estimate().cells())
+                .setChunks(plan.chunks().size())
+                .setResultBytes(plan.estimate().resultBytes())
+                .setHaloBytes(plan.estimate().haloBytes())
+                .setCrossSiteBytes(crossSiteBytes(plan));
+        try {
+            checkLimits(plan);
+        } catch (TrixelException e) {
+            explanation.setRefusal(e.getMessage());
+        }
+        return explanation.build();
+    }
+
+    private void checkLimits(Plan plan) {
+        limits.checkResult(plan.estimate().resultBytes());
+        // Most jobs would be within the limit even if all their work were remote.
+        if (plan.estimate().crossSiteBytes(1) > limits.crossSiteBytes()) {
+            limits.checkCrossSite(crossSiteBytes(plan));
+        }
+    }
+
+    private long crossSiteBytes(Plan plan) {
+        List<Tile> tiles = new ArrayList<>(plan.tiles());
+        Collections.shuffle(tiles, new Random(0));
+        double remoteShare = tiles.stream()
+                .limit(TILES_SAMPLED)
+                .mapToInt(tile -> workers(tile).stream().anyMatch(network::isAtThisSite) ? 0 : 1)
+                .average()
+                .orElse(0);
+        return plan.estimate().crossSiteBytes(remoteShare);
+    }
+
+    /** The nodes that would be asked first for a tile. */
+    private List<Member> workers(Tile tile) {
+        List<Member> live = catalog.view().tileMap().holders(tile).stream().filter(node -> !network.isSuspect(node)).toList();
+        List<Member> near = live.stream().filter(network::isAtThisSite).toList();
+        return near.isEmpty() ? live : near;
+    }
+
+    private JobRecord record(SubmitRequest request) {
+        return JobRecord.newBuilder()
+                .setId(request.getId())
+                .setText(request.getText())
+                .setRegions(request.getRegions())
+                .setHome(network.self().name())
+                .setDetached(request.getDetached())
+                .build();
+    }
+}

@@ -1,0 +1,128 @@
+package org.trixel.node.job;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.node.net.Meter;
+import org.trixel.node.net.Network;
+import org.trixel.node.plan.Plan;
+import org.trixel.protocol.ResultWire;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.v1.Confirmation;
+import org.trixel.protocol.v1.FetchRequest;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.MergeRequest;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.ResultFrame;
+import org.trixel.protocol.v1.SubmitRequest;
+
+/**
+ * Hands a job's chunks to mergers, a few at a time, and passes their blocks on to the client at its pace. It keeps
+ * nothing that cannot be derived from the job's record, so any node can take over.
+ */
+public final class Coordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+    private static final int MOST_CHUNKS_AT_ONCE = 16;
+
+    private final Network network;
+    private final Federation federation;
+    private final Admission admission;
+    private final Limits limits;
+
+    public Coordinator(Network network, Federation federation, Admission admission, Limits limits) {
+        this.network = network;
+        this.federation = federation;
+        this.admission = admission;
+        this.limits = limits;
+    }
+
+    public Confirmation submit(SubmitRequest request) {
+        Plan plan = admission.confirm(request);
+        LOG.debug("Job {} reads version {}", request.getId(), plan.snapshot());
+        if (plan.record().getDetached()) {
+            Thread.startVirtualThread(() -> computeAhead(plan));
+        }
+        return Confirmation.newBuilder().setJob(plan.record().getId()).setSnapshot(plan.snapshot()).build();
+    }
+
+    private void computeAhead(Plan plan) {
+        try {
+            mergeAll(plan, MergeRequest.newBuilder().setKeepOnly(true).build(), Set.of(), new Meter(network), (_, _) -> {});
+        } catch (TrixelException e) {
+            LOG.info("Job {} will be computed when it is fetched: {}", plan.record().getId(), e.getMessage());
+        }
+    }
+
+    public void fetch(FetchRequest request, Consumer<ResultFrame> replies) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        Plan plan = admission.admitted(request.getJob(), Duration.ofMillis(request.getCatalogTimeoutMillis()));
+        replies.accept(ResultFrame.newBuilder().setLayout(ResultWire.encode(plan.job().layout(plan.snapshot()))).build());
+        Set<Integer> delivered = Set.copyOf(request.getDoneChunksList());
+        Meter meter = new Meter(network);
+        Delivery delivery = new Delivery(replies, meter, limits, plan.chunks().size(), delivered.size());
+        mergeAll(plan, MergeRequest.newBuilder().setTimeoutMillis(timeout.toMillis()).build(), delivered, meter, delivery::accept);
+    }
+
+    private void mergeAll(Plan plan, MergeRequest template, Set<Integer> skipped, Meter meter, BiConsumer<Integer, JobFrame> frames) {
+        List<Member> mergers = mergers(plan);
+        try (Crew crew = new Crew(Math.min(MOST_CHUNKS_AT_ONCE, mergers.size() + 1))) {
+            IntStream.range(0, plan.chunks().size()).filter(chunk -> !skipped.contains(chunk)).forEach(chunk -> {
+                MergeRequest request = template.toBuilder().setJob(plan.reference()).setChunk(chunk).build();
+                crew.start(() -> mergeOne(mergers, request, meter, frame -> frames.accept(chunk, frame)));
+            });
+            crew.awaitAll();
+        }
+    }
+
+    /**
+     * The nodes that take the job's chunks in turn. A submitted job's are those that have kept its chunks, unless
+     * bringing them here would pass the limit: then it is computed again at this site.
+     */
+    private List<Member> mergers(Plan plan) {
+        Member home = federation.member(plan.record().getHome());
+        boolean fromHome = plan.record().getDetached() && (network.isAtThisSite(home) || plan.estimate().resultBytes() < limits.crossSiteBytes() / 2);
+        Member first = fromHome ? home : network.self();
+        List<Member> site = new ArrayList<>(federation.membersAt(first.site()));
+        Collections.rotate(site, -site.indexOf(first));
+        return site;
+    }
+
+    private void mergeOne(List<Member> mergers, MergeRequest request, Meter meter, Consumer<JobFrame> frames) {
+        for (int turn = 0; turn < mergers.size(); turn++) {
+            Member merger = mergers.get((request.getChunk() + turn) % mergers.size());
+            if (merger.equals(network.self())) {
+                break;
+            }
+            if (!network.isSuspect(merger) && tryMerger(merger, request, meter, frames)) {
+                return;
+            }
+        }
+        meter.ask(network.self(), PeersGrpc.getMergeMethod(), request, frames);
+    }
+
+    /** A merger that fails may have sent some blocks. They are final values, so the next may send them again. */
+    private boolean tryMerger(Member merger, MergeRequest request, Meter meter, Consumer<JobFrame> frames) {
+        try {
+            meter.ask(merger, PeersGrpc.getMergeMethod(), request, frames);
+            return true;
+        } catch (TrixelException e) {
+            if (e.code().isRefusal() || e.code() == ErrorCode.DATA_UNAVAILABLE || e.code() == ErrorCode.CANCELLED) {
+                throw e;
+            }
+            LOG.info("Job {}: chunk {} moves on from {}: {}", request.getJob().getId(), request.getChunk(), merger, e.getMessage());
+            meter.countRetry();
+            return false;
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package org.trixel.node.job;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.UnsafeByteOperations;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.trixel.catalog.CatalogView;
+import org.trixel.compute.TooManyGroups;
+import org.trixel.job.group.Chunk;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.net.Meter;
+import org.trixel.node.net.Network;
+import org.trixel.node.net.Scatter;
+import org.trixel.node.net.TileReplicas;
+import org.trixel.node.plan.Plan;
+import org.trixel.node.plan.Plans;
+import org.trixel.node.work.Cpu;
+import org.trixel.node.work.MemoryBudget;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.ResultWire;
+import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.v1.Answer;
+import org.trixel.protocol.v1.ChunkDone;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.MergeRequest;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Progress;
+import org.trixel.protocol.v1.ScanRequest;
+import static com.google.common.base.Preconditions.checkState;
+
+/** Computes one chunk of a result. It releases a block only when the accepted partials cover its tiles exactly once. */
+public final class Merger {
+    private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
+
+    private final Network network;
+    private final CatalogView catalog;
+    private final Plans plans;
+    private final KeptChunks kept;
+    private final Cpu cpu;
+    private final MemoryBudget memory;
+
+    public Merger(Network network, CatalogView catalog, Plans plans, KeptChunks kept, Cpu cpu, MemoryBudget memory) {
+        this.network = network;
+        this.catalog = catalog;
+        this.plans = plans;
+        this.kept = kept;
+        this.cpu = cpu;
+        this.memory = memory;
+    }
+
+    public void merge(Member caller, MergeRequest request, Consumer<JobFrame> replies) {
+        Plan plan = plans.ofReference(request.getJob());
+        int index = request.getChunk();
+        Meter meter = new Meter(network);
+        Consumer<JobFrame.Builder> out = meter.replyingTo(caller, replies);
+        if (plan.record().getDetached()) {
+            // Work done ahead never waits for a missing replica: how long to wait is for whoever fetches to say.
+            Optional<KeptChunks.Chunk> chunk = kept.computeOnce(plan.record().getId(), index, file -> {
+                Meter ahead = new Meter(network);
+                new Work(plan, Duration.ZERO, ahead, ahead.replyingTo(network.self(), file)).run(index);
+            });
+            boolean sent = request.getKeepOnly() || (chunk.isPresent() && chunk.get().replay(frame -> {
+                meter.add(frame.getUsage());
+                out.accept(frame.toBuilder());
+            }));
+            if (sent) {
+                return;
+            }
+        }
+        new Work(plan, Duration.ofMillis(request.getTimeoutMillis()), meter, out).run(index);
+    }
+
+    private final class Work {
+        private final Plan plan;
+        private final Duration timeout;
+        private final Meter meter;
+        private final Consumer<JobFrame.Builder> out;
+        private final Cpu.Share share;
+        private final ChunkDone.Builder done = ChunkDone.newBuilder();
+        private final Patience untilProgress = new Patience(PROGRESS_INTERVAL);
+
+        Work(Plan plan, Duration timeout, Meter meter, Consumer<JobFrame.Builder> out) {
+            this.plan = plan;
+            this.timeout = timeout;
+            this.meter = meter;
+            this.out = out;
+            share = plan.share(plan.estimate().cells());
+        }
+
+        void run(int index) {
+            compute(plan.chunks().get(index));
+            out.accept(JobFrame.newBuilder().setDone(done.setChunk(index)));
+        }
+
+        private void compute(Chunk chunk) {
+            try {
+                List<Tile> tiles = cpu.compute(share, () -> plan.tiles(chunk));
+                if (!tiles.isEmpty() || !chunk.isSparse()) {
+                    memory.with(ChunkMerge.bytesNeeded(plan.job(), chunk), () -> merge(chunk, tiles));
+                }
+            } catch (TooManyGroups _) {
+                chunk.halves().forEach(this::compute);
+            }
+        }
+
+        private void merge(Chunk chunk, List<Tile> tiles) {
+            ChunkMerge merge = cpu.compute(share, () -> new ChunkMerge(plan.job(), chunk));
+            do {
+                scanEachOnce(chunk, tiles, merge);
+            } while (cpu.compute(share, merge::nextPass));
+            ResultWire.encode(cpu.compute(share, merge::finish), block -> out.accept(JobFrame.newBuilder().setBlock(block)));
+            done.setCellsScanned(done.getCellsScanned() + merge.cellsScanned());
+            merge.unmatched().forEach((alias, cells) -> done.putUnmatched(alias, done.getUnmatchedOrDefault(alias, 0) + cells));
+        }
+
+        private void scanEachOnce(Chunk chunk, List<Tile> tiles, ChunkMerge merge) {
+            ScanRequest template = ScanRequest.newBuilder()
+                    .setJob(plan.reference())
+                    .addAllChunk(Longs.asList(chunk.toLongs()))
+                    .setQuestion(UnsafeByteOperations.unsafeWrap(cpu.compute(share, merge::question)))
+                    .setJobCells(plan.estimate().cells())
+                    .build();
+            AtomicInteger covered = new AtomicInteger();
+            Scatter.Task<Tile> task = (node, some, answers) -> {
+                ScanRequest request = template.toBuilder().addAllTiles(some.stream().map(ModelWire::encode).toList()).build();
+                meter.ask(node, PeersGrpc.getScanMethod(), request, frame -> {
+                    if (frame.hasTooManyGroups()) {
+                        throw new TooManyGroups(plan.job().groupsPerChunk());
+                    }
+                    Answer partial = frame.getPartial();
+                    answers.accept(partial.getItemsList(), () -> {
+                        cpu.run(share, () -> merge.add(partial.getContent().toByteArray()));
+                        report((double) covered.addAndGet(partial.getItemsCount()) / tiles.size());
+                    });
+                });
+            };
+            TileReplicas<Tile> replicas = new TileReplicas<>(catalog, tile -> tile, tile -> plan.batches(plan.job().driver(), tile.period()));
+            List<Tile> lacking = new Scatter<>(network, replicas, task, new Patience(timeout), meter::countRetry).run(tiles);
+            if (!lacking.isEmpty()) {
+                throw Unavailable.tiles(lacking, plan.job(), timeout);
+            }
+            checkState(covered.get() == tiles.size(), "%s of %s tiles were merged", covered, tiles.size());
+        }
+
+        private void report(double fraction) {
+            if (untilProgress.isOver()) {
+                untilProgress.progressed();
+                out.accept(JobFrame.newBuilder().setProgress(Progress.newBuilder().setFraction(fraction)));
+            }
+        }
+    }
+}

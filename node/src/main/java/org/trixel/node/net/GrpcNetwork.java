@@ -1,0 +1,144 @@
+package org.trixel.node.net;
+
+import io.grpc.Channel;
+import io.grpc.ChannelCredentials;
+import io.grpc.MethodDescriptor;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.Connection;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.security.Credentials;
+import org.trixel.protocol.security.Tls;
+
+/**
+ * The real network. There are no heartbeats: a node becomes suspect when a call to it fails, and is then pinged until
+ * it answers again.
+ */
+public final class GrpcNetwork implements Network, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(GrpcNetwork.class);
+    /** How many neighbours of a doubtful node are checked too. If they fail, so are theirs, until the site is known. */
+    private static final int NEIGHBOURS_CHECKED = 4;
+    private static final Duration FIRST_RECHECK = Duration.ofMillis(250);
+    private static final Duration SLOWEST_RECHECK = Duration.ofSeconds(2);
+
+    private final Federation federation;
+    private final Member self;
+    private final ChannelCredentials credentials;
+    private final Routes routes;
+    private final Map<Member, Connection> connections = new ConcurrentHashMap<>();
+    private final Set<Member> beingChecked = ConcurrentHashMap.newKeySet();
+    private final Set<Member> suspects = ConcurrentHashMap.newKeySet();
+    private final Map<Member, Long> lastCheckNanos = new ConcurrentHashMap<>();
+    private volatile boolean closed;
+
+    public GrpcNetwork(Federation federation, Member self, Credentials credentials, Routes routes) throws IOException {
+        this.federation = federation;
+        this.self = self;
+        this.credentials = Tls.forPeer(credentials);
+        this.routes = routes;
+    }
+
+    @Override
+    public Member self() {
+        return self;
+    }
+
+    @Override
+    public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        if (to.equals(self)) {
+            routes.handlerOf(method).handle(self, request, replies);
+            return;
+        }
+        try {
+            connection(to).stream(method, request, replies);
+            suspects.remove(to);
+        } catch (TrixelException e) {
+            if (e.code() == ErrorCode.NODE_UNREACHABLE) {
+                suspects.add(to);
+                check(to);
+            }
+            throw e;
+        }
+    }
+
+    @Override
+    public boolean isSuspect(Member member) {
+        if (!suspects.contains(member)) {
+            return false;
+        }
+        check(member);
+        return true;
+    }
+
+    public Channel channel(Member member) {
+        return connection(member).channel();
+    }
+
+    private Connection connection(Member member) {
+        return connections.computeIfAbsent(member, _ -> new Connection(member.name(), member.host(), member.port(), credentials, () -> checkNeighbours(member)));
+    }
+
+    /** Sites fail as a whole. Finding that out node by node would cost a few seconds for each. */
+    private void checkNeighbours(Member doubtful) {
+        List<Member> site = federation.membersAt(doubtful.site());
+        int index = site.indexOf(doubtful);
+        for (int step = 0; step <= NEIGHBOURS_CHECKED; step++) {
+            Member neighbour = site.get((index + step) % site.size());
+            Long last = lastCheckNanos.get(neighbour);
+            if (!neighbour.equals(self) && (last == null || System.nanoTime() - last > SLOWEST_RECHECK.toNanos())) {
+                check(neighbour);
+            }
+        }
+    }
+
+    private void check(Member member) {
+        if (beingChecked.add(member)) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    pingUntilItAnswers(member);
+                } finally {
+                    lastCheckNanos.put(member, System.nanoTime());
+                    beingChecked.remove(member);
+                }
+            });
+        }
+    }
+
+    private void pingUntilItAnswers(Member member) {
+        Duration pause = FIRST_RECHECK;
+        for (int failures = 0; !closed; failures++) {
+            try {
+                Waits.join(connection(member).ping());
+                if (suspects.remove(member) && failures > 0) {
+                    LOG.info("Node {} answers again", member);
+                }
+                return;
+            } catch (TrixelException e) {
+                suspects.add(member);
+                if (failures == 0) {
+                    LOG.warn("{}", e.getMessage());
+                }
+                Waits.sleep(pause);
+                pause = Collections.min(List.of(pause.multipliedBy(2), SLOWEST_RECHECK));
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        connections.values().forEach(Connection::close);
+    }
+}

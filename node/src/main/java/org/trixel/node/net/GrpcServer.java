@@ -1,0 +1,58 @@
+package org.trixel.node.net;
+
+import io.grpc.BindableService;
+import io.grpc.MethodDescriptor;
+import io.grpc.Server;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.ServiceDescriptor;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.Connection;
+import org.trixel.protocol.security.Credentials;
+import org.trixel.protocol.security.Tls;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.PeersGrpc;
+
+/** The node's one port for clients and peers. */
+public final class GrpcServer implements AutoCloseable {
+    private final Server server;
+
+    public GrpcServer(String address, Member self, Federation federation, Credentials credentials, String tokenSha256, Routes routes, BindableService catalog)
+            throws IOException {
+        server = NettyServerBuilder.forAddress(new InetSocketAddress(address, self.port()), Tls.forServer(credentials))
+                .executor(Executors.newVirtualThreadPerTaskExecutor())
+                .maxInboundMessageSize(Connection.LARGEST_MESSAGE_BYTES)
+                // Frees what a frozen or vanished caller holds up.
+                .keepAliveTime(15, TimeUnit.SECONDS)
+                .keepAliveTimeout(45, TimeUnit.SECONDS)
+                .permitKeepAliveTime(5, TimeUnit.SECONDS)
+                .permitKeepAliveWithoutCalls(true)
+                .addService(define(ClientsGrpc.getServiceDescriptor(), routes))
+                .addService(define(PeersGrpc.getServiceDescriptor(), routes))
+                .addService(catalog)
+                .intercept(new Gate(federation, self, tokenSha256))
+                .build()
+                .start();
+    }
+
+    private static ServerServiceDefinition define(ServiceDescriptor service, Routes routes) {
+        ServerServiceDefinition.Builder definition = ServerServiceDefinition.builder(service);
+        service.getMethods().forEach(method -> route(definition, method, routes));
+        return definition.build();
+    }
+
+    private static <Q, R> void route(ServerServiceDefinition.Builder definition, MethodDescriptor<Q, R> method, Routes routes) {
+        Routes.Handler<Q, R> handler = routes.handlerOf(method);
+        definition.addMethod(method, (call, _) -> new ServedCall<>(call, handler));
+    }
+
+    @Override
+    public void close() {
+        server.shutdownNow();
+    }
+}

@@ -1,0 +1,29 @@
+package org.trixel.node.net;
+
+import io.grpc.MethodDescriptor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.federation.Member;
+
+/** How one node reaches the others, and itself. Thread-safe. */
+public interface Network {
+    Member self();
+
+    /** Blocks until the last reply. Fails with {@link ErrorCode#NODE_UNREACHABLE} if the node dies or freezes. */
+    <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies);
+
+    /** Whether the node has lately failed to answer. Only a hint: a wrong guess may cost time, never an answer. */
+    boolean isSuspect(Member member);
+
+    default <Q, R> R call(Member to, MethodDescriptor<Q, R> method, Q request) {
+        List<R> replies = new ArrayList<>();
+        stream(to, method, request, replies::add);
+        return replies.getLast();
+    }
+
+    default boolean isAtThisSite(Member member) {
+        return member.site().equals(self().site());
+    }
+}

@@ -1,0 +1,74 @@
+package org.trixel.node.net;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.Failures;
+import org.trixel.protocol.rpc.Waits;
+
+/** Runs a blocking handler for one incoming call, on a virtual thread, at the pace that the caller reads. */
+final class ServedCall<Q, R> extends ServerCall.Listener<Q> {
+    private static final Logger LOG = LoggerFactory.getLogger(ServedCall.class);
+
+    private final ServerCall<Q, R> call;
+    private final Routes.Handler<Q, R> handler;
+    private final Member caller = Gate.CALLER.get();
+    private final Semaphore becameReady = new Semaphore(0);
+    private @Nullable Thread thread;
+
+    ServedCall(ServerCall<Q, R> call, Routes.Handler<Q, R> handler) {
+        this.call = call;
+        this.handler = handler;
+        call.sendHeaders(new Metadata());
+        call.request(1);
+    }
+
+    @Override
+    public void onMessage(Q request) {
+        thread = Thread.startVirtualThread(() -> answer(request));
+    }
+
+    @Override
+    public void onReady() {
+        becameReady.release();
+    }
+
+    @Override
+    public void onCancel() {
+        if (thread != null) {
+            thread.interrupt();
+        }
+    }
+
+    private void answer(Q request) {
+        try {
+            handler.handle(caller, request, this::reply);
+            call.close(Status.OK, new Metadata());
+        } catch (TrixelException e) {
+            fail(e);
+        } catch (RuntimeException | Error e) {
+            LOG.error("{} failed", call.getMethodDescriptor().getFullMethodName(), e);
+            fail(new TrixelException(ErrorCode.INTERNAL, "A node failed unexpectedly, and its log has the details: %s", e));
+        }
+    }
+
+    private void reply(R message) {
+        while (!call.isReady()) {
+            Waits.acquire(becameReady, 1);
+        }
+        call.sendMessage(message);
+    }
+
+    private void fail(TrixelException failure) {
+        StatusRuntimeException encoded = Failures.encode(failure);
+        call.close(encoded.getStatus(), encoded.getTrailers());
+    }
+}

@@ -1,0 +1,129 @@
+package org.trixel.node.plan;
+
+import com.google.common.base.Suppliers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.CatalogView;
+import org.trixel.catalog.StoredBatch;
+import org.trixel.job.Job;
+import org.trixel.job.group.Chunk;
+import org.trixel.job.join.Join;
+import org.trixel.mesh.Cover;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.TimeRange;
+import org.trixel.node.work.Cpu;
+import org.trixel.protocol.v1.JobRecord;
+
+/** A job at its snapshot, as this node works on it. Every node derives the same from the job's record. Thread-safe. */
+public final class Plan {
+    /** A larger record is not repeated in every request. */
+    private static final int LARGEST_SENT_RECORD_BYTES = 16 << 10;
+
+    private final JobRecord record;
+    private final Job job;
+    private final Tiling tiling;
+    private final CatalogView catalog;
+    private final Map<String, Halo> reaches;
+    private final Supplier<Estimate> estimate;
+    private Cpu.@Nullable Share share;
+
+    /** The catalog must have reached the record's snapshot. */
+    Plan(JobRecord record, Job job, Tiling tiling, CatalogView catalog) {
+        this.record = record;
+        this.job = job;
+        this.tiling = tiling;
+        this.catalog = catalog;
+        reaches = job.joins().stream().collect(Collectors.toMap(Join::alias, Join::reach));
+        estimate = Suppliers.memoize(() -> Estimate.of(this));
+    }
+
+    public JobRecord record() {
+        return record;
+    }
+
+    /** How a request names this job. */
+    public JobRecord reference() {
+        return record.getSerializedSize() <= LARGEST_SENT_RECORD_BYTES ? record : JobRecord.newBuilder().setId(record.getId()).build();
+    }
+
+    public Job job() {
+        return job;
+    }
+
+    public long snapshot() {
+        return record.getSnapshot();
+    }
+
+    public Tiling tiling() {
+        return tiling;
+    }
+
+    public List<Chunk> chunks() {
+        return job.chunks(tiling);
+    }
+
+    public Halo reach(Join join) {
+        return reaches.get(join.alias());
+    }
+
+    public Estimate estimate() {
+        return estimate.get();
+    }
+
+    /** Takes the job's size from the caller, so that a node which only scans need not estimate it. */
+    public synchronized Cpu.Share share(long jobCells) {
+        if (share == null) {
+            share = new Cpu.Share(jobCells);
+        }
+        return share;
+    }
+
+    /** The batches of a dataset that have cells at these times and a unit that this job sees. */
+    public List<StoredBatch> batches(Dataset dataset, TimeRange times) {
+        return catalog.batches(dataset.name(), times, snapshot());
+    }
+
+    /** Every tile that may own a driving cell of a chunk. */
+    public List<Tile> tiles(Chunk chunk) {
+        List<Trixel> trixels = Cover.ofBox(chunk.box(), tiling.level()).stream().filter(chunk::mayTouch).toList();
+        return tilesWithCells(job.driver(), trixels, chunk.times(), chunk::mayTouch);
+    }
+
+    /** Every tile that may own a driving cell. */
+    public List<Tile> tiles() {
+        return tilesWithCells(job.driver(), Cover.ofBox(job.region(), tiling.level()), job.time(), _ -> true);
+    }
+
+    /** The tiles, among these trixels and times, for which a dataset has a piece that this job sees. */
+    public List<Tile> tilesWithCells(Dataset dataset, List<Trixel> trixels, TimeRange times, Predicate<TimeRange> wanted) {
+        List<Tile> found = new ArrayList<>();
+        // Most batches are global, so a period's first one leaves nothing to look for in the others.
+        Map<TimeRange, List<Tile>> notYetFound = new HashMap<>();
+        for (StoredBatch batch : trixels.isEmpty() ? List.<StoredBatch>of() : batches(dataset, times)) {
+            for (TimeRange period : periods(dataset, batch.times().intersection(times))) {
+                notYetFound
+                        .computeIfAbsent(period, _ -> wanted.test(period) ? tilesOf(trixels, period) : new ArrayList<>())
+                        .removeIf(tile -> batch.has(tile) && found.add(tile));
+            }
+        }
+        return found;
+    }
+
+    private List<TimeRange> periods(Dataset dataset, TimeRange times) {
+        return dataset.schema().isTimeless() ? List.of(TimeRange.ALWAYS) : tiling.bucketsOver(times);
+    }
+
+    private static List<Tile> tilesOf(List<Trixel> trixels, TimeRange period) {
+        return trixels.stream().map(trixel -> new Tile(trixel, period)).collect(Collectors.toCollection(ArrayList::new));
+    }
+}

@@ -1,0 +1,83 @@
+package org.trixel.node.repair;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import org.trixel.catalog.Catalog;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.node.net.Network;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.v1.FederationStatus;
+import org.trixel.protocol.v1.HealthRequest;
+import org.trixel.protocol.v1.NodeStatus;
+import org.trixel.protocol.v1.PeersGrpc;
+
+/** Answers {@code status} by asking every node now, rather than from what it last heard. */
+public final class Census {
+    private static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
+    private static final Duration SURVEY_WAIT = Duration.ofSeconds(2);
+
+    private final Network network;
+    private final Federation federation;
+    private final Catalog catalog;
+    private final Caretaker caretaker;
+    private final LocalPieces pieces;
+
+    public Census(Network network, Federation federation, Catalog catalog, Caretaker caretaker, LocalPieces pieces) {
+        this.network = network;
+        this.federation = federation;
+        this.catalog = catalog;
+        this.caretaker = caretaker;
+        this.pieces = pieces;
+    }
+
+    public FederationStatus status() {
+        boolean current = catchUp();
+        HealthRequest request = HealthRequest.newBuilder().setVersion(catalog.view().version()).build();
+        Map<Member, NodeStatus> nodes = new ConcurrentHashMap<>();
+        Crew.forEach(federation.members(), member -> nodes.put(member, ask(member, request)));
+        boolean allWhole = nodes.values().stream().allMatch(node -> node.getCaughtUp() && node.getMissingPieces() == 0);
+        return FederationStatus.newBuilder()
+                .setVersion(request.getVersion())
+                .setCatalogAvailable(current)
+                .setFullyReplicated(current && allWhole && catalog.votersHealthy())
+                .setSurvives(catalog.view().copyRule().description())
+                .addAllNodes(federation.members().stream().map(nodes::get).toList())
+                .build();
+    }
+
+    public NodeStatus health(HealthRequest request) {
+        OptionalLong missing = caretaker.missingAt(request.getVersion(), SURVEY_WAIT);
+        return named(network.self())
+                .setUp(true)
+                .setCaughtUp(catalog.isReady() && missing.isPresent())
+                .setMissingPieces(missing.orElse(0))
+                .setBytesStored(pieces.bytesStored())
+                .build();
+    }
+
+    private boolean catchUp() {
+        try {
+            catalog.sync(CATALOG_WAIT);
+            return true;
+        } catch (TrixelException _) {
+            return false;
+        }
+    }
+
+    private NodeStatus ask(Member member, HealthRequest request) {
+        try {
+            return network.call(member, PeersGrpc.getHealthMethod(), request);
+        } catch (TrixelException _) {
+            return named(member).build();
+        }
+    }
+
+    private static NodeStatus.Builder named(Member member) {
+        return NodeStatus.newBuilder().setName(member.name()).setSite(member.site());
+    }
+}

@@ -1,0 +1,72 @@
+package org.trixel.node.repair;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.trixel.catalog.CatalogView;
+import org.trixel.catalog.StoredBatch;
+import org.trixel.mesh.Cover;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.TimeRange;
+import org.trixel.node.data.RimExchange;
+
+/** What a node should have on its disk, according to the catalog. */
+final class Duties {
+    private static final int INGESTS_AT_ONCE = 256;
+
+    /** A piece or a rim. */
+    record Duty(Dataset dataset, StoredBatch batch, PieceKey key) {
+        boolean isRim() {
+            return !key.rim().equals(Halo.NONE);
+        }
+    }
+
+    private final Member self;
+    private final Tiling tiling;
+    private final CatalogView catalog;
+
+    Duties(Member self, Tiling tiling, CatalogView catalog) {
+        this.self = self;
+        this.tiling = tiling;
+        this.catalog = catalog;
+    }
+
+    /** Replaced batches are included: older snapshots still read them. */
+    void forEachBatchAfter(long version, BiConsumer<Dataset, StoredBatch> action) {
+        for (var page = catalog.ingestsAfter(version, INGESTS_AT_ONCE); !page.isEmpty(); page = catalog.ingestsAfter(page.getLast().version(), INGESTS_AT_ONCE)) {
+            for (CatalogView.Ingest ingest : page) {
+                Dataset dataset = catalog.dataset(ingest.dataset()).orElseThrow();
+                ingest.batches().forEach(batch -> action.accept(dataset, batch));
+            }
+        }
+    }
+
+    Stream<Duty> pieces(Dataset dataset, StoredBatch batch) {
+        return batch.footprint().stream().filter(this::isMine).map(tile -> new Duty(dataset, batch, new PieceKey(batch.id(), tile)));
+    }
+
+    /** A wider halo may reach tiles for which the batch had no piece at all. */
+    Stream<Duty> rims(Dataset dataset, StoredBatch batch, Halo halo) {
+        if (batch.halo().covers(halo)) {
+            return Stream.empty();
+        }
+        List<TimeRange> periods = dataset.schema().isTimeless() ? List.of(TimeRange.ALWAYS) : tiling.bucketsOver(batch.times().widenedBy(halo.millis()));
+        return batch.footprint().stream()
+                .map(Tile::trixel)
+                .distinct()
+                .flatMap(trixel -> Cover.near(trixel, halo.millimetres(), tiling.level()).stream())
+                .distinct()
+                .flatMap(trixel -> periods.stream().map(period -> new Tile(trixel, period)))
+                .filter(tile -> isMine(tile) && RimExchange.sources(dataset, batch, tile, halo).findAny().isPresent())
+                .map(tile -> new Duty(dataset, batch, new PieceKey(batch.id(), tile, halo)));
+    }
+
+    private boolean isMine(Tile tile) {
+        return tile.isTimeless() || catalog.tileMap().holders(tile).contains(self);
+    }
+}

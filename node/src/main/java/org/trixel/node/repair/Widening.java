@@ -1,0 +1,82 @@
+package org.trixel.node.repair;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.Catalog;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.node.data.Datasets;
+import org.trixel.node.net.Network;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.v1.AlterRequest;
+import org.trixel.protocol.v1.BackfillRequest;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Progress;
+
+/**
+ * Widens a dataset's halo while jobs and ingests run: first for new ingests, then for the stored ones, and then for
+ * jobs. A node that misses its turn builds its rims later, and until then fetches them for each job that needs them.
+ */
+public final class Widening {
+    private static final Logger LOG = LoggerFactory.getLogger(Widening.class);
+    private static final Duration CATALOG_WAIT = Duration.ofSeconds(10);
+
+    private final Network network;
+    private final Federation federation;
+    private final Catalog catalog;
+    private final Datasets datasets;
+    private final Caretaker caretaker;
+
+    public Widening(Network network, Federation federation, Catalog catalog, Datasets datasets, Caretaker caretaker) {
+        this.network = network;
+        this.federation = federation;
+        this.catalog = catalog;
+        this.datasets = datasets;
+        this.caretaker = caretaker;
+    }
+
+    public void widen(AlterRequest request, Consumer<Progress> replies) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        String name = request.getDataset();
+        catalog.sync(timeout);
+        Halo old = datasets.require(name, timeout).halo();
+        catalog.beginWidening(
+                name,
+                new Halo(
+                        request.hasHaloMillimetres() ? request.getHaloMillimetres() : old.millimetres(),
+                        request.hasHaloMillis() ? request.getHaloMillis() : old.millis()),
+                timeout);
+        // Wider than asked for, if another widening is under way: one set of rims then serves both.
+        Halo halo = datasets.require(name, timeout).ingestHalo();
+        BackfillRequest backfill = BackfillRequest.newBuilder().setDataset(name).setHalo(ModelWire.encode(halo)).build();
+        AtomicInteger done = new AtomicInteger();
+        Crew.forEach(federation.members(), member -> {
+            askToBackfill(member, backfill);
+            synchronized (done) {
+                replies.accept(Progress.newBuilder().setFraction((double) done.incrementAndGet() / federation.members().size()).build());
+            }
+        });
+        catalog.finishWidening(name, halo, timeout);
+    }
+
+    private void askToBackfill(Member member, BackfillRequest request) {
+        try {
+            network.call(member, PeersGrpc.getBackfillMethod(), request);
+        } catch (TrixelException e) {
+            LOG.info("Node {} will build its rims for '{}' later: {}", member, request.getDataset(), e.getMessage());
+        }
+    }
+
+    public Empty backfill(BackfillRequest request) {
+        catalog.sync(CATALOG_WAIT);
+        caretaker.backfill(request.getDataset(), ModelWire.decode(request.getHalo()));
+        return Empty.getDefaultInstance();
+    }
+}

@@ -1,0 +1,177 @@
+package org.trixel.node.scan;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.UnsafeByteOperations;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.trixel.catalog.CatalogView;
+import org.trixel.compute.Partial;
+import org.trixel.compute.TileInput;
+import org.trixel.compute.TooManyGroups;
+import org.trixel.job.group.Chunk;
+import org.trixel.job.join.Join;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.node.data.RimExchange;
+import org.trixel.node.net.Meter;
+import org.trixel.node.net.Network;
+import org.trixel.node.plan.Plan;
+import org.trixel.node.plan.Plans;
+import org.trixel.node.work.Cpu;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.v1.Answer;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.ScanRequest;
+import org.trixel.storage.piece.Patch;
+
+/** Scans the tiles that a merger asks for, and answers with partial states that each name the tiles they cover. */
+public final class Scanner {
+    /** A partial is sent when it is this large or this old. That bounds memory, and the work that a death wastes. */
+    private static final long PARTIAL_BYTES = 4 << 20;
+    private static final Duration PARTIAL_AGE = Duration.ofSeconds(2);
+
+    private final Network network;
+    private final CatalogView catalog;
+    private final Plans plans;
+    private final LocalPieces pieces;
+    private final RimExchange rims;
+    private final Summaries summaries;
+    private final Cpu cpu;
+    /** Every request has one lane of tiles. These are the further ones, shared by all, that fill idle cores. */
+    private final Semaphore spareLanes;
+
+    public Scanner(Network network, CatalogView catalog, Plans plans, LocalPieces pieces, RimExchange rims, Summaries summaries, Cpu cpu) {
+        this.network = network;
+        this.catalog = catalog;
+        this.plans = plans;
+        this.pieces = pieces;
+        this.rims = rims;
+        this.summaries = summaries;
+        this.cpu = cpu;
+        spareLanes = new Semaphore(cpu.cores() - 1);
+    }
+
+    public void scan(Member caller, ScanRequest request, Consumer<JobFrame> replies) {
+        Task task = new Task(caller, request, replies);
+        int spare = 0;
+        while (spare < request.getTilesCount() - 1 && spareLanes.tryAcquire()) {
+            spare++;
+        }
+        try {
+            Crew.forEach(Collections.nCopies(1 + spare, task), Task::runLane);
+        } catch (TooManyGroups _) {
+            task.out.accept(JobFrame.newBuilder().setTooManyGroups(Empty.getDefaultInstance()));
+        } finally {
+            spareLanes.release(spare);
+        }
+    }
+
+    private final class Task {
+        private final ScanRequest request;
+        private final Plan plan;
+        private final Chunk chunk;
+        private final byte[] question;
+        private final boolean mayShareValues;
+        private final Cpu.Share share;
+        private final Meter meter = new Meter(network);
+        private final Consumer<JobFrame.Builder> out;
+        private final AtomicInteger nextItem = new AtomicInteger();
+
+        Task(Member caller, ScanRequest request, Consumer<JobFrame> replies) {
+            this.request = request;
+            plan = plans.ofReference(request.getJob());
+            chunk = plan.job().chunk(Longs.toArray(request.getChunkList()));
+            question = request.getQuestion().toByteArray();
+            mayShareValues = network.isAtThisSite(caller);
+            share = plan.share(request.getJobCells());
+            out = meter.replyingTo(caller, replies);
+        }
+
+        void runLane() {
+            ChunkScan scan = newScan();
+            List<Integer> covered = new ArrayList<>();
+            Patience age = new Patience(PARTIAL_AGE);
+            for (int item; (item = nextItem.getAndIncrement()) < request.getTilesCount(); ) {
+                Tile tile = ModelWire.decode(request.getTiles(item));
+                TileReading reading = new TileReading(plan, tile, pieces);
+                Optional<TileInput> input = reading.attempt(() -> input(tile, reading));
+                if (input.isEmpty()) {
+                    continue;
+                }
+                if (!add(scan, input.get(), reading)) {
+                    // The state holds part of that tile. Other replicas will do all that it covered.
+                    scan = newScan();
+                    covered.clear();
+                    continue;
+                }
+                covered.add(item);
+                if (scan.bytesHeld() >= PARTIAL_BYTES || age.isOver()) {
+                    send(scan, covered);
+                    age.progressed();
+                }
+            }
+            send(scan, covered);
+        }
+
+        private ChunkScan newScan() {
+            return cpu.compute(share, () -> new ChunkScan(plan.job(), chunk, question, mayShareValues));
+        }
+
+        private boolean add(ChunkScan scan, TileInput input, TileReading reading) {
+            return reading.attempt(() -> cpu.compute(share, () -> {
+                        scan.add(input);
+                        return scan;
+                    }))
+                    .isPresent();
+        }
+
+        private void send(ChunkScan scan, List<Integer> covered) {
+            if (!covered.isEmpty()) {
+                Partial partial = cpu.compute(share, scan::drain);
+                out.accept(JobFrame.newBuilder().setPartial(Answer.newBuilder()
+                        .addAllItems(covered)
+                        .setContent(UnsafeByteOperations.unsafeWrap(partial.bytes()))
+                        .setRawBytes(partial.rawBytes())));
+                covered.clear();
+            }
+        }
+
+        private TileInput input(Tile tile, TileReading reading) {
+            List<Patch> driving = reading.owned(plan.job().driver(), chunk.times());
+            Map<String, List<Patch>> partners = new HashMap<>();
+            Map<String, List<byte[]>> reduced = new HashMap<>();
+            for (Join join : plan.job().joins()) {
+                Optional<Trixel> coarse = Summaries.coarseTrixel(join, tile);
+                if (coarse.isPresent()) {
+                    TimeRange times = chunk.times().intersection(tile.period());
+                    reduced.put(join.alias(), driving.isEmpty() ? List.of() : summaries.gather(plan, join, coarse.get(), times, meter));
+                } else {
+                    partners.put(join.alias(), driving.isEmpty() ? List.of() : partners(join, reading));
+                }
+            }
+            return new TileInput(tile, driving, partners, reduced);
+        }
+
+        private List<Patch> partners(Join join, TileReading reading) {
+            return reading.within(
+                    catalog.dataset(join.dataset().name()).orElseThrow(),
+                    chunk.times(),
+                    plan.reach(join),
+                    (dataset, batches, target, halo) -> rims.gather(dataset, batches, target, halo, meter));
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package org.trixel.node.scan;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.UnsafeByteOperations;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.trixel.catalog.CatalogView;
+import org.trixel.catalog.StoredBatch;
+import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.node.net.Meter;
+import org.trixel.node.net.Network;
+import org.trixel.node.net.Scatter;
+import org.trixel.node.net.TileReplicas;
+import org.trixel.node.plan.Plan;
+import org.trixel.node.plan.Plans;
+import org.trixel.node.work.Cpu;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.v1.Answer;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.SummariseRequest;
+
+/**
+ * Joins by a trixel that is larger than a tile. Each tile in it reduces its partners to exact states where they lie,
+ * and only those states are shared.
+ */
+public final class Summaries {
+    private final Network network;
+    private final CatalogView catalog;
+    private final Plans plans;
+    private final LocalPieces pieces;
+    private final Cpu cpu;
+
+    private record Key(String job, String alias, Trixel trixel, TimeRange times) {}
+
+    /** All the tiles of a trixel and period need the same summaries. */
+    private final Cache<Key, List<byte[]>> recent = Caffeine.newBuilder()
+            .maximumWeight(32 << 20)
+            .<Key, List<byte[]>>weigher((_, parts) -> 256 + parts.stream().mapToInt(part -> part.length).sum())
+            .expireAfterAccess(Duration.ofMinutes(1))
+            .executor(Runnable::run)
+            .build();
+
+    public Summaries(Network network, CatalogView catalog, Plans plans, LocalPieces pieces, Cpu cpu) {
+        this.network = network;
+        this.catalog = catalog;
+        this.plans = plans;
+        this.pieces = pieces;
+        this.cpu = cpu;
+    }
+
+    /** The join's trixel around a tile, if it is larger than the tile. */
+    static Optional<Trixel> coarseTrixel(Join join, Tile tile) {
+        return join.match() instanceof Match.InTrixel match && match.level() < tile.trixel().level()
+                ? Optional.of(tile.trixel().ancestor(match.level()))
+                : Optional.empty();
+    }
+
+    /** One summary from each tile that has partners for driving cells in this trixel at these times. */
+    List<byte[]> gather(Plan plan, Join join, Trixel trixel, TimeRange drivingTimes, Meter meter) {
+        TimeRange times = join.dataset().schema().isTimeless() ? TimeRange.ALWAYS : partnerTimes(plan, join, drivingTimes);
+        Key key = new Key(plan.record().getId(), join.alias(), trixel, times);
+        List<byte[]> summaries = recent.getIfPresent(key);
+        if (summaries == null) {
+            summaries = fetch(plan, join, key, meter);
+            recent.put(key, summaries);
+        }
+        return summaries;
+    }
+
+    /** A step whose bounds hold a driving time may have its own time, and so its owner, anywhere in its batch. */
+    private static TimeRange partnerTimes(Plan plan, Join join, TimeRange drivingTimes) {
+        TimeRange reached = drivingTimes.widenedBy(plan.reach(join).millis());
+        return join.dataset().schema().timing() == Schema.Timing.BOUNDED
+                ? plan.batches(join.dataset(), reached).stream().map(StoredBatch::times).reduce(reached, TimeRange::span)
+                : reached;
+    }
+
+    private List<byte[]> fetch(Plan plan, Join join, Key key, Meter meter) {
+        List<Trixel> inside = Trixel.all(plan.tiling().level()).stream()
+                .filter(trixel -> trixel.ancestor(key.trixel().level()).equals(key.trixel()))
+                .toList();
+        List<byte[]> summaries = new ArrayList<>();
+        Scatter.Task<Tile> task = (node, tiles, answers) -> {
+            SummariseRequest request = SummariseRequest.newBuilder()
+                    .setJob(plan.reference())
+                    .setAlias(join.alias())
+                    .setTimes(ModelWire.encode(key.times()))
+                    .addAllTiles(tiles.stream().map(ModelWire::encode).toList())
+                    .build();
+            meter.ask(node, PeersGrpc.getSummariseMethod(), request, frame -> answers.accept(
+                    frame.getPartial().getItemsList(), () -> summaries.add(frame.getPartial().getContent().toByteArray())));
+        };
+        TileReplicas<Tile> replicas = new TileReplicas<>(catalog, tile -> tile, tile -> plan.batches(join.dataset(), tile.period()));
+        List<Tile> lacking = new Scatter<>(network, replicas, task, new Patience(Duration.ZERO), meter::countRetry)
+                .run(plan.tilesWithCells(join.dataset(), inside, key.times(), _ -> true));
+        if (!lacking.isEmpty()) {
+            throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "No node has %s, for join '%s'.", lacking.getFirst(), join.alias());
+        }
+        return summaries;
+    }
+
+    public void summarise(Member caller, SummariseRequest request, Consumer<JobFrame> replies) {
+        Consumer<JobFrame.Builder> out = new Meter(network).replyingTo(caller, replies);
+        Plan plan = plans.ofReference(request.getJob());
+        Join join = plan.job().joins().stream().filter(each -> each.alias().equals(request.getAlias())).findFirst().orElseThrow();
+        TimeRange times = ModelWire.decode(request.getTimes());
+        for (int item = 0; item < request.getTilesCount(); item++) {
+            TileReading reading = new TileReading(plan, ModelWire.decode(request.getTiles(item)), pieces);
+            Answer.Builder answer = Answer.newBuilder().addItems(item);
+            reading.attempt(() -> cpu.compute(plan.share(plan.estimate().cells()), () -> TrixelSummary.of(join, reading.owned(join.dataset(), times))))
+                    .ifPresent(summary -> out.accept(JobFrame.newBuilder().setPartial(answer.setContent(UnsafeByteOperations.unsafeWrap(summary)))));
+        }
+    }
+}
