@@ -1,6 +1,7 @@
 package org.trixel.node.net;
 
 import java.time.Duration;
+import com.google.common.base.Throwables;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -78,6 +79,8 @@ public final class Scatter<T> {
     private final Object accepting = new Object();
     private final List<Item> stranded = new ArrayList<>();
     private int running;
+    /** Why using an answer failed. That ends everything: asking again for it could count a part of it twice. */
+    private volatile @Nullable Throwable halfUsed;
 
     /** @param patience how long to go on asking when no node has an item; with none, each live node is asked once */
     public Scatter(Network network, Replicas<T> replicas, Task<T> task, Patience patience, Runnable onRetry) {
@@ -115,6 +118,9 @@ public final class Scatter<T> {
     }
 
     private void reassign(Ended<Item> ended, Crew crew) {
+        if (halfUsed != null) {
+            Throwables.throwIfUnchecked(halfUsed);
+        }
         List<Item> left = ended.items().stream().filter(item -> !item.answered).toList();
         switch (ended.failure()) {
             case null -> {}
@@ -192,9 +198,9 @@ public final class Scatter<T> {
             }
             try {
                 use.run();
-            } catch (TrixelException e) {
-                // The answer may be half used. Asking another node for it could count that half twice.
-                throw e.code().isRefusal() ? e : new IllegalStateException("Cannot use the answer of " + node, e);
+            } catch (RuntimeException | Error e) {
+                halfUsed = e;
+                throw e;
             }
             indices.forEach(index -> items.get(index).answered = true);
         }

@@ -1,0 +1,126 @@
+package org.trixel.node.net;
+
+import io.grpc.ChannelCredentials;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.TlsChannelCredentials;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tiling;
+import org.trixel.protocol.rpc.Connection;
+import org.trixel.protocol.security.Authority;
+import org.trixel.protocol.security.Credentials;
+import org.trixel.protocol.security.Tls;
+import org.trixel.protocol.security.Token;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.HealthRequest;
+import org.trixel.protocol.v1.NodeStatus;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Pong;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** Who may call what, over real sockets and TLS. */
+class GateTest {
+    private static final String HOST = "127.0.0.1";
+
+    @TempDir
+    Path folder;
+
+    private final Authority authority = new Authority();
+    private final Token token = authority.newToken();
+    private Member self;
+    private Credentials credentials;
+    private GrpcServer server;
+
+    @BeforeEach
+    void serve() throws IOException {
+        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
+            self = new Member("self", "site", HOST, free.getLocalPort(), 1);
+        }
+        Routes routes = new Routes();
+        Stream.of(ClientsGrpc.getServiceDescriptor(), PeersGrpc.getServiceDescriptor())
+                .flatMap(service -> service.getMethods().stream())
+                .forEach(method -> routes.stream(method, (_, _, _) -> {}));
+        routes.unary(ClientsGrpc.getPingMethod(), _ -> Pong.getDefaultInstance());
+        routes.stream(PeersGrpc.getHealthMethod(), (caller, _, replies) -> replies.accept(NodeStatus.newBuilder().setName(caller.name()).build()));
+        credentials = authority.issue("self", List.of(HOST), folder);
+        Federation federation = new Federation(List.of(self, new Member("peer", "site", HOST, 1, 1)), Tiling.DEFAULT);
+        server = new GrpcServer(HOST, self, federation, credentials, token.sha256(), routes, () -> ServerServiceDefinition.builder("catalog").build());
+    }
+
+    @AfterEach
+    void stop() {
+        server.close();
+    }
+
+    private <Q, R> R call(ChannelCredentials who, MethodDescriptor<Q, R> method, Q request) {
+        List<R> replies = new ArrayList<>();
+        try (Connection connection = new Connection("self", HOST, self.port(), who, () -> {})) {
+            connection.stream(method, request, replies::add);
+        }
+        return replies.getFirst();
+    }
+
+    private void assertShutOut(ChannelCredentials who, ErrorCode code) {
+        assertFails(() -> call(who, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance()), code);
+        assertFails(() -> health(who), code);
+    }
+
+    private NodeStatus health(ChannelCredentials who) {
+        return call(who, PeersGrpc.getHealthMethod(), HealthRequest.getDefaultInstance());
+    }
+
+    private static void assertFails(Runnable call, ErrorCode code) {
+        assertThatThrownBy(call::run).isInstanceOfSatisfying(TrixelException.class, e -> assertThat(e.code()).isEqualTo(code));
+    }
+
+    @Test
+    void aTokenOpensOnlyTheClientsCalls() {
+        assertThat(call(Tls.forClient(token), ClientsGrpc.getPingMethod(), Empty.getDefaultInstance())).isNotNull();
+        assertFails(() -> health(Tls.forClient(token)), ErrorCode.BAD_TOKEN);
+    }
+
+    @Test
+    void aPeerIsKnownByItsCertificate() throws IOException {
+        assertThat(health(Tls.forPeer(authority.issue("peer", List.of(HOST), folder))).getName()).isEqualTo("peer");
+        assertShutOut(Tls.forPeer(authority.issue("stranger", List.of(HOST), folder)), ErrorCode.BAD_TOKEN);
+    }
+
+    @Test
+    void aWrongOrMissingTokenOpensNothing() throws IOException {
+        assertShutOut(Tls.forClient(authority.newToken()), ErrorCode.BAD_TOKEN);
+        assertShutOut(TlsChannelCredentials.newBuilder().trustManager(credentials.authority().toFile()).build(), ErrorCode.BAD_TOKEN);
+        assertShutOut(InsecureChannelCredentials.create(), ErrorCode.NODE_UNREACHABLE);
+    }
+
+    @Test
+    void aClientNeverSendsItsSecretToAnotherFederation() {
+        // The secret is right, so only the client's own check of the server can fail this call.
+        Token foreign = new Token(new Authority().newToken().authority(), token.secret());
+        assertThatThrownBy(() -> call(Tls.forClient(foreign), ClientsGrpc.getPingMethod(), Empty.getDefaultInstance()))
+                .hasMessageContaining("another federation");
+    }
+
+    @Test
+    void aCertificateFromAnotherAuthorityIsNoPeer() throws IOException {
+        Credentials forged = new Authority().issue("peer", List.of(HOST), folder.resolve("forged"));
+        ChannelCredentials who = Tls.forPeer(new Credentials(credentials.authority(), forged.certificate(), forged.key()));
+        assertThatThrownBy(() -> health(who)).isInstanceOf(TrixelException.class);
+    }
+}

@@ -1,0 +1,143 @@
+package org.trixel.node.net;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.Patience;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.node.net.FakeNetwork.A1;
+import static org.trixel.node.net.FakeNetwork.A2;
+import static org.trixel.node.net.FakeNetwork.B1;
+import static org.trixel.node.net.FakeNetwork.B2;
+
+class ScatterTest {
+    private static final List<Integer> ITEMS = IntStream.range(0, 40).boxed().toList();
+
+    private final FakeNetwork network = new FakeNetwork();
+    private final List<Integer> used = new CopyOnWriteArrayList<>();
+    private final Set<Member> asked = ConcurrentHashMap.newKeySet();
+
+    private List<Integer> run(Duration patience, Scatter.Task<Integer> task) {
+        Scatter.Replicas<Integer> replicas = new Scatter.Replicas<>() {
+            @Override
+            public List<Member> holders(Integer item) {
+                return List.of(B1, A1, A2);
+            }
+
+            @Override
+            public Collection<Member> standIns(Integer item) {
+                return List.of(B2);
+            }
+        };
+        Scatter.Task<Integer> recorded = (node, items, answers) -> {
+            asked.add(node);
+            task.ask(node, items, answers);
+        };
+        return new Scatter<>(network, replicas, recorded, new Patience(patience), () -> {}).run(ITEMS);
+    }
+
+    private void answer(List<Integer> items, int count, Scatter.Answers answers) {
+        for (int index = 0; index < count; index++) {
+            int item = items.get(index);
+            answers.accept(List.of(index), () -> used.add(item));
+        }
+    }
+
+    private static TrixelException death() {
+        return new TrixelException(ErrorCode.NODE_UNREACHABLE, "gone");
+    }
+
+    @Test
+    void workStaysAtThisSiteWhileATwinAnswers() {
+        List<Integer> lacking = run(Duration.ZERO, (node, items, answers) -> {
+            answer(items, node.equals(A1) ? 3 : items.size(), answers);
+            if (node.equals(A1)) {
+                throw death();
+            }
+        });
+        assertThat(lacking).isEmpty();
+        assertThat(used).containsExactlyInAnyOrderElementsOf(ITEMS);
+        assertThat(asked).containsExactlyInAnyOrder(A1, A2);
+    }
+
+    @Test
+    void aStandInIsTheLastResort() {
+        network.suspects.add(A2);
+        assertThat(run(Duration.ZERO, (node, items, answers) -> answer(items, node.equals(B2) ? items.size() : 0, answers))).isEmpty();
+        assertThat(used).containsExactlyInAnyOrderElementsOf(ITEMS);
+        assertThat(asked).containsExactlyInAnyOrder(A1, B1, B2);
+    }
+
+    @Test
+    void aWrongSuspicionCostsNoAnswer() {
+        network.suspects.addAll(List.of(A1, A2, B1, B2));
+        assertThat(run(Duration.ofMinutes(1), (_, items, answers) -> answer(items, items.size(), answers))).isEmpty();
+    }
+
+    @Test
+    void whatNoNodeHasIsReturnedRatherThanTakenForEmpty() {
+        List<Integer> lacking = run(Duration.ofMillis(400), (_, items, answers) -> {
+            for (int index = 0; index < items.size(); index++) {
+                if (items.get(index) != 7) {
+                    answers.accept(List.of(index), () -> {});
+                }
+            }
+        });
+        assertThat(lacking).containsExactly(7);
+    }
+
+    @Test
+    void anAnswerThatOverlapsAnEarlierOneIsRejectedWhole() {
+        run(Duration.ZERO, (node, items, answers) -> {
+            answer(items, node.equals(A1) ? 1 : items.size(), answers);
+            if (node.equals(A1)) {
+                answers.accept(List.of(0, 1), () -> used.addAll(items.subList(0, 2)));
+            }
+        });
+        assertThat(used).containsExactlyInAnyOrderElementsOf(ITEMS);
+    }
+
+    @Test
+    void aHalfUsedAnswerIsNeverAskedForAgainEvenIfItsTaskReportsAnotherFailure() {
+        assertThatThrownBy(() -> run(Duration.ZERO, (node, items, answers) -> {
+                    if (!node.equals(A1)) {
+                        answer(items, items.size(), answers);
+                        return;
+                    }
+                    try {
+                        answers.accept(List.of(0), () -> {
+                            used.add(items.getFirst());
+                            throw new TrixelException(ErrorCode.CANCELLED, "half way");
+                        });
+                    } catch (TrixelException _) {
+                        throw death();
+                    }
+                }))
+                .hasMessage("half way");
+        assertThat(used).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void randomDeathsNeverCountAnItemTwice() {
+        for (int seed = 0; seed < 200; seed++) {
+            used.clear();
+            Random random = new Random(seed);
+            List<Integer> lacking = run(Duration.ZERO, (_, items, answers) -> {
+                answer(items, random.nextInt(items.size() + 1), answers);
+                throw death();
+            });
+            used.addAll(lacking);
+            assertThat(used).as("seed %s", seed).containsExactlyInAnyOrderElementsOf(ITEMS);
+        }
+    }
+}
