@@ -50,7 +50,8 @@ final class Download {
         return FetchRequest.newBuilder()
                 .setJob(job)
                 .addAllDoneChunks(doneChunks)
-                .setTimeoutMillis(timeout.toMillis()).setCatalogTimeoutMillis(Nodes.millisForTry(patience))
+                .setTimeoutMillis(timeout.toMillis())
+                .setCatalogTimeoutMillis(Nodes.millisForTry(patience))
                 .build();
     }
 

@@ -12,7 +12,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
-import org.trixel.node.Limits;
+import org.trixel.node.job.Limits;
 
 /**
  * The shape of a federation on one machine.

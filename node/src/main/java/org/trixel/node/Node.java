@@ -44,7 +44,11 @@ public final class Node implements AutoCloseable {
                     "This federation would survive only %s. Give it three sites of five nodes, or set 'allow_small: true'.",
                     rule.description());
         }
-        System.getProperties().putIfAbsent(CARRIERS, String.valueOf(Math.max(FEWEST_CARRIERS, Runtime.getRuntime().availableProcessors())));
+        System.getProperties()
+                .putIfAbsent(
+                        CARRIERS,
+                        String.valueOf(
+                                Math.max(FEWEST_CARRIERS, Runtime.getRuntime().availableProcessors())));
         Node node = new Node();
         try {
             node.assemble(config);
@@ -63,9 +67,23 @@ public final class Node implements AutoCloseable {
         PieceStore store = own(DiskPieceStore.open(dir.resolve("pieces")));
         GrpcNetwork network = own(new GrpcNetwork(federation, self, config.credentials(), routes));
         Catalog catalog = own(RatisCatalog.start(
-                federation, self, dir.resolve("catalog"), config.credentials(), config.listen(), network::channel, stopped::completeExceptionally));
-        own(new Services(network, federation, config.limits(), catalog, store, new KeptChunks(dir.resolve("results")), routes));
-        own(new GrpcServer(config.listen(), self, federation, config.credentials(), config.tokenSha256(), routes, catalog.service()));
+                federation,
+                self,
+                dir.resolve("catalog"),
+                config.credentials(),
+                config.listen(),
+                network::channel,
+                stopped::completeExceptionally));
+        own(new Services(
+                network, federation, config.limits(), catalog, store, new KeptChunks(dir.resolve("results")), routes));
+        own(new GrpcServer(
+                config.listen(),
+                self,
+                federation,
+                config.credentials(),
+                config.tokenSha256(),
+                routes,
+                catalog.service()));
         LOG.info("Node {} of {} listens on {}:{}", self, self.site(), config.listen(), self.port());
     }
 

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.trixel.node.job.Limits;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
@@ -17,6 +16,7 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Durations;
+import org.trixel.node.job.Limits;
 import org.trixel.protocol.security.Credentials;
 import org.trixel.protocol.security.Token;
 

@@ -12,6 +12,7 @@ import org.trixel.node.ingest.SiteRelay;
 import org.trixel.node.job.Admission;
 import org.trixel.node.job.Coordinator;
 import org.trixel.node.job.KeptChunks;
+import org.trixel.node.job.Limits;
 import org.trixel.node.job.Merger;
 import org.trixel.node.net.Network;
 import org.trixel.node.net.Routes;
@@ -48,7 +49,14 @@ final class Services implements AutoCloseable {
     private final RimExchange rims;
     private final Caretaker caretaker;
 
-    Services(Network network, Federation federation, Limits limits, Catalog catalog, PieceStore store, KeptChunks kept, Routes routes) {
+    Services(
+            Network network,
+            Federation federation,
+            Limits limits,
+            Catalog catalog,
+            PieceStore store,
+            KeptChunks kept,
+            Routes routes) {
         this.network = network;
         this.federation = federation;
         this.catalog = catalog;
@@ -67,7 +75,9 @@ final class Services implements AutoCloseable {
 
     private void routeUpkeep(Refill refill) {
         Census census = new Census(network, federation, catalog, caretaker, pieces);
-        routes.unary(ClientsGrpc.getPingMethod(), _ -> Pong.newBuilder().setReady(catalog.isReady()).build());
+        routes.unary(
+                ClientsGrpc.getPingMethod(),
+                _ -> Pong.newBuilder().setReady(catalog.isReady()).build());
         routes.unary(ClientsGrpc.getStatusMethod(), _ -> census.status());
         routes.unary(PeersGrpc.getHealthMethod(), census::health);
         routes.stream(PeersGrpc.getCopyMethod(), (_, request, replies) -> refill.serve(request, replies));
@@ -76,25 +86,37 @@ final class Services implements AutoCloseable {
     private void routeDatasets() {
         Widening widening = new Widening(network, federation, catalog, datasets, caretaker);
         routes.unary(ClientsGrpc.getCreateDatasetMethod(), request -> {
-            catalog.create(UUID.fromString(request.getId()), DatasetWire.decode(request.getDataset()), Duration.ofMillis(request.getTimeoutMillis()));
+            catalog.create(
+                    UUID.fromString(request.getId()),
+                    DatasetWire.decode(request.getDataset()),
+                    Duration.ofMillis(request.getTimeoutMillis()));
             return Empty.getDefaultInstance();
         });
-        routes.unary(ClientsGrpc.getDescribeDatasetsMethod(), request -> DatasetList.newBuilder()
-                .addAllDatasets(datasets.describe(request.getDataset(), Duration.ofMillis(request.getTimeoutMillis())))
-                .setTileLevel(federation.tiling().level())
-                .setBucketMillis(federation.tiling().bucketMillis())
-                .build());
+        routes.unary(
+                ClientsGrpc.getDescribeDatasetsMethod(),
+                request -> DatasetList.newBuilder()
+                        .addAllDatasets(
+                                datasets.describe(request.getDataset(), Duration.ofMillis(request.getTimeoutMillis())))
+                        .setTileLevel(federation.tiling().level())
+                        .setBucketMillis(federation.tiling().bucketMillis())
+                        .build());
         routes.stream(ClientsGrpc.getAlterDatasetMethod(), (_, request, replies) -> widening.widen(request, replies));
         routes.unary(PeersGrpc.getBackfillMethod(), widening::backfill);
     }
 
     private void routeIngests() {
         SiteRelay relay = new SiteRelay(network, federation, catalog, pieces);
-        routes.unary(ClientsGrpc.getReplicateMethod(), new Replicator(network, federation, catalog.view(), cpu)::replicate);
+        routes.unary(
+                ClientsGrpc.getReplicateMethod(), new Replicator(network, federation, catalog.view(), cpu)::replicate);
         routes.unary(PeersGrpc.getRelayMethod(), relay::relay);
         routes.unary(PeersGrpc.getStoreMethod(), relay::store);
-        routes.unary(ClientsGrpc.getCommitMethod(), request -> committed(catalog.commit(request.getManifest(), Duration.ofMillis(request.getTimeoutMillis()))));
-        routes.unary(ClientsGrpc.getDeleteMethod(), request -> committed(catalog.delete(request, Duration.ofMillis(request.getTimeoutMillis()))));
+        routes.unary(
+                ClientsGrpc.getCommitMethod(),
+                request -> committed(
+                        catalog.commit(request.getManifest(), Duration.ofMillis(request.getTimeoutMillis()))));
+        routes.unary(
+                ClientsGrpc.getDeleteMethod(),
+                request -> committed(catalog.delete(request, Duration.ofMillis(request.getTimeoutMillis()))));
     }
 
     private void routeJobs(Limits limits, KeptChunks kept) {
@@ -107,7 +129,9 @@ final class Services implements AutoCloseable {
         routes.unary(ClientsGrpc.getSubmitMethod(), coordinator::submit);
         routes.stream(ClientsGrpc.getFetchMethod(), (_, request, replies) -> coordinator.fetch(request, replies));
         routes.stream(PeersGrpc.getMergeMethod(), new Merger(network, catalog.view(), plans, kept, cpu, memory)::merge);
-        routes.stream(PeersGrpc.getScanMethod(), new Scanner(network, catalog.view(), plans, pieces, rims, summaries, cpu)::scan);
+        routes.stream(
+                PeersGrpc.getScanMethod(),
+                new Scanner(network, catalog.view(), plans, pieces, rims, summaries, cpu)::scan);
         routes.stream(PeersGrpc.getExtractMethod(), rims::extract);
         routes.stream(PeersGrpc.getSummariseMethod(), summaries::summarise);
     }

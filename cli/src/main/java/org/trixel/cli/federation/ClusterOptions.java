@@ -6,7 +6,7 @@ import java.util.Optional;
 import org.trixel.cluster.ClusterSpec;
 import org.trixel.cluster.link.Wan;
 import org.trixel.model.tile.Tiling;
-import org.trixel.node.Limits;
+import org.trixel.node.job.Limits;
 import picocli.CommandLine.Option;
 
 /** The shape of a cluster. What is left out stays as it is in an existing one. */

@@ -35,14 +35,16 @@ public final class Datasets {
             return new TrixelException(
                     ErrorCode.UNKNOWN_DATASET,
                     "There is no dataset '%s'. Create it with 'trixel dataset create'. %s",
-                    name, names.isEmpty() ? "The federation has none yet." : "The federation has: " + names + ".");
+                    name,
+                    names.isEmpty() ? "The federation has none yet." : "The federation has: " + names + ".");
         });
     }
 
     /** As of now: with all that was acknowledged before this call. */
     public List<DatasetDescription> describe(String nameOrEmpty, Duration timeout) {
         catalog.sync(timeout);
-        List<Dataset> datasets = nameOrEmpty.isEmpty() ? catalog.view().datasets() : List.of(require(nameOrEmpty, timeout));
+        List<Dataset> datasets =
+                nameOrEmpty.isEmpty() ? catalog.view().datasets() : List.of(require(nameOrEmpty, timeout));
         return datasets.stream().map(this::describe).toList();
     }
 

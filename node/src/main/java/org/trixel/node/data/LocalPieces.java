@@ -43,7 +43,8 @@ public final class LocalPieces {
     /** Verifies the header. Whoever meets damage further in must call {@link #readIntact}, so that it is repaired. */
     public Piece open(PieceKey key) {
         try {
-            return Piece.open(store.open(key).orElseThrow(() -> new TrixelException(ErrorCode.DATA_UNAVAILABLE, "This node lacks %s.", key)));
+            return Piece.open(store.open(key)
+                    .orElseThrow(() -> new TrixelException(ErrorCode.DATA_UNAVAILABLE, "This node lacks %s.", key)));
         } catch (TrixelException e) {
             discardIfDamaged(key, e);
             throw e;

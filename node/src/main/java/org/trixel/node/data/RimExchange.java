@@ -42,6 +42,7 @@ import org.trixel.storage.piece.PieceBytes;
 public final class RimExchange {
     /** A rim is held in memory, and several are gathered at once. */
     private static final long LARGEST_RIM_BYTES = 64L << 20;
+
     private static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
 
     private final Network network;
@@ -67,7 +68,8 @@ public final class RimExchange {
     }
 
     /** Returns each batch's rim in parts, or fails with {@link ErrorCode#DATA_UNAVAILABLE}. */
-    public Map<BatchId, List<byte[]>> gather(Dataset dataset, List<StoredBatch> batches, Tile target, Halo halo, Meter meter) {
+    public Map<BatchId, List<byte[]>> gather(
+            Dataset dataset, List<StoredBatch> batches, Tile target, Halo halo, Meter meter) {
         List<Source> sources = batches.stream()
                 .flatMap(batch -> sources(dataset, batch, target, halo).map(tile -> new Source(batch, tile)))
                 .toList();
@@ -78,26 +80,38 @@ public final class RimExchange {
                 .build();
         Map<BatchId, List<byte[]>> rims = new HashMap<>();
         AtomicLong bytes = new AtomicLong();
-        Scatter.Task<Source> task = (node, items, answers) -> meter.ask(node, PeersGrpc.getExtractMethod(), request(template, items), frame -> {
-            Answer answer = frame.getHalo();
-            answers.accept(answer.getItemsList(), () -> {
-                checkSize(bytes.addAndGet(answer.getContent().size()), dataset, halo);
-                if (!answer.getContent().isEmpty()) {
-                    rims.computeIfAbsent(items.get(answer.getItems(0)).batch().id(), _ -> new ArrayList<>()).add(answer.getContent().toByteArray());
-                }
-            });
-        });
+        Scatter.Task<Source> task = (node, items, answers) ->
+                meter.ask(node, PeersGrpc.getExtractMethod(), request(template, items), frame -> {
+                    Answer answer = frame.getHalo();
+                    answers.accept(answer.getItemsList(), () -> {
+                        checkSize(bytes.addAndGet(answer.getContent().size()), dataset, halo);
+                        if (!answer.getContent().isEmpty()) {
+                            rims.computeIfAbsent(
+                                            items.get(answer.getItems(0))
+                                                    .batch()
+                                                    .id(),
+                                            _ -> new ArrayList<>())
+                                    .add(answer.getContent().toByteArray());
+                        }
+                    });
+                });
         TileReplicas<Source> replicas = new TileReplicas<>(catalog, Source::tile, source -> List.of(source.batch()));
-        List<Source> lacking = new Scatter<>(network, replicas, task, new Patience(Duration.ZERO), meter::countRetry).run(sources);
+        List<Source> lacking =
+                new Scatter<>(network, replicas, task, new Patience(Duration.ZERO), meter::countRetry).run(sources);
         if (!lacking.isEmpty()) {
-            throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "No node has %s, for the halo of %s.", lacking.getFirst().tile(), target);
+            throw new TrixelException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    "No node has %s, for the halo of %s.",
+                    lacking.getFirst().tile(),
+                    target);
         }
         return rims;
     }
 
     private static ExtractRequest request(ExtractRequest template, List<Source> sources) {
         ExtractRequest.Builder request = template.toBuilder();
-        sources.forEach(source -> request.addSources(ModelWire.encode(new PieceKey(source.batch().id(), source.tile()))));
+        sources.forEach(source ->
+                request.addSources(ModelWire.encode(new PieceKey(source.batch().id(), source.tile()))));
         return request.build();
     }
 
@@ -106,7 +120,9 @@ public final class RimExchange {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "Looking %s into '%s' would fetch over %d MiB for a single tile. Reduce the join's reach.",
-                    halo, dataset.name(), LARGEST_RIM_BYTES >> 20);
+                    halo,
+                    dataset.name(),
+                    LARGEST_RIM_BYTES >> 20);
         }
     }
 
@@ -119,10 +135,16 @@ public final class RimExchange {
         Cpu.Share share = Cpu.Share.background();
         for (int item = 0; item < request.getSourcesCount(); item++) {
             PieceKey key = ModelWire.decode(request.getSources(item));
-            Optional<byte[]> rim = cpu.compute(share, () -> pieces.readIntact(key)
-                    .map(source -> Rims.extract(Piece.open(PieceBytes.of(source)), dataset, target, halo).orElse(new byte[0])));
+            Optional<byte[]> rim = cpu.compute(
+                    share,
+                    () -> pieces.readIntact(key)
+                            .map(source -> Rims.extract(Piece.open(PieceBytes.of(source)), dataset, target, halo)
+                                    .orElse(new byte[0])));
             if (rim.isPresent()) {
-                out.accept(JobFrame.newBuilder().setHalo(Answer.newBuilder().addItems(item).setContent(UnsafeByteOperations.unsafeWrap(rim.get()))));
+                out.accept(JobFrame.newBuilder()
+                        .setHalo(Answer.newBuilder()
+                                .addItems(item)
+                                .setContent(UnsafeByteOperations.unsafeWrap(rim.get()))));
             }
         }
     }

@@ -37,6 +37,7 @@ public final class Replicator {
     private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
     /** What the copy rule can ask of one site. */
     private static final int MOST_COPIES_AT_A_SITE = 3;
+
     private static final Duration PAUSE = Duration.ofMillis(500);
 
     private final Network network;
@@ -54,7 +55,10 @@ public final class Replicator {
 
     public Receipts replicate(ReplicateRequest request) {
         Parcel parcel = request.getParcel();
-        cpu.run(Cpu.Share.background(), () -> parcel.getPiecesList().forEach(piece -> Piece.verify(piece.getPiece().toByteArray())));
+        cpu.run(
+                Cpu.Share.background(),
+                () -> parcel.getPiecesList()
+                        .forEach(piece -> Piece.verify(piece.getPiece().toByteArray())));
         Patience patience = new Patience(Duration.ofMillis(request.getTimeoutMillis()));
         Copies copies = new Copies(federation);
         List<TilePiece> lacking = parcel.getPiecesList();
@@ -62,8 +66,12 @@ public final class Replicator {
             List<TilePiece> pieces = lacking;
             Set<String> failing = round == 0 ? silentSites() : Set.copyOf(federation.sites());
             int turn = relayTurn.incrementAndGet();
-            Crew.forEach(federation.sites(), site -> relay(site, turn, request(parcel, pieces, site, failing, copies), copies));
-            lacking = pieces.stream().filter(piece -> !catalog.copyRule().isMet(copies.of(tileOf(piece)))).toList();
+            Crew.forEach(
+                    federation.sites(),
+                    site -> relay(site, turn, request(parcel, pieces, site, failing, copies), copies));
+            lacking = pieces.stream()
+                    .filter(piece -> !catalog.copyRule().isMet(copies.of(tileOf(piece))))
+                    .toList();
             if (lacking.isEmpty()) {
                 return copies.receipts();
             }
@@ -80,12 +88,16 @@ public final class Replicator {
                 .collect(Collectors.toSet());
     }
 
-    private RelayRequest request(Parcel parcel, List<TilePiece> pieces, String site, Set<String> failing, Copies copies) {
+    private RelayRequest request(
+            Parcel parcel, List<TilePiece> pieces, String site, Set<String> failing, Copies copies) {
         RelayRequest.Builder request = RelayRequest.newBuilder();
         request.getParcelBuilder().setBatch(parcel.getBatch());
         for (TilePiece piece : pieces) {
             int wanted = wantedAt(site, tileOf(piece), failing);
-            if (copies.of(tileOf(piece)).stream().filter(node -> node.site().equals(site)).count() < wanted) {
+            if (copies.of(tileOf(piece)).stream()
+                            .filter(node -> node.site().equals(site))
+                            .count()
+                    < wanted) {
                 request.addCopies(wanted).getParcelBuilder().addPieces(piece);
             }
         }
@@ -101,19 +113,24 @@ public final class Replicator {
         List<Member> holders = catalog.tileMap().holders(tile);
         return holders.stream().anyMatch(holder -> failing.contains(holder.site()))
                 ? Math.min(nodes, MOST_COPIES_AT_A_SITE)
-                : (int) holders.stream().filter(holder -> holder.site().equals(site)).count();
+                : (int) holders.stream()
+                        .filter(holder -> holder.site().equals(site))
+                        .count();
     }
 
     private void relay(String site, int turn, RelayRequest request, Copies copies) {
         if (request.getCopiesCount() == 0) {
             return;
         }
-        List<Member> relays = new ArrayList<>(site.equals(network.self().site()) ? List.of(network.self()) : federation.membersAt(site));
+        List<Member> relays = new ArrayList<>(
+                site.equals(network.self().site()) ? List.of(network.self()) : federation.membersAt(site));
         Collections.rotate(relays, turn);
         for (Member relay : relays) {
             try {
                 if (!network.isSuspect(relay)) {
-                    network.call(relay, PeersGrpc.getRelayMethod(), request).getReceiptsList().forEach(copies::add);
+                    network.call(relay, PeersGrpc.getRelayMethod(), request)
+                            .getReceiptsList()
+                            .forEach(copies::add);
                     return;
                 }
             } catch (TrixelException e) {
@@ -127,7 +144,8 @@ public final class Replicator {
                 ErrorCode.TOO_FEW_COPIES,
                 "Only the nodes %s could store some of the cells, too few to survive %s. Nothing was ingested. See"
                         + " 'trixel status', bring nodes back or free their disks, and repeat the ingest.",
-                copies, catalog.copyRule().description());
+                copies,
+                catalog.copyRule().description());
     }
 
     private static Tile tileOf(TilePiece piece) {

@@ -46,10 +46,15 @@ public final class SiteRelay {
     public Receipts relay(RelayRequest request) {
         Copies copies = new Copies(federation);
         Set<Member> failed = ConcurrentHashMap.newKeySet();
-        for (var shares = shares(request, copies, failed); !shares.isEmpty(); shares = shares(request, copies, failed)) {
+        for (var shares = shares(request, copies, failed);
+                !shares.isEmpty();
+                shares = shares(request, copies, failed)) {
             Crew.forEach(shares.entrySet(), share -> {
                 try {
-                    copies.add(network.call(share.getKey(), PeersGrpc.getStoreMethod(), share.getValue().build()));
+                    copies.add(network.call(
+                            share.getKey(),
+                            PeersGrpc.getStoreMethod(),
+                            share.getValue().build()));
                 } catch (TrixelException e) {
                     LOG.info("Node {} did not store its pieces: {}", share.getKey(), e.getMessage());
                     failed.add(share.getKey());
@@ -68,7 +73,11 @@ public final class SiteRelay {
             catalog.view().tileMap().candidates(tile, network.self().site()).stream()
                     .filter(node -> !have.contains(node) && !failed.contains(node) && !network.isSuspect(node))
                     .limit(Math.max(0, request.getCopies(index) - have.size()))
-                    .forEach(node -> shares.computeIfAbsent(node, _ -> Parcel.newBuilder().setBatch(request.getParcel().getBatch())).addPieces(piece));
+                    .forEach(node -> shares.computeIfAbsent(
+                                    node,
+                                    _ -> Parcel.newBuilder()
+                                            .setBatch(request.getParcel().getBatch()))
+                            .addPieces(piece));
         }
         return shares;
     }
@@ -80,12 +89,16 @@ public final class SiteRelay {
         }
         BatchId batch = ModelWire.decode(parcel.getBatch());
         Map<PieceKey, byte[]> byKey = new LinkedHashMap<>();
-        parcel.getPiecesList().forEach(piece -> byKey.put(new PieceKey(batch, ModelWire.decode(piece.getTile())), piece.getPiece().toByteArray()));
+        parcel.getPiecesList()
+                .forEach(piece -> byKey.put(
+                        new PieceKey(batch, ModelWire.decode(piece.getTile())),
+                        piece.getPiece().toByteArray()));
         pieces.put(byKey);
         return Receipt.newBuilder()
                 .setNode(network.self().name())
                 .setDisk(catalog.disk())
-                .setTiles(TileSetWire.encode(byKey.keySet().stream().map(PieceKey::tile).toList()))
+                .setTiles(TileSetWire.encode(
+                        byKey.keySet().stream().map(PieceKey::tile).toList()))
                 .build();
     }
 }

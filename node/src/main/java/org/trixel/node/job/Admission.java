@@ -39,7 +39,8 @@ public final class Admission {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         JobRecord record = record(request);
         plans.check(record, timeout);
-        catalog.confirm(record, request.hasSnapshot() ? OptionalLong.of(request.getSnapshot()) : OptionalLong.empty(), timeout);
+        catalog.confirm(
+                record, request.hasSnapshot() ? OptionalLong.of(request.getSnapshot()) : OptionalLong.empty(), timeout);
         return admitted(record.getId(), timeout);
     }
 
@@ -56,7 +57,8 @@ public final class Admission {
         long newest = catalog.view().version();
         long snapshot = request.hasSnapshot() ? request.getSnapshot() : newest;
         if (snapshot < 0 || snapshot > newest) {
-            throw new TrixelException(ErrorCode.UNKNOWN_SNAPSHOT, "There is no version %d. The newest is %d.", snapshot, newest);
+            throw new TrixelException(
+                    ErrorCode.UNKNOWN_SNAPSHOT, "There is no version %d. The newest is %d.", snapshot, newest);
         }
         JobRecord record = record(request).toBuilder().setSnapshot(snapshot).build();
         Plan plan = plans.draft(record, plans.check(record, timeout));
@@ -64,7 +66,12 @@ public final class Admission {
         Explanation.Builder explanation = Explanation.newBuilder()
                 .setSnapshot(snapshot)
                 .setTiles(tiles.size())
-                .addAllNodes(tiles.stream().flatMap(tile -> workers(tile).stream()).map(Member::name).distinct().sorted().toList())
+                .addAllNodes(tiles.stream()
+                        .flatMap(tile -> workers(tile).stream())
+                        .map(Member::name)
+                        .distinct()
+                        .sorted()
+                        .toList())
                 .setCells(plan.estimate().cells())
                 .setChunks(plan.chunks().size())
                 .setResultBytes(plan.estimate().resultBytes())
@@ -99,7 +106,9 @@ public final class Admission {
 
     /** The nodes that would be asked first for a tile. */
     private List<Member> workers(Tile tile) {
-        List<Member> live = catalog.view().tileMap().holders(tile).stream().filter(node -> !network.isSuspect(node)).toList();
+        List<Member> live = catalog.view().tileMap().holders(tile).stream()
+                .filter(node -> !network.isSuspect(node))
+                .toList();
         List<Member> near = live.stream().filter(network::isAtThisSite).toList();
         return near.isEmpty() ? live : near;
     }

@@ -53,34 +53,58 @@ public final class Coordinator {
         if (plan.record().getDetached()) {
             Thread.startVirtualThread(() -> computeAhead(plan));
         }
-        return Confirmation.newBuilder().setJob(plan.record().getId()).setSnapshot(plan.snapshot()).build();
+        return Confirmation.newBuilder()
+                .setJob(plan.record().getId())
+                .setSnapshot(plan.snapshot())
+                .build();
     }
 
     private void computeAhead(Plan plan) {
         try {
-            mergeAll(plan, MergeRequest.newBuilder().setKeepOnly(true).build(), Set.of(), new Meter(network), (_, _) -> {});
+            mergeAll(
+                    plan,
+                    MergeRequest.newBuilder().setKeepOnly(true).build(),
+                    Set.of(),
+                    new Meter(network),
+                    (_, _) -> {});
         } catch (TrixelException e) {
-            LOG.info("Job {} will be computed when it is fetched: {}", plan.record().getId(), e.getMessage());
+            LOG.info(
+                    "Job {} will be computed when it is fetched: {}",
+                    plan.record().getId(),
+                    e.getMessage());
         }
     }
 
     public void fetch(FetchRequest request, Consumer<ResultFrame> replies) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         Plan plan = admission.admitted(request.getJob(), Duration.ofMillis(request.getCatalogTimeoutMillis()));
-        replies.accept(ResultFrame.newBuilder().setLayout(ResultWire.encode(plan.job().layout(plan.snapshot()))).build());
+        replies.accept(ResultFrame.newBuilder()
+                .setLayout(ResultWire.encode(plan.job().layout(plan.snapshot())))
+                .build());
         Set<Integer> delivered = Set.copyOf(request.getDoneChunksList());
         Meter meter = new Meter(network);
         Delivery delivery = new Delivery(replies, meter, limits, plan.chunks().size(), delivered.size());
-        mergeAll(plan, MergeRequest.newBuilder().setTimeoutMillis(timeout.toMillis()).build(), delivered, meter, delivery::accept);
+        mergeAll(
+                plan,
+                MergeRequest.newBuilder().setTimeoutMillis(timeout.toMillis()).build(),
+                delivered,
+                meter,
+                delivery::accept);
     }
 
-    private void mergeAll(Plan plan, MergeRequest template, Set<Integer> skipped, Meter meter, BiConsumer<Integer, JobFrame> frames) {
+    private void mergeAll(
+            Plan plan, MergeRequest template, Set<Integer> skipped, Meter meter, BiConsumer<Integer, JobFrame> frames) {
         List<Member> mergers = mergers(plan);
         try (Crew crew = new Crew(Math.min(MOST_CHUNKS_AT_ONCE, mergers.size() + 1))) {
-            IntStream.range(0, plan.chunks().size()).filter(chunk -> !skipped.contains(chunk)).forEach(chunk -> {
-                MergeRequest request = template.toBuilder().setJob(plan.reference()).setChunk(chunk).build();
-                crew.start(() -> mergeOne(mergers, request, meter, frame -> frames.accept(chunk, frame)));
-            });
+            IntStream.range(0, plan.chunks().size())
+                    .filter(chunk -> !skipped.contains(chunk))
+                    .forEach(chunk -> {
+                        MergeRequest request = template.toBuilder()
+                                .setJob(plan.reference())
+                                .setChunk(chunk)
+                                .build();
+                        crew.start(() -> mergeOne(mergers, request, meter, frame -> frames.accept(chunk, frame)));
+                    });
             crew.awaitAll();
         }
     }
@@ -91,7 +115,8 @@ public final class Coordinator {
      */
     private List<Member> mergers(Plan plan) {
         Member home = federation.member(plan.record().getHome());
-        boolean fromHome = plan.record().getDetached() && (network.isAtThisSite(home) || plan.estimate().resultBytes() < limits.crossSiteBytes() / 2);
+        boolean fromHome = plan.record().getDetached()
+                && (network.isAtThisSite(home) || plan.estimate().resultBytes() < limits.crossSiteBytes() / 2);
         Member first = fromHome ? home : network.self();
         List<Member> site = new ArrayList<>(federation.membersAt(first.site()));
         Collections.rotate(site, -site.indexOf(first));
@@ -120,7 +145,12 @@ public final class Coordinator {
             if (e.code().isRefusal() || e.code() == ErrorCode.DATA_UNAVAILABLE || e.code() == ErrorCode.CANCELLED) {
                 throw e;
             }
-            LOG.info("Job {}: chunk {} moves on from {}: {}", request.getJob().getId(), request.getChunk(), merger, e.getMessage());
+            LOG.info(
+                    "Job {}: chunk {} moves on from {}: {}",
+                    request.getJob().getId(),
+                    request.getChunk(),
+                    merger,
+                    e.getMessage());
             meter.countRetry();
             return false;
         }

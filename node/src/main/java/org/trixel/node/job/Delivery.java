@@ -31,7 +31,9 @@ final class Delivery {
         switch (frame.getContentCase()) {
             case BLOCK -> {
                 // A dense result's size was known when it was admitted.
-                sparseBytes += (long) Double.BYTES * frame.getBlock().getTrixelsCount() * frame.getBlock().getValuesCount();
+                sparseBytes += (long) Double.BYTES
+                        * frame.getBlock().getTrixelsCount()
+                        * frame.getBlock().getValuesCount();
                 limits.checkResult(sparseBytes);
                 send(ResultFrame.newBuilder().setBlock(frame.getBlock()));
             }
@@ -45,12 +47,16 @@ final class Delivery {
                 fractionsUnderWay.merge(chunk, frame.getProgress().getFraction(), Math::max);
                 sendProgress();
             }
-            case PARTIAL, HALO, TOO_MANY_GROUPS, CONTENT_NOT_SET -> throw new IllegalStateException("A merger sent " + frame.getContentCase());
+            case PARTIAL, HALO, TOO_MANY_GROUPS, CONTENT_NOT_SET ->
+                throw new IllegalStateException("A merger sent " + frame.getContentCase());
         }
     }
 
     private void sendProgress() {
-        double chunks = chunksDone + fractionsUnderWay.values().stream().mapToDouble(Double::doubleValue).sum();
+        double chunks = chunksDone
+                + fractionsUnderWay.values().stream()
+                        .mapToDouble(Double::doubleValue)
+                        .sum();
         send(ResultFrame.newBuilder().setProgress(Progress.newBuilder().setFraction(Math.min(1, chunks / chunkCount))));
     }
 

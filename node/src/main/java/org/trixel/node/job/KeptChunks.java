@@ -33,6 +33,7 @@ public final class KeptChunks {
     private static final long MOST_BYTES = 8L << 30;
     /** Kept results may take a tenth of the free space at most: pieces come first. */
     private static final int DISK_SHARE = 10;
+
     private static final int BLOCK_BYTES = 4096;
 
     private record Key(String job, int chunk) {}
@@ -46,7 +47,8 @@ public final class KeptChunks {
         this.folder = Files.createDirectories(folder);
         MoreFiles.deleteDirectoryContents(folder, RecursiveDeleteOption.ALLOW_INSECURE);
         chunks = Caffeine.newBuilder()
-                .maximumWeight(Math.min(MOST_BYTES, Files.getFileStore(folder).getUsableSpace() / DISK_SHARE) / BLOCK_BYTES)
+                .maximumWeight(
+                        Math.min(MOST_BYTES, Files.getFileStore(folder).getUsableSpace() / DISK_SHARE) / BLOCK_BYTES)
                 .<Key, Chunk>weigher((_, chunk) -> chunk.blocks())
                 .expireAfterWrite(Duration.ofDays(1))
                 .executor(Executors.newVirtualThreadPerTaskExecutor())

@@ -13,7 +13,8 @@ public record Limits(long resultBytes, long crossSiteBytes) {
                     ErrorCode.LIMIT_EXCEEDED,
                     "The result comes to %,d bytes or more, and the federation's limit is %,d. Use coarser groups or"
                             + " fewer entries, or narrow the job's 'time' or 'region'.",
-                    bytes, resultBytes);
+                    bytes,
+                    resultBytes);
         }
     }
 
@@ -23,7 +24,8 @@ public record Limits(long resultBytes, long crossSiteBytes) {
                     ErrorCode.LIMIT_EXCEEDED,
                     "The job sends %,d bytes or more between sites, and the federation's limit is %,d. Use coarser groups,"
                             + " narrow the job's 'time' or 'region', or submit it at a site whose nodes are all up.",
-                    bytes, crossSiteBytes);
+                    bytes,
+                    crossSiteBytes);
         }
     }
 }

@@ -1,5 +1,7 @@
 package org.trixel.node.job;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
@@ -8,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.trixel.catalog.CatalogView;
+import org.trixel.compute.ChunkMerge;
 import org.trixel.compute.TooManyGroups;
 import org.trixel.job.group.Chunk;
 import org.trixel.model.federation.Member;
@@ -30,7 +33,6 @@ import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Progress;
 import org.trixel.protocol.v1.ScanRequest;
-import static com.google.common.base.Preconditions.checkState;
 
 /** Computes one chunk of a result. It releases a block only when the accepted partials cover its tiles exactly once. */
 public final class Merger {
@@ -63,10 +65,12 @@ public final class Merger {
                 Meter ahead = new Meter(network);
                 new Work(plan, Duration.ZERO, ahead, ahead.replyingTo(network.self(), file)).run(index);
             });
-            boolean sent = request.getKeepOnly() || (chunk.isPresent() && chunk.get().replay(frame -> {
-                meter.add(frame.getUsage());
-                out.accept(frame.toBuilder());
-            }));
+            boolean sent = request.getKeepOnly()
+                    || (chunk.isPresent()
+                            && chunk.get().replay(frame -> {
+                                meter.add(frame.getUsage());
+                                out.accept(frame.toBuilder());
+                            }));
             if (sent) {
                 return;
             }
@@ -112,9 +116,12 @@ public final class Merger {
             do {
                 scanEachOnce(chunk, tiles, merge);
             } while (cpu.compute(share, merge::nextPass));
-            ResultWire.encode(cpu.compute(share, merge::finish), block -> out.accept(JobFrame.newBuilder().setBlock(block)));
+            ResultWire.encode(
+                    cpu.compute(share, merge::finish),
+                    block -> out.accept(JobFrame.newBuilder().setBlock(block)));
             done.setCellsScanned(done.getCellsScanned() + merge.cellsScanned());
-            merge.unmatched().forEach((alias, cells) -> done.putUnmatched(alias, done.getUnmatchedOrDefault(alias, 0) + cells));
+            merge.unmatched()
+                    .forEach((alias, cells) -> done.putUnmatched(alias, done.getUnmatchedOrDefault(alias, 0) + cells));
         }
 
         private void scanEachOnce(Chunk chunk, List<Tile> tiles, ChunkMerge merge) {
@@ -126,7 +133,9 @@ public final class Merger {
                     .build();
             AtomicInteger covered = new AtomicInteger();
             Scatter.Task<Tile> task = (node, some, answers) -> {
-                ScanRequest request = template.toBuilder().addAllTiles(some.stream().map(ModelWire::encode).toList()).build();
+                ScanRequest request = template.toBuilder()
+                        .addAllTiles(some.stream().map(ModelWire::encode).toList())
+                        .build();
                 meter.ask(node, PeersGrpc.getScanMethod(), request, frame -> {
                     if (frame.hasTooManyGroups()) {
                         throw new TooManyGroups(plan.job().groupsPerChunk());
@@ -138,8 +147,10 @@ public final class Merger {
                     });
                 });
             };
-            TileReplicas<Tile> replicas = new TileReplicas<>(catalog, tile -> tile, tile -> plan.batches(plan.job().driver(), tile.period()));
-            List<Tile> lacking = new Scatter<>(network, replicas, task, new Patience(timeout), meter::countRetry).run(tiles);
+            TileReplicas<Tile> replicas = new TileReplicas<>(
+                    catalog, tile -> tile, tile -> plan.batches(plan.job().driver(), tile.period()));
+            List<Tile> lacking =
+                    new Scatter<>(network, replicas, task, new Patience(timeout), meter::countRetry).run(tiles);
             if (!lacking.isEmpty()) {
                 throw Unavailable.tiles(lacking, plan.job(), timeout);
             }
@@ -149,7 +160,8 @@ public final class Merger {
         private void report(double fraction) {
             if (untilProgress.isOver()) {
                 untilProgress.progressed();
-                out.accept(JobFrame.newBuilder().setProgress(Progress.newBuilder().setFraction(fraction)));
+                out.accept(
+                        JobFrame.newBuilder().setProgress(Progress.newBuilder().setFraction(fraction)));
             }
         }
     }

@@ -21,16 +21,22 @@ final class Unavailable {
     private Unavailable() {}
 
     static TrixelException tiles(List<Tile> tiles, Job job, Duration waited) {
-        Map<TimeRange, List<Long>> byPeriod = tiles.stream().sorted().collect(Collectors.groupingBy(
-                Tile::period, LinkedHashMap::new, Collectors.mapping(tile -> tile.trixel().id(), Collectors.toList())));
+        Map<TimeRange, List<Long>> byPeriod = tiles.stream()
+                .sorted()
+                .collect(Collectors.groupingBy(
+                        Tile::period,
+                        LinkedHashMap::new,
+                        Collectors.mapping(tile -> tile.trixel().id(), Collectors.toList())));
         List<String> parts = byPeriod.entrySet().stream()
-                .map(entry -> "trixels %s %s".formatted(abridged(entry.getValue(), MOST_TRIXELS_NAMED, ", "), when(entry.getKey(), job)))
+                .map(entry -> "trixels %s %s"
+                        .formatted(abridged(entry.getValue(), MOST_TRIXELS_NAMED, ", "), when(entry.getKey(), job)))
                 .toList();
         return new TrixelException(
                 ErrorCode.DATA_UNAVAILABLE,
                 "After waiting %s, no node that answers has all the cells that the job needs for %s. See 'trixel status'"
                         + " and bring those nodes back, or leave these places and times out.",
-                Durations.format(waited.toMillis()), abridged(parts, MOST_PERIODS_NAMED, "; "));
+                Durations.format(waited.toMillis()),
+                abridged(parts, MOST_PERIODS_NAMED, "; "));
     }
 
     private static String when(TimeRange period, Job job) {

@@ -37,20 +37,27 @@ final class Gate implements ServerInterceptor {
     }
 
     @Override
-    public <Q, R> ServerCall.Listener<Q> interceptCall(ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         Member peer = peerOf(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
-        if (peer == null && !ClientsGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName())) {
+        if (peer == null
+                && !ClientsGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName())) {
             return refuse(call, "Only the federation's own nodes may make this call.");
         }
         if (peer == null && !hasToken(headers)) {
-            return refuse(call, "The federation does not know this token. Check TRIXEL_TOKEN, or ask the operator for a new one.");
+            return refuse(
+                    call,
+                    "The federation does not know this token. Check TRIXEL_TOKEN, or ask the operator for a new one.");
         }
-        return Contexts.interceptCall(Context.current().withValue(CALLER, peer == null ? self : peer), call, headers, next);
+        return Contexts.interceptCall(
+                Context.current().withValue(CALLER, peer == null ? self : peer), call, headers, next);
     }
 
     private @Nullable Member peerOf(@Nullable SSLSession session) {
         try {
-            return session == null ? null : membersBySubject.get(session.getPeerPrincipal().getName());
+            return session == null
+                    ? null
+                    : membersBySubject.get(session.getPeerPrincipal().getName());
         } catch (SSLPeerUnverifiedException _) {
             return null;
         }
@@ -58,7 +65,9 @@ final class Gate implements ServerInterceptor {
 
     private boolean hasToken(Metadata headers) {
         String header = headers.get(Tls.AUTHORIZATION);
-        return header != null && header.startsWith(Tls.BEARER) && Token.matches(header.substring(Tls.BEARER.length()), tokenSha256);
+        return header != null
+                && header.startsWith(Tls.BEARER)
+                && Token.matches(header.substring(Tls.BEARER.length()), tokenSha256);
     }
 
     private static <Q> ServerCall.Listener<Q> refuse(ServerCall<Q, ?> call, String reason) {

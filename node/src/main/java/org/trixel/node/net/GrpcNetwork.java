@@ -30,6 +30,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(GrpcNetwork.class);
     /** How many neighbours of a doubtful node are checked too. If they fail, so are theirs, until the site is known. */
     private static final int NEIGHBOURS_CHECKED = 4;
+
     private static final Duration FIRST_RECHECK = Duration.ofMillis(250);
     private static final Duration SLOWEST_RECHECK = Duration.ofSeconds(2);
 
@@ -87,7 +88,10 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     }
 
     private Connection connection(Member member) {
-        return connections.computeIfAbsent(member, _ -> new Connection(member.name(), member.host(), member.port(), credentials, () -> checkNeighbours(member)));
+        return connections.computeIfAbsent(
+                member,
+                _ -> new Connection(
+                        member.name(), member.host(), member.port(), credentials, () -> checkNeighbours(member)));
     }
 
     /** Sites fail as a whole. Finding that out node by node would cost a few seconds for each. */

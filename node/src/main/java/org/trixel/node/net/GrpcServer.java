@@ -22,7 +22,14 @@ import org.trixel.protocol.v1.PeersGrpc;
 public final class GrpcServer implements AutoCloseable {
     private final Server server;
 
-    public GrpcServer(String address, Member self, Federation federation, Credentials credentials, String tokenSha256, Routes routes, BindableService catalog)
+    public GrpcServer(
+            String address,
+            Member self,
+            Federation federation,
+            Credentials credentials,
+            String tokenSha256,
+            Routes routes,
+            BindableService catalog)
             throws IOException {
         server = NettyServerBuilder.forAddress(new InetSocketAddress(address, self.port()), Tls.forServer(credentials))
                 .executor(Executors.newVirtualThreadPerTaskExecutor())
@@ -46,7 +53,8 @@ public final class GrpcServer implements AutoCloseable {
         return definition.build();
     }
 
-    private static <Q, R> void route(ServerServiceDefinition.Builder definition, MethodDescriptor<Q, R> method, Routes routes) {
+    private static <Q, R> void route(
+            ServerServiceDefinition.Builder definition, MethodDescriptor<Q, R> method, Routes routes) {
         Routes.Handler<Q, R> handler = routes.handlerOf(method);
         definition.addMethod(method, (call, _) -> new ServedCall<>(call, handler));
     }

@@ -1,5 +1,7 @@
 package org.trixel.node.net;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
 import java.util.function.Consumer;
@@ -8,7 +10,6 @@ import org.trixel.protocol.Usages;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.Traffic;
 import org.trixel.protocol.v1.Usage;
-import static com.google.common.base.Preconditions.checkState;
 
 /**
  * The one way by which a job's bytes leave a node. It counts each message, by what it holds and where it goes, and
@@ -27,7 +28,8 @@ public final class Meter {
     }
 
     /** Sends a request, and takes on the counts that come with its replies. */
-    public <Q extends MessageLite> void ask(Member to, MethodDescriptor<Q, JobFrame> method, Q request, Consumer<JobFrame> replies) {
+    public <Q extends MessageLite> void ask(
+            Member to, MethodDescriptor<Q, JobFrame> method, Q request, Consumer<JobFrame> replies) {
         count(to, Traffic.newBuilder().setControl(request.getSerializedSize() + FRAMING_BYTES));
         network.stream(to, method, request, frame -> {
             add(frame.getUsage());
@@ -83,7 +85,8 @@ public final class Meter {
             case PARTIAL -> Traffic.newBuilder().setRaw(raw).setPartial(bytes - raw);
             case HALO -> Traffic.newBuilder().setHalo(bytes);
             case BLOCK -> Traffic.newBuilder().setResult(bytes);
-            case TOO_MANY_GROUPS, DONE, PROGRESS, CONTENT_NOT_SET -> Traffic.newBuilder().setControl(bytes);
+            case TOO_MANY_GROUPS, DONE, PROGRESS, CONTENT_NOT_SET ->
+                Traffic.newBuilder().setControl(bytes);
         };
     }
 }

@@ -1,7 +1,7 @@
 package org.trixel.node.net;
 
-import java.time.Duration;
 import com.google.common.base.Throwables;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -61,14 +61,16 @@ public final class Scatter<T> {
         final Set<Member> tried = new HashSet<>();
         boolean answered;
         /** A node failed on it in a way that waiting is unlikely to mend. */
-        @Nullable TrixelException bug;
+        @Nullable
+        TrixelException bug;
 
         Item(T value) {
             this.value = value;
         }
     }
 
-    private record Ended<I>(Member node, List<I> items, @Nullable Throwable failure) {}
+    private record Ended<I>(
+            Member node, List<I> items, @Nullable Throwable failure) {}
 
     private final Network network;
     private final Replicas<T> replicas;
@@ -124,7 +126,8 @@ public final class Scatter<T> {
         List<Item> left = ended.items().stream().filter(item -> !item.answered).toList();
         switch (ended.failure()) {
             case null -> {}
-            case TrixelException e when !e.code().isRefusal() -> {
+            case TrixelException e
+            when !e.code().isRefusal() -> {
                 LOG.debug("Node {} left {} items unanswered: {}", ended.node(), left.size(), e.getMessage());
                 if (e.code() == ErrorCode.INTERNAL) {
                     left.forEach(item -> item.bug = e);
@@ -141,7 +144,8 @@ public final class Scatter<T> {
 
     private void assign(List<Item> items, Crew crew) {
         Map<Member, List<Item>> shares = new LinkedHashMap<>();
-        Comparator<Member> byShare = Comparator.comparingInt(node -> shares.getOrDefault(node, List.of()).size());
+        Comparator<Member> byShare = Comparator.comparingInt(
+                node -> shares.getOrDefault(node, List.of()).size());
         for (Item item : items) {
             Optional<Member> choice = bestUntried(item).stream().min(byShare);
             if (choice.isPresent()) {
@@ -177,13 +181,18 @@ public final class Scatter<T> {
     }
 
     private List<Member> untried(Item item, Collection<Member> nodes, Predicate<Member> kind) {
-        return nodes.stream().filter(node -> !item.tried.contains(node) && kind.test(node)).toList();
+        return nodes.stream()
+                .filter(node -> !item.tried.contains(node) && kind.test(node))
+                .toList();
     }
 
     private void attempt(Member node, List<Item> items) {
         Throwable failure = null;
         try {
-            task.ask(node, items.stream().map(item -> item.value).toList(), (indices, use) -> accept(node, items, indices, use));
+            task.ask(
+                    node,
+                    items.stream().map(item -> item.value).toList(),
+                    (indices, use) -> accept(node, items, indices, use));
         } catch (RuntimeException | Error e) {
             failure = e;
         }
@@ -192,7 +201,8 @@ public final class Scatter<T> {
 
     private void accept(Member node, List<Item> items, List<Integer> indices, Runnable use) {
         synchronized (accepting) {
-            boolean fresh = indices.stream().allMatch(index -> index >= 0 && index < items.size() && !items.get(index).answered);
+            boolean fresh = indices.stream()
+                    .allMatch(index -> index >= 0 && index < items.size() && !items.get(index).answered);
             if (!fresh || Set.copyOf(indices).size() < indices.size()) {
                 throw new TrixelException(ErrorCode.INTERNAL, "Node %s answered for a tile twice, or unasked.", node);
             }

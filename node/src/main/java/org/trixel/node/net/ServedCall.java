@@ -56,7 +56,8 @@ final class ServedCall<Q, R> extends ServerCall.Listener<Q> {
             fail(e);
         } catch (RuntimeException | Error e) {
             LOG.error("{} failed", call.getMethodDescriptor().getFullMethodName(), e);
-            fail(new TrixelException(ErrorCode.INTERNAL, "A node failed unexpectedly, and its log has the details: %s", e));
+            fail(new TrixelException(
+                    ErrorCode.INTERNAL, "A node failed unexpectedly, and its log has the details: %s", e));
         }
     }
 

@@ -20,6 +20,9 @@ public record TileReplicas<T>(CatalogView catalog, Function<T, Tile> tileOf, Fun
     @Override
     public Collection<Member> standIns(T item) {
         Tile tile = tileOf.apply(item);
-        return batchesOf.apply(item).stream().flatMap(batch -> batch.standIns(tile).stream()).distinct().toList();
+        return batchesOf.apply(item).stream()
+                .flatMap(batch -> batch.standIns(tile).stream())
+                .distinct()
+                .toList();
     }
 }

@@ -1,8 +1,8 @@
 package org.trixel.node.plan;
 
 import java.util.Set;
-import java.util.function.ToLongFunction;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.job.Job;
@@ -34,7 +34,8 @@ public record Estimate(long cells, long resultBytes, long haloBytes) {
         for (Join join : job.joins()) {
             Halo reach = plan.reach(join);
             if (!join.dataset().halo().covers(reach)) {
-                haloBytes += total(plan, join.dataset(), job.time(), StoredBatch::bytes) * haloShare(plan.tiling(), reach);
+                haloBytes +=
+                        total(plan, join.dataset(), job.time(), StoredBatch::bytes) * haloShare(plan.tiling(), reach);
             }
         }
         return new Estimate(cells, job.resultBytes(cells), (long) haloBytes);
@@ -49,7 +50,9 @@ public record Estimate(long cells, long resultBytes, long haloBytes) {
         ToDoubleFunction<StoredBatch> inRegion = regionShare(plan, dataset);
         double total = 0;
         for (StoredBatch batch : plan.batches(dataset, times)) {
-            double inTime = dataset.schema().isTimeless() ? 1 : length(batch.times().intersection(times)) / length(batch.times());
+            double inTime = dataset.schema().isTimeless()
+                    ? 1
+                    : length(batch.times().intersection(times)) / length(batch.times());
             total += quantity.applyAsLong(batch) * inTime * inRegion.applyAsDouble(batch);
         }
         return total;
@@ -58,18 +61,32 @@ public record Estimate(long cells, long resultBytes, long haloBytes) {
     private static ToDoubleFunction<StoredBatch> regionShare(Plan plan, Dataset dataset) {
         Box region = plan.job().region();
         if (dataset.schema().geometry() instanceof RectilinearGrid grid) {
-            long rows = IntStream.range(0, grid.rows()).map(grid::latitude).filter(region::containsLatitude).count();
-            long columns = IntStream.range(0, grid.columns()).map(grid::longitude).filter(region::containsLongitude).count();
+            long rows = IntStream.range(0, grid.rows())
+                    .map(grid::latitude)
+                    .filter(region::containsLatitude)
+                    .count();
+            long columns = IntStream.range(0, grid.columns())
+                    .map(grid::longitude)
+                    .filter(region::containsLongitude)
+                    .count();
             return _ -> (double) rows * columns / grid.rows() / grid.columns();
         }
         Set<Trixel> cover = Set.copyOf(Cover.ofBox(region, plan.tiling().level()));
-        double ofCover = Math.min(1, sphereShare(region) * (8L << 2 * plan.tiling().level()) / cover.size());
-        return batch -> ofCover * batch.footprint().stream().filter(tile -> cover.contains(tile.trixel())).count() / Math.max(1, batch.footprint().size());
+        double ofCover =
+                Math.min(1, sphereShare(region) * (8L << 2 * plan.tiling().level()) / cover.size());
+        return batch -> ofCover
+                * batch.footprint().stream()
+                        .filter(tile -> cover.contains(tile.trixel()))
+                        .count()
+                / Math.max(1, batch.footprint().size());
     }
 
     private static double sphereShare(Box box) {
         double degreesWide = (box.east() - box.west()) / 1e6 + (box.west() < box.east() ? 0 : 360);
-        return degreesWide / 360 * (Math.sin(Math.toRadians(box.north() / 1e6)) - Math.sin(Math.toRadians(box.south() / 1e6))) / 2;
+        return degreesWide
+                / 360
+                * (Math.sin(Math.toRadians(box.north() / 1e6)) - Math.sin(Math.toRadians(box.south() / 1e6)))
+                / 2;
     }
 
     /** The cells around a tile, as a multiple of those in it. A trixel is taken for a flat equilateral triangle. */

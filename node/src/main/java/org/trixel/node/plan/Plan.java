@@ -53,7 +53,9 @@ public final class Plan {
 
     /** How a request names this job. */
     public JobRecord reference() {
-        return record.getSerializedSize() <= LARGEST_SENT_RECORD_BYTES ? record : JobRecord.newBuilder().setId(record.getId()).build();
+        return record.getSerializedSize() <= LARGEST_SENT_RECORD_BYTES
+                ? record
+                : JobRecord.newBuilder().setId(record.getId()).build();
     }
 
     public Job job() {
@@ -95,7 +97,9 @@ public final class Plan {
 
     /** Every tile that may own a driving cell of a chunk. */
     public List<Tile> tiles(Chunk chunk) {
-        List<Trixel> trixels = Cover.ofBox(chunk.box(), tiling.level()).stream().filter(chunk::mayTouch).toList();
+        List<Trixel> trixels = Cover.ofBox(chunk.box(), tiling.level()).stream()
+                .filter(chunk::mayTouch)
+                .toList();
         return tilesWithCells(job.driver(), trixels, chunk.times(), chunk::mayTouch);
     }
 
@@ -105,14 +109,16 @@ public final class Plan {
     }
 
     /** The tiles, among these trixels and times, for which a dataset has a piece that this job sees. */
-    public List<Tile> tilesWithCells(Dataset dataset, List<Trixel> trixels, TimeRange times, Predicate<TimeRange> wanted) {
+    public List<Tile> tilesWithCells(
+            Dataset dataset, List<Trixel> trixels, TimeRange times, Predicate<TimeRange> wanted) {
         List<Tile> found = new ArrayList<>();
         // Most batches are global, so a period's first one leaves nothing to look for in the others.
         Map<TimeRange, List<Tile>> notYetFound = new HashMap<>();
         for (StoredBatch batch : trixels.isEmpty() ? List.<StoredBatch>of() : batches(dataset, times)) {
             for (TimeRange period : periods(dataset, batch.times().intersection(times))) {
                 notYetFound
-                        .computeIfAbsent(period, _ -> wanted.test(period) ? tilesOf(trixels, period) : new ArrayList<>())
+                        .computeIfAbsent(
+                                period, _ -> wanted.test(period) ? tilesOf(trixels, period) : new ArrayList<>())
                         .removeIf(tile -> batch.has(tile) && found.add(tile));
             }
         }
@@ -124,6 +130,8 @@ public final class Plan {
     }
 
     private static List<Tile> tilesOf(List<Trixel> trixels, TimeRange period) {
-        return trixels.stream().map(trixel -> new Tile(trixel, period)).collect(Collectors.toCollection(ArrayList::new));
+        return trixels.stream()
+                .map(trixel -> new Tile(trixel, period))
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 }

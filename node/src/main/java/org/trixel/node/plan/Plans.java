@@ -16,6 +16,7 @@ import org.trixel.protocol.v1.JobRecord;
 public final class Plans {
     /** How long a node that is behind may hold up a peer, which has other replicas to ask. */
     private static final Duration PEER_WAIT = Duration.ofSeconds(3);
+
     private static final int PLAN_BYTES = 16 << 10;
 
     private final Catalog catalog;
@@ -61,8 +62,12 @@ public final class Plans {
         if (catalog.view().job(id).isEmpty()) {
             catalog.sync(timeout);
         }
-        JobRecord record = catalog.view().job(id).orElseThrow(() -> new TrixelException(
-                ErrorCode.UNKNOWN_JOB, "There is no job '%s'. Jobs are kept for a day; check the id, or submit the job again.", id));
+        JobRecord record = catalog.view()
+                .job(id)
+                .orElseThrow(() -> new TrixelException(
+                        ErrorCode.UNKNOWN_JOB,
+                        "There is no job '%s'. Jobs are kept for a day; check the id, or submit the job again.",
+                        id));
         return of(record, timeout);
     }
 

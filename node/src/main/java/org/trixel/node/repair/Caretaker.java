@@ -80,7 +80,9 @@ public final class Caretaker implements AutoCloseable {
     public void backfill(String name, Halo halo) {
         duties.forEachBatchAfter(0, (dataset, batch) -> {
             if (dataset.name().equals(name)) {
-                refill.fetch(duties.rims(dataset, batch, halo).filter(duty -> !pieces.has(duty.key())).toList());
+                refill.fetch(duties.rims(dataset, batch, halo)
+                        .filter(duty -> !pieces.has(duty.key()))
+                        .toList());
             }
         });
     }
@@ -94,8 +96,10 @@ public final class Caretaker implements AutoCloseable {
 
     private void survey() {
         Basis basis = basis();
-        duties.forEachBatchAfter(surveyed.extendsTo(basis) ? surveyed.version() : 0, (dataset, batch) ->
-                Stream.concat(duties.pieces(dataset, batch), duties.rims(dataset, batch, dataset.halo()))
+        duties.forEachBatchAfter(
+                surveyed.extendsTo(basis) ? surveyed.version() : 0,
+                (dataset, batch) -> Stream.concat(
+                                duties.pieces(dataset, batch), duties.rims(dataset, batch, dataset.halo()))
                         .filter(duty -> !pieces.has(duty.key()))
                         .forEach(duty -> missing.put(duty.key(), duty)));
         surveyed = basis;

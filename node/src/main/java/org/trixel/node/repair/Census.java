@@ -37,7 +37,8 @@ public final class Census {
 
     public FederationStatus status() {
         boolean current = catchUp();
-        HealthRequest request = HealthRequest.newBuilder().setVersion(catalog.view().version()).build();
+        HealthRequest request =
+                HealthRequest.newBuilder().setVersion(catalog.view().version()).build();
         Map<Member, NodeStatus> nodes = new ConcurrentHashMap<>();
         Crew.forEach(federation.members(), member -> nodes.put(member, ask(member, request)));
         boolean allWhole = nodes.values().stream().allMatch(node -> node.getCaughtUp() && node.getMissingPieces() == 0);

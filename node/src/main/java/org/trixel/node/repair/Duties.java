@@ -38,7 +38,9 @@ final class Duties {
 
     /** Replaced batches are included: older snapshots still read them. */
     void forEachBatchAfter(long version, BiConsumer<Dataset, StoredBatch> action) {
-        for (var page = catalog.ingestsAfter(version, INGESTS_AT_ONCE); !page.isEmpty(); page = catalog.ingestsAfter(page.getLast().version(), INGESTS_AT_ONCE)) {
+        for (var page = catalog.ingestsAfter(version, INGESTS_AT_ONCE);
+                !page.isEmpty();
+                page = catalog.ingestsAfter(page.getLast().version(), INGESTS_AT_ONCE)) {
             for (CatalogView.Ingest ingest : page) {
                 Dataset dataset = catalog.dataset(ingest.dataset()).orElseThrow();
                 ingest.batches().forEach(batch -> action.accept(dataset, batch));
@@ -47,7 +49,9 @@ final class Duties {
     }
 
     Stream<Duty> pieces(Dataset dataset, StoredBatch batch) {
-        return batch.footprint().stream().filter(this::isMine).map(tile -> new Duty(dataset, batch, new PieceKey(batch.id(), tile)));
+        return batch.footprint().stream()
+                .filter(this::isMine)
+                .map(tile -> new Duty(dataset, batch, new PieceKey(batch.id(), tile)));
     }
 
     /** A wider halo may reach tiles for which the batch had no piece at all. */
@@ -55,14 +59,19 @@ final class Duties {
         if (batch.halo().covers(halo)) {
             return Stream.empty();
         }
-        List<TimeRange> periods = dataset.schema().isTimeless() ? List.of(TimeRange.ALWAYS) : tiling.bucketsOver(batch.times().widenedBy(halo.millis()));
+        List<TimeRange> periods = dataset.schema().isTimeless()
+                ? List.of(TimeRange.ALWAYS)
+                : tiling.bucketsOver(batch.times().widenedBy(halo.millis()));
         return batch.footprint().stream()
                 .map(Tile::trixel)
                 .distinct()
                 .flatMap(trixel -> Cover.near(trixel, halo.millimetres(), tiling.level()).stream())
                 .distinct()
                 .flatMap(trixel -> periods.stream().map(period -> new Tile(trixel, period)))
-                .filter(tile -> isMine(tile) && RimExchange.sources(dataset, batch, tile, halo).findAny().isPresent())
+                .filter(tile -> isMine(tile)
+                        && RimExchange.sources(dataset, batch, tile, halo)
+                                .findAny()
+                                .isPresent())
                 .map(tile -> new Duty(dataset, batch, new PieceKey(batch.id(), tile, halo)));
     }
 

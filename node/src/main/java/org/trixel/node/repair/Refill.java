@@ -51,7 +51,8 @@ public final class Refill {
 
     /** Stores those that can be had now, and leaves the rest. */
     void fetch(List<Duties.Duty> duties) {
-        TileReplicas<Duties.Duty> replicas = new TileReplicas<>(catalog, duty -> duty.key().tile(), duty -> List.of(duty.batch()));
+        TileReplicas<Duties.Duty> replicas =
+                new TileReplicas<>(catalog, duty -> duty.key().tile(), duty -> List.of(duty.batch()));
         new Scatter<>(network, replicas, this::copyFrom, new Patience(Duration.ZERO), () -> {})
                 .run(duties.stream().filter(duty -> !duty.isRim()).toList());
         try (Crew crew = new Crew(RIMS_AT_ONCE)) {
@@ -66,7 +67,10 @@ public final class Refill {
         Map<PieceKey, byte[]> unsynced = new LinkedHashMap<>();
         AtomicLong bytes = new AtomicLong();
         network.stream(node, PeersGrpc.getCopyMethod(), request.build(), copy -> {
-            answers.accept(List.of(copy.getItem()), () -> unsynced.put(duties.get(copy.getItem()).key(), copy.getPiece().toByteArray()));
+            answers.accept(
+                    List.of(copy.getItem()),
+                    () -> unsynced.put(
+                            duties.get(copy.getItem()).key(), copy.getPiece().toByteArray()));
             if (bytes.addAndGet(copy.getPiece().size()) >= BYTES_A_SYNC) {
                 pieces.put(unsynced);
                 unsynced.clear();
@@ -79,7 +83,8 @@ public final class Refill {
     private void buildRim(Duties.Duty duty) {
         PieceKey key = duty.key();
         try {
-            List<byte[]> parts = exchange.gather(duty.dataset(), List.of(duty.batch()), key.tile(), key.rim(), new Meter(network))
+            List<byte[]> parts = exchange.gather(
+                            duty.dataset(), List.of(duty.batch()), key.tile(), key.rim(), new Meter(network))
                     .getOrDefault(key.batch(), List.of());
             pieces.put(Map.of(key, cpu.compute(share, () -> Rims.join(parts))));
         } catch (TrixelException e) {
@@ -92,7 +97,8 @@ public final class Refill {
             PieceKey key = ModelWire.decode(request.getKeys(item));
             CopiedPiece.Builder copy = CopiedPiece.newBuilder().setItem(item);
             cpu.compute(share, () -> pieces.readIntact(key))
-                    .ifPresent(piece -> replies.accept(copy.setPiece(UnsafeByteOperations.unsafeWrap(piece)).build()));
+                    .ifPresent(piece -> replies.accept(copy.setPiece(UnsafeByteOperations.unsafeWrap(piece))
+                            .build()));
         }
     }
 }

@@ -55,12 +55,18 @@ public final class Widening {
                 timeout);
         // Wider than asked for, if another widening is under way: one set of rims then serves both.
         Halo halo = datasets.require(name, timeout).ingestHalo();
-        BackfillRequest backfill = BackfillRequest.newBuilder().setDataset(name).setHalo(ModelWire.encode(halo)).build();
+        BackfillRequest backfill = BackfillRequest.newBuilder()
+                .setDataset(name)
+                .setHalo(ModelWire.encode(halo))
+                .build();
         AtomicInteger done = new AtomicInteger();
         Crew.forEach(federation.members(), member -> {
             askToBackfill(member, backfill);
             synchronized (done) {
-                replies.accept(Progress.newBuilder().setFraction((double) done.incrementAndGet() / federation.members().size()).build());
+                replies.accept(Progress.newBuilder()
+                        .setFraction((double) done.incrementAndGet()
+                                / federation.members().size())
+                        .build());
             }
         });
         catalog.finishWidening(name, halo, timeout);

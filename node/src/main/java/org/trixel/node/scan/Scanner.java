@@ -13,6 +13,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.trixel.catalog.CatalogView;
+import org.trixel.compute.ChunkScan;
 import org.trixel.compute.Partial;
 import org.trixel.compute.TileInput;
 import org.trixel.compute.TooManyGroups;
@@ -42,6 +43,7 @@ import org.trixel.storage.piece.Patch;
 public final class Scanner {
     /** A partial is sent when it is this large or this old. That bounds memory, and the work that a death wastes. */
     private static final long PARTIAL_BYTES = 4 << 20;
+
     private static final Duration PARTIAL_AGE = Duration.ofSeconds(2);
 
     private final Network network;
@@ -54,7 +56,14 @@ public final class Scanner {
     /** Every request has one lane of tiles. These are the further ones, shared by all, that fill idle cores. */
     private final Semaphore spareLanes;
 
-    public Scanner(Network network, CatalogView catalog, Plans plans, LocalPieces pieces, RimExchange rims, Summaries summaries, Cpu cpu) {
+    public Scanner(
+            Network network,
+            CatalogView catalog,
+            Plans plans,
+            LocalPieces pieces,
+            RimExchange rims,
+            Summaries summaries,
+            Cpu cpu) {
         this.network = network;
         this.catalog = catalog;
         this.plans = plans;
@@ -142,10 +151,11 @@ public final class Scanner {
         private void send(ChunkScan scan, List<Integer> covered) {
             if (!covered.isEmpty()) {
                 Partial partial = cpu.compute(share, scan::drain);
-                out.accept(JobFrame.newBuilder().setPartial(Answer.newBuilder()
-                        .addAllItems(covered)
-                        .setContent(UnsafeByteOperations.unsafeWrap(partial.bytes()))
-                        .setRawBytes(partial.rawBytes())));
+                out.accept(JobFrame.newBuilder()
+                        .setPartial(Answer.newBuilder()
+                                .addAllItems(covered)
+                                .setContent(UnsafeByteOperations.unsafeWrap(partial.bytes()))
+                                .setRawBytes(partial.rawBytes())));
                 covered.clear();
             }
         }
@@ -158,7 +168,9 @@ public final class Scanner {
                 Optional<Trixel> coarse = Summaries.coarseTrixel(join, tile);
                 if (coarse.isPresent()) {
                     TimeRange times = chunk.times().intersection(tile.period());
-                    reduced.put(join.alias(), driving.isEmpty() ? List.of() : summaries.gather(plan, join, coarse.get(), times, meter));
+                    reduced.put(
+                            join.alias(),
+                            driving.isEmpty() ? List.of() : summaries.gather(plan, join, coarse.get(), times, meter));
                 } else {
                     partners.put(join.alias(), driving.isEmpty() ? List.of() : partners(join, reading));
                 }

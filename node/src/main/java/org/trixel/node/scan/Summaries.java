@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.StoredBatch;
+import org.trixel.compute.match.TrixelSummary;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
 import org.trixel.mesh.Trixel;
@@ -50,7 +51,8 @@ public final class Summaries {
     /** All the tiles of a trixel and period need the same summaries. */
     private final Cache<Key, List<byte[]>> recent = Caffeine.newBuilder()
             .maximumWeight(32 << 20)
-            .<Key, List<byte[]>>weigher((_, parts) -> 256 + parts.stream().mapToInt(part -> part.length).sum())
+            .<Key, List<byte[]>>weigher((_, parts) ->
+                    256 + parts.stream().mapToInt(part -> part.length).sum())
             .expireAfterAccess(Duration.ofMinutes(1))
             .executor(Runnable::run)
             .build();
@@ -65,14 +67,16 @@ public final class Summaries {
 
     /** The join's trixel around a tile, if it is larger than the tile. */
     static Optional<Trixel> coarseTrixel(Join join, Tile tile) {
-        return join.match() instanceof Match.InTrixel match && match.level() < tile.trixel().level()
+        return join.match() instanceof Match.InTrixel match
+                        && match.level() < tile.trixel().level()
                 ? Optional.of(tile.trixel().ancestor(match.level()))
                 : Optional.empty();
     }
 
     /** One summary from each tile that has partners for driving cells in this trixel at these times. */
     List<byte[]> gather(Plan plan, Join join, Trixel trixel, TimeRange drivingTimes, Meter meter) {
-        TimeRange times = join.dataset().schema().isTimeless() ? TimeRange.ALWAYS : partnerTimes(plan, join, drivingTimes);
+        TimeRange times =
+                join.dataset().schema().isTimeless() ? TimeRange.ALWAYS : partnerTimes(plan, join, drivingTimes);
         Key key = new Key(plan.record().getId(), join.alias(), trixel, times);
         List<byte[]> summaries = recent.getIfPresent(key);
         if (summaries == null) {
@@ -86,7 +90,9 @@ public final class Summaries {
     private static TimeRange partnerTimes(Plan plan, Join join, TimeRange drivingTimes) {
         TimeRange reached = drivingTimes.widenedBy(plan.reach(join).millis());
         return join.dataset().schema().timing() == Schema.Timing.BOUNDED
-                ? plan.batches(join.dataset(), reached).stream().map(StoredBatch::times).reduce(reached, TimeRange::span)
+                ? plan.batches(join.dataset(), reached).stream()
+                        .map(StoredBatch::times)
+                        .reduce(reached, TimeRange::span)
                 : reached;
     }
 
@@ -102,14 +108,21 @@ public final class Summaries {
                     .setTimes(ModelWire.encode(key.times()))
                     .addAllTiles(tiles.stream().map(ModelWire::encode).toList())
                     .build();
-            meter.ask(node, PeersGrpc.getSummariseMethod(), request, frame -> answers.accept(
-                    frame.getPartial().getItemsList(), () -> summaries.add(frame.getPartial().getContent().toByteArray())));
+            meter.ask(
+                    node,
+                    PeersGrpc.getSummariseMethod(),
+                    request,
+                    frame -> answers.accept(
+                            frame.getPartial().getItemsList(),
+                            () -> summaries.add(frame.getPartial().getContent().toByteArray())));
         };
-        TileReplicas<Tile> replicas = new TileReplicas<>(catalog, tile -> tile, tile -> plan.batches(join.dataset(), tile.period()));
+        TileReplicas<Tile> replicas =
+                new TileReplicas<>(catalog, tile -> tile, tile -> plan.batches(join.dataset(), tile.period()));
         List<Tile> lacking = new Scatter<>(network, replicas, task, new Patience(Duration.ZERO), meter::countRetry)
                 .run(plan.tilesWithCells(join.dataset(), inside, key.times(), _ -> true));
         if (!lacking.isEmpty()) {
-            throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "No node has %s, for join '%s'.", lacking.getFirst(), join.alias());
+            throw new TrixelException(
+                    ErrorCode.DATA_UNAVAILABLE, "No node has %s, for join '%s'.", lacking.getFirst(), join.alias());
         }
         return summaries;
     }
@@ -117,13 +130,19 @@ public final class Summaries {
     public void summarise(Member caller, SummariseRequest request, Consumer<JobFrame> replies) {
         Consumer<JobFrame.Builder> out = new Meter(network).replyingTo(caller, replies);
         Plan plan = plans.ofReference(request.getJob());
-        Join join = plan.job().joins().stream().filter(each -> each.alias().equals(request.getAlias())).findFirst().orElseThrow();
+        Join join = plan.job().joins().stream()
+                .filter(each -> each.alias().equals(request.getAlias()))
+                .findFirst()
+                .orElseThrow();
         TimeRange times = ModelWire.decode(request.getTimes());
         for (int item = 0; item < request.getTilesCount(); item++) {
             TileReading reading = new TileReading(plan, ModelWire.decode(request.getTiles(item)), pieces);
             Answer.Builder answer = Answer.newBuilder().addItems(item);
-            reading.attempt(() -> cpu.compute(plan.share(plan.estimate().cells()), () -> TrixelSummary.of(join, reading.owned(join.dataset(), times))))
-                    .ifPresent(summary -> out.accept(JobFrame.newBuilder().setPartial(answer.setContent(UnsafeByteOperations.unsafeWrap(summary)))));
+            reading.attempt(() -> cpu.compute(
+                            plan.share(plan.estimate().cells()),
+                            () -> TrixelSummary.of(join, reading.owned(join.dataset(), times))))
+                    .ifPresent(summary -> out.accept(JobFrame.newBuilder()
+                            .setPartial(answer.setContent(UnsafeByteOperations.unsafeWrap(summary)))));
         }
     }
 }

@@ -5,13 +5,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import java.util.function.Supplier;
-import org.trixel.model.error.TrixelException;
+import java.util.stream.Stream;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
@@ -59,7 +59,9 @@ final class TileReading {
      */
     List<Patch> within(Dataset dataset, TimeRange times, Halo reach, RimSource rims) {
         Tile home = dataset.schema().isTimeless() ? Tile.timeless(tile.trixel()) : tile;
-        TimeRange reached = dataset.schema().isTimeless() ? TimeRange.ALWAYS : times.intersection(tile.period()).widenedBy(reach.millis());
+        TimeRange reached = dataset.schema().isTimeless()
+                ? TimeRange.ALWAYS
+                : times.intersection(tile.period()).widenedBy(reach.millis());
         List<Patch> patches = new ArrayList<>();
         List<StoredBatch> withoutRim = new ArrayList<>();
         for (StoredBatch batch : plan.batches(dataset, reached)) {
@@ -70,11 +72,14 @@ final class TileReading {
             // A rim holds the narrower halo's cells too, and no partner may be seen twice.
             stored(dataset, batch, home).filter(Patch::isOwned).forEach(patches::add);
             storedRim(dataset, batch, home, reach)
-                    .ifPresentOrElse(key -> patches.addAll(visible(open(key), dataset, batch)), () -> withoutRim.add(batch));
+                    .ifPresentOrElse(
+                            key -> patches.addAll(visible(open(key), dataset, batch)), () -> withoutRim.add(batch));
         }
-        Map<BatchId, List<byte[]>> fetched = withoutRim.isEmpty() ? Map.of() : rims.gather(dataset, withoutRim, home, reach);
+        Map<BatchId, List<byte[]>> fetched =
+                withoutRim.isEmpty() ? Map.of() : rims.gather(dataset, withoutRim, home, reach);
         for (StoredBatch batch : withoutRim) {
-            fetched.getOrDefault(batch.id(), List.of()).forEach(rim -> patches.addAll(visible(Piece.open(PieceBytes.of(rim)), dataset, batch)));
+            fetched.getOrDefault(batch.id(), List.of())
+                    .forEach(rim -> patches.addAll(visible(Piece.open(PieceBytes.of(rim)), dataset, batch)));
         }
         return patches;
     }
@@ -103,7 +108,9 @@ final class TileReading {
     }
 
     private Stream<Patch> stored(Dataset dataset, StoredBatch batch, Tile home) {
-        return batch.has(home) ? visible(open(new PieceKey(batch.id(), home)), dataset, batch).stream() : Stream.empty();
+        return batch.has(home)
+                ? visible(open(new PieceKey(batch.id(), home)), dataset, batch).stream()
+                : Stream.empty();
     }
 
     private List<Patch> visible(Piece piece, Dataset dataset, StoredBatch batch) {

@@ -38,8 +38,8 @@ public final class Cpu implements AutoCloseable {
 
     private record Slice(Share share, FutureTask<?> work) {}
 
-    private static final Comparator<Slice> NEXT =
-            Comparator.<Slice>comparingDouble(slice -> slice.share.charged).thenComparingDouble(slice -> slice.share.price);
+    private static final Comparator<Slice> NEXT = Comparator.<Slice>comparingDouble(slice -> slice.share.charged)
+            .thenComparingDouble(slice -> slice.share.price);
 
     private final int cores;
     private final ExecutorService threads;
@@ -49,7 +49,8 @@ public final class Cpu implements AutoCloseable {
 
     public Cpu(int cores) {
         this.cores = cores;
-        threads = Executors.newFixedThreadPool(cores, Thread.ofPlatform().name("cpu-", 0).daemon().factory());
+        threads = Executors.newFixedThreadPool(
+                cores, Thread.ofPlatform().name("cpu-", 0).daemon().factory());
     }
 
     public int cores() {

@@ -1,7 +1,6 @@
 package org.trixel.node.work;
 
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import org.trixel.protocol.rpc.Waits;
 
 /** Makes work wait its turn for heap, so that overload means queueing rather than a dead node. */

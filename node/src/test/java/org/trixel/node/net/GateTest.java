@@ -1,5 +1,8 @@
 package org.trixel.node.net;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.MethodDescriptor;
@@ -32,8 +35,6 @@ import org.trixel.protocol.v1.HealthRequest;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Pong;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** Who may call what, over real sockets and TLS. */
 class GateTest {
@@ -58,10 +59,20 @@ class GateTest {
                 .flatMap(service -> service.getMethods().stream())
                 .forEach(method -> routes.stream(method, (_, _, _) -> {}));
         routes.unary(ClientsGrpc.getPingMethod(), _ -> Pong.getDefaultInstance());
-        routes.stream(PeersGrpc.getHealthMethod(), (caller, _, replies) -> replies.accept(NodeStatus.newBuilder().setName(caller.name()).build()));
+        routes.stream(
+                PeersGrpc.getHealthMethod(),
+                (caller, _, replies) -> replies.accept(
+                        NodeStatus.newBuilder().setName(caller.name()).build()));
         credentials = authority.issue("self", List.of(HOST), folder);
         Federation federation = new Federation(List.of(self, new Member("peer", "site", HOST, 1, 1)), Tiling.DEFAULT);
-        server = new GrpcServer(HOST, self, federation, credentials, token.sha256(), routes, () -> ServerServiceDefinition.builder("catalog").build());
+        server = new GrpcServer(
+                HOST,
+                self,
+                federation,
+                credentials,
+                token.sha256(),
+                routes,
+                () -> ServerServiceDefinition.builder("catalog").build());
     }
 
     @AfterEach
@@ -87,25 +98,34 @@ class GateTest {
     }
 
     private static void assertFails(Runnable call, ErrorCode code) {
-        assertThatThrownBy(call::run).isInstanceOfSatisfying(TrixelException.class, e -> assertThat(e.code()).isEqualTo(code));
+        assertThatThrownBy(call::run)
+                .isInstanceOfSatisfying(
+                        TrixelException.class, e -> assertThat(e.code()).isEqualTo(code));
     }
 
     @Test
     void aTokenOpensOnlyTheClientsCalls() {
-        assertThat(call(Tls.forClient(token), ClientsGrpc.getPingMethod(), Empty.getDefaultInstance())).isNotNull();
+        assertThat(call(Tls.forClient(token), ClientsGrpc.getPingMethod(), Empty.getDefaultInstance()))
+                .isNotNull();
         assertFails(() -> health(Tls.forClient(token)), ErrorCode.BAD_TOKEN);
     }
 
     @Test
     void aPeerIsKnownByItsCertificate() throws IOException {
-        assertThat(health(Tls.forPeer(authority.issue("peer", List.of(HOST), folder))).getName()).isEqualTo("peer");
+        assertThat(health(Tls.forPeer(authority.issue("peer", List.of(HOST), folder)))
+                        .getName())
+                .isEqualTo("peer");
         assertShutOut(Tls.forPeer(authority.issue("stranger", List.of(HOST), folder)), ErrorCode.BAD_TOKEN);
     }
 
     @Test
     void aWrongOrMissingTokenOpensNothing() throws IOException {
         assertShutOut(Tls.forClient(authority.newToken()), ErrorCode.BAD_TOKEN);
-        assertShutOut(TlsChannelCredentials.newBuilder().trustManager(credentials.authority().toFile()).build(), ErrorCode.BAD_TOKEN);
+        assertShutOut(
+                TlsChannelCredentials.newBuilder()
+                        .trustManager(credentials.authority().toFile())
+                        .build(),
+                ErrorCode.BAD_TOKEN);
         assertShutOut(InsecureChannelCredentials.create(), ErrorCode.NODE_UNREACHABLE);
     }
 
@@ -120,7 +140,8 @@ class GateTest {
     @Test
     void aCertificateFromAnotherAuthorityIsNoPeer() throws IOException {
         Credentials forged = new Authority().issue("peer", List.of(HOST), folder.resolve("forged"));
-        ChannelCredentials who = Tls.forPeer(new Credentials(credentials.authority(), forged.certificate(), forged.key()));
+        ChannelCredentials who =
+                Tls.forPeer(new Credentials(credentials.authority(), forged.certificate(), forged.key()));
         assertThatThrownBy(() -> health(who)).isInstanceOf(TrixelException.class);
     }
 }

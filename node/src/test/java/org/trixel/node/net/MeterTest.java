@@ -1,5 +1,8 @@
 package org.trixel.node.net;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,8 +15,6 @@ import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.ScanRequest;
 import org.trixel.protocol.v1.Usage;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class MeterTest {
     private final FakeNetwork network = new FakeNetwork();
@@ -21,12 +22,16 @@ class MeterTest {
     private final List<JobFrame> sent = new ArrayList<>();
 
     private static JobFrame.Builder partial(int rawBytes) {
-        return JobFrame.newBuilder().setPartial(Answer.newBuilder().setContent(ByteString.copyFrom(new byte[1000])).setRawBytes(rawBytes));
+        return JobFrame.newBuilder()
+                .setPartial(Answer.newBuilder()
+                        .setContent(ByteString.copyFrom(new byte[1000]))
+                        .setRawBytes(rawBytes));
     }
 
     @Test
     void rawCellsNeverLeaveTheSite() {
-        assertThatThrownBy(() -> meter.replyingTo(FakeNetwork.B1, sent::add).accept(partial(8))).isInstanceOf(IllegalStateException.class);
+        assertThatThrownBy(() -> meter.replyingTo(FakeNetwork.B1, sent::add).accept(partial(8)))
+                .isInstanceOf(IllegalStateException.class);
         assertThat(sent).isEmpty();
     }
 
@@ -38,7 +43,11 @@ class MeterTest {
 
         assertThat(sent.get(0).getUsage().getWithinSite().getRaw()).isEqualTo(600);
         assertThat(sent.get(0).getUsage().getWithinSite().getPartial()).isBetween(400L, 420L);
-        assertThat(sent.get(0).getUsage().hasCrossSite() ? Usages.total(sent.get(0).getUsage().getCrossSite()) : 0).isZero();
+        assertThat(
+                        sent.get(0).getUsage().hasCrossSite()
+                                ? Usages.total(sent.get(0).getUsage().getCrossSite())
+                                : 0)
+                .isZero();
         assertThat(sent.get(1).getUsage().getCrossSite().getPartial()).isBetween(1000L, 1020L);
         assertThat(sent.get(2).getUsage()).isEqualTo(Usage.getDefaultInstance());
     }
@@ -49,7 +58,8 @@ class MeterTest {
             new Meter(network).replyingTo(FakeNetwork.B1, replies).accept(partial(0));
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "gone");
         });
-        assertThatThrownBy(() -> meter.ask(FakeNetwork.B1, PeersGrpc.getScanMethod(), ScanRequest.getDefaultInstance(), _ -> {}));
+        assertThatThrownBy(
+                () -> meter.ask(FakeNetwork.B1, PeersGrpc.getScanMethod(), ScanRequest.getDefaultInstance(), _ -> {}));
 
         Usage usage = meter.drain();
         assertThat(usage.getCrossSite().getPartial()).isGreaterThan(1000);

@@ -1,5 +1,12 @@
 package org.trixel.node.net;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.node.net.FakeNetwork.A1;
+import static org.trixel.node.net.FakeNetwork.A2;
+import static org.trixel.node.net.FakeNetwork.B1;
+import static org.trixel.node.net.FakeNetwork.B2;
+
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -13,12 +20,6 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.Patience;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.trixel.node.net.FakeNetwork.A1;
-import static org.trixel.node.net.FakeNetwork.A2;
-import static org.trixel.node.net.FakeNetwork.B1;
-import static org.trixel.node.net.FakeNetwork.B2;
 
 class ScatterTest {
     private static final List<Integer> ITEMS = IntStream.range(0, 40).boxed().toList();
@@ -73,7 +74,10 @@ class ScatterTest {
     @Test
     void aStandInIsTheLastResort() {
         network.suspects.add(A2);
-        assertThat(run(Duration.ZERO, (node, items, answers) -> answer(items, node.equals(B2) ? items.size() : 0, answers))).isEmpty();
+        assertThat(run(
+                        Duration.ZERO,
+                        (node, items, answers) -> answer(items, node.equals(B2) ? items.size() : 0, answers)))
+                .isEmpty();
         assertThat(used).containsExactlyInAnyOrderElementsOf(ITEMS);
         assertThat(asked).containsExactlyInAnyOrder(A1, B1, B2);
     }
@@ -81,7 +85,8 @@ class ScatterTest {
     @Test
     void aWrongSuspicionCostsNoAnswer() {
         network.suspects.addAll(List.of(A1, A2, B1, B2));
-        assertThat(run(Duration.ofMinutes(1), (_, items, answers) -> answer(items, items.size(), answers))).isEmpty();
+        assertThat(run(Duration.ofMinutes(1), (_, items, answers) -> answer(items, items.size(), answers)))
+                .isEmpty();
     }
 
     @Test
