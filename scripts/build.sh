@@ -50,9 +50,20 @@ compile() {
         { grep -m 12 ERROR "$log" || tail -n 12 "$log"; } | sed "s|$work|$root|g" >&2
         fail "The build failed. Its log is $log."
     fi
+    remove_signatures "$work"/cli/target/launcher/lib/bc{prov,pkix,util}-*.jar
     [[ -d $build ]] || mv "$work/cli/target/launcher" "$build"
     rm -rf "$work"
     remove_old_builds
+}
+
+# Every JVM would check Bouncy Castle's signatures as it starts. They matter only to a JCE provider, and it is not one here.
+remove_signatures() {
+    local jar
+    for jar in "$@"; do
+        mkdir "$jar.files"
+        (cd "$jar.files" && "$JAVA_HOME/bin/jar" -xf "$jar" org META-INF/LICENSE.md && "$JAVA_HOME/bin/jar" -c0f "$jar" .) >&2
+        rm -rf "$jar.files"
+    done
 }
 
 remove_old_builds() {

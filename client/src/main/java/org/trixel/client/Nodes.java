@@ -20,6 +20,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Connection;
 import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.SocketThreads;
 import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.security.Tls;
 import org.trixel.protocol.security.Token;
@@ -37,6 +38,7 @@ final class Nodes implements AutoCloseable {
     private final List<URI> urls;
     private final ChannelCredentials credentials;
     private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
+    private final SocketThreads threads = new SocketThreads();
     private final ReentrantLock choosing = new ReentrantLock();
     private int current;
     private boolean currentAnswers;
@@ -185,11 +187,12 @@ final class Nodes implements AutoCloseable {
     private Connection connection(int node) {
         URI url = urls.get(node);
         return connections.computeIfAbsent(
-                node, _ -> new Connection(url.getAuthority(), url.getHost(), url.getPort(), credentials, () -> {}));
+                node, _ -> threads.connect(url.getAuthority(), url.getHost(), url.getPort(), credentials));
     }
 
     @Override
     public void close() {
         connections.values().forEach(Connection::close);
+        threads.close();
     }
 }

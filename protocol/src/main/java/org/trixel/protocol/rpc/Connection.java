@@ -4,17 +4,18 @@ import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
-import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -45,15 +46,18 @@ public final class Connection implements AutoCloseable {
 
     /** @param onDoubt told when the node is slow to answer a ping, before it is given up on */
     public Connection(String node, String host, int port, ChannelCredentials credentials, Runnable onDoubt) {
-        this.node = node;
-        this.onDoubt = onDoubt;
-        calls = open(host, port, credentials);
-        pings = open(host, port, credentials);
+        this(node, () -> NettyChannelBuilder.forAddress(host, port, credentials), onDoubt);
     }
 
-    private static ManagedChannel open(String host, int port, ChannelCredentials credentials) {
-        return Grpc.newChannelBuilderForAddress(host, port, credentials)
-                .maxInboundMessageSize(LARGEST_MESSAGE_BYTES)
+    Connection(String node, Supplier<NettyChannelBuilder> channels, Runnable onDoubt) {
+        this.node = node;
+        this.onDoubt = onDoubt;
+        calls = open(channels.get());
+        pings = open(channels.get());
+    }
+
+    private static ManagedChannel open(NettyChannelBuilder channel) {
+        return channel.maxInboundMessageSize(LARGEST_MESSAGE_BYTES)
                 .maxInboundMetadataSize(LARGEST_HEADERS_BYTES)
                 .keepAliveTime(15, TimeUnit.SECONDS)
                 .keepAliveTimeout(45, TimeUnit.SECONDS)

@@ -1,0 +1,37 @@
+package org.trixel.protocol.rpc;
+
+import io.grpc.ChannelCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A client's own threads for its sockets. gRPC's shared ones linger after the last channel has closed, and a JVM that
+ * is asked to exit waits 300 ms for any thread that sits in a system call.
+ */
+public final class SocketThreads implements AutoCloseable {
+    /** One for calls and one for pings. */
+    private static final int THREADS = 2;
+
+    private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
+            THREADS, new DefaultThreadFactory("trixel-client", /* daemon= */ true), NioIoHandler.newFactory());
+
+    public Connection connect(String node, String host, int port, ChannelCredentials credentials) {
+        return new Connection(
+                node,
+                () -> NettyChannelBuilder.forAddress(host, port, credentials)
+                        .eventLoopGroup(threads)
+                        .channelType(NioSocketChannel.class),
+                () -> {});
+    }
+
+    /** Close the connections first. */
+    @Override
+    public void close() {
+        var _ = threads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+}
