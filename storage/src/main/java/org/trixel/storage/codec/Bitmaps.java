@@ -1,8 +1,12 @@
 package org.trixel.storage.codec;
 
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
-/** Bitmaps of up to 2,048 cells, in the shortest of four forms. Cell {@code c} is bit {@code c % 64} of word {@code c / 64}. */
+/**
+ * Bitmaps of up to 2,048 cells, in the shortest of four forms. Cell {@code c} is bit {@code c % 64} of word {@code c /
+ * 64}.
+ */
 final class Bitmaps {
     static final int FORM_BITS = 2;
 
@@ -10,8 +14,16 @@ final class Bitmaps {
     private static final int FULL = 1;
     private static final int PLAIN = 2;
 
-    /** One int that marks the full words, one that marks the mixed words, and then the mixed words. */
-    private static final int SUMMARISED = 3;
+    /**
+     * For patchy fields. One int marks the full words and one the mixed words. A mixed word is stored as its edges,
+     * where a bit differs from the one below: a byte that says which bytes have any, and then those bytes.
+     */
+    private static final int EDGES = 3;
+
+    /** Widens each bit of the index to a byte. */
+    private static final long[] BYTE_MASKS = LongStream.range(0, 256)
+            .map(bits -> Long.expand(bits, 0x0101010101010101L) * 0xFF)
+            .toArray();
 
     private Bitmaps() {}
 
@@ -24,51 +36,44 @@ final class Bitmaps {
         int words = words(cells);
         int full = 0;
         int mixed = 0;
+        int edgesBytes = 2 * Integer.BYTES;
         for (int word = 0; word < words; word++) {
             if (bitmap[word] == allOf(word, cells)) {
                 full |= 1 << word;
             } else if (bitmap[word] != 0) {
                 mixed |= 1 << word;
+                edgesBytes += 1 + Integer.bitCount(nonZeroBytes(edges(bitmap[word])));
             }
         }
         if (mixed == 0 && (full == 0 || Integer.bitCount(full) == words)) {
             return full == 0 ? EMPTY : FULL;
         }
-        if (Integer.bitCount(mixed) + 1 >= words) {
-            for (int word = 0; word < words; word++) {
-                out.writeLowBytes(bitmap[word], bytesOf(word, cells));
-            }
-            return PLAIN;
+        if (edgesBytes < Math.ceilDiv(cells, Byte.SIZE)) {
+            writeEdges(bitmap, full, mixed, out);
+            return EDGES;
         }
-        out.writeInt(full);
-        out.writeInt(mixed);
-        for (; mixed != 0; mixed &= mixed - 1) {
-            out.writeLong(bitmap[Integer.numberOfTrailingZeros(mixed)]);
+        for (int word = 0; word < words; word++) {
+            out.writeLowBytes(bitmap[word], bytesOf(word, cells));
         }
-        return SUMMARISED;
+        return PLAIN;
     }
 
-    /** Returns how many bits are set. */
+    /** Returns how many bits are set. The reader must be that of a {@link Block}. */
     static int read(ByteReader in, int form, int cells, long[] bitmap) {
         int words = words(cells);
+        if (form == EMPTY) {
+            Arrays.fill(bitmap, 0, words, 0);
+            return 0;
+        }
         switch (form) {
-            case EMPTY -> Arrays.fill(bitmap, 0, words, 0);
             case FULL -> Arrays.fill(bitmap, 0, words, -1);
             case PLAIN -> {
+                int start = in.skip(Math.ceilDiv(cells, Byte.SIZE));
                 for (int word = 0; word < words; word++) {
-                    bitmap[word] = in.readLowBytes(bytesOf(word, cells));
+                    bitmap[word] = Bytes.longAt(in.array(), start + word * Long.BYTES);
                 }
             }
-            default -> {
-                int full = in.readInt();
-                int mixed = in.readInt();
-                for (int word = 0; word < words; word++) {
-                    bitmap[word] = -(full >>> word & 1);
-                }
-                for (mixed &= -1 >>> -words; mixed != 0; mixed &= mixed - 1) {
-                    bitmap[Integer.numberOfTrailingZeros(mixed)] = in.readLong();
-                }
-            }
+            default -> readEdges(in, words, bitmap);
         }
         bitmap[words - 1] &= allOf(words - 1, cells);
         int count = 0;
@@ -76,6 +81,43 @@ final class Bitmaps {
             count += Long.bitCount(bitmap[word]);
         }
         return count;
+    }
+
+    private static void writeEdges(long[] bitmap, int full, int mixed, ByteWriter out) {
+        out.writeInt(full);
+        out.writeInt(mixed);
+        for (; mixed != 0; mixed &= mixed - 1) {
+            long edges = edges(bitmap[Integer.numberOfTrailingZeros(mixed)]);
+            int present = nonZeroBytes(edges);
+            out.writeByte(present);
+            out.writeLowBytes(Long.compress(edges, BYTE_MASKS[present]), Integer.bitCount(present));
+        }
+    }
+
+    private static void readEdges(ByteReader in, int words, long[] bitmap) {
+        int full = in.readInt();
+        int mixed = in.readInt() & -1 >>> -words;
+        for (int word = 0; word < words; word++) {
+            bitmap[word] = -(full >>> word & 1);
+        }
+        for (; mixed != 0; mixed &= mixed - 1) {
+            int present = in.readByte();
+            long bits = Long.expand(Bytes.longAt(in.array(), in.skip(Integer.bitCount(present))), BYTE_MASKS[present]);
+            for (int distance = 1; distance < Long.SIZE; distance *= 2) {
+                bits ^= bits << distance;
+            }
+            bitmap[Integer.numberOfTrailingZeros(mixed)] = bits;
+        }
+    }
+
+    private static long edges(long word) {
+        return word ^ word << 1;
+    }
+
+    /** Bit {@code i} is set if byte {@code i} is not zero. */
+    private static int nonZeroBytes(long word) {
+        long lowSeven = 0x7F7F7F7F7F7F7F7FL;
+        return (int) Long.compress(((word & lowSeven) + lowSeven) | word, ~lowSeven);
     }
 
     private static long allOf(int word, int cells) {

@@ -2,8 +2,6 @@ package org.trixel.storage.codec;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import java.util.Arrays;
 
 /**
@@ -11,13 +9,12 @@ import java.util.Arrays;
  * (0 if it is not compressed) and a CRC32C of all that comes before.
  */
 public final class Block {
-    /** Also lets {@link PackedCodes} load a whole word at the content's last byte. */
+    /** Also lets readers load a whole word at the content's very end. */
     public static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
     /** Room for the most steps of the most cells of float64, or for the most positions. */
     public static final int MAX_BYTES = 640 << 10;
 
-    private static final int ZSTD_LEVEL = 1;
     private static final int SHORTEST_COMPRESSED = 96;
 
     /** Every scan pays for decompressing, so it must save a good part of the bytes. */
@@ -29,10 +26,9 @@ public final class Block {
         int length = content.size();
         checkArgument(length + TRAILER_BYTES <= MAX_BYTES, "A block cannot hold %s bytes", length);
         if (length >= SHORTEST_COMPRESSED) {
-            byte[] packed = new byte[(int) Zstd.compressBound(length)];
-            int size = (int) Zstd.compressByteArray(packed, 0, packed.length, content.array(), 0, length, ZSTD_LEVEL);
-            if (size <= length * WORTHWHILE_SHARE) {
-                return withTrailer(packed, size, length);
+            byte[] packed = Compression.compress(content.array(), length);
+            if (packed.length <= length * WORTHWHILE_SHARE) {
+                return withTrailer(packed, packed.length, length);
             }
         }
         return withTrailer(content.array(), length, 0);
@@ -58,12 +54,7 @@ public final class Block {
     private static ByteReader decompress(byte[] block, int size, int length) {
         Damage.check(length > 0 && length <= MAX_BYTES, "a block is too long");
         byte[] content = new byte[length + TRAILER_BYTES];
-        try {
-            long found = Zstd.decompressByteArray(content, 0, length, block, 0, size);
-            Damage.check(found == length, "a block is shorter than it says");
-        } catch (ZstdException e) {
-            throw Damage.found("a block cannot be decompressed").causedBy(e);
-        }
+        Compression.decompress(block, size, content, length);
         return new ByteReader(content, 0, length);
     }
 }

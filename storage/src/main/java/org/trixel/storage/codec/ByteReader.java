@@ -34,17 +34,6 @@ public final class ByteReader {
         return Bytes.longAt(bytes, skip(Long.BYTES));
     }
 
-    public long readLowBytes(int count) {
-        if (count == Long.BYTES) {
-            return readLong();
-        }
-        long value = 0;
-        for (int i = 0; i < count; i++) {
-            value |= (long) readByte() << 8 * i;
-        }
-        return value;
-    }
-
     public long readVarint() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {

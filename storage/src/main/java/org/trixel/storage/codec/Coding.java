@@ -1,28 +1,53 @@
 package org.trixel.storage.codec;
 
+import java.util.Arrays;
+
 /** Turns stored numbers into whole codes, without loss, so that close numbers get close codes. */
 enum Coding {
-    INTEGER,
+    INTEGER(1),
+    /** Float32 values that were rounded to halves, quarters and so on, as in GRIB. */
+    BINARY_FRACTIONS(0x1p-10),
+    /** Float32 values that were rounded to one decimal place, as rain gauges and many products are. */
+    TENTHS(1e-1),
+    HUNDREDTHS(1e-2),
+    THOUSANDTHS(1e-3),
+    TEN_THOUSANDTHS(1e-4),
     /** The number's bits with the sign moved last, so that both signs together cost only one more bit. */
-    FLOAT32,
+    FLOAT32(Double.NaN),
     /** As {@link #FLOAT32}, and offset so that the codes rise as signed numbers. */
-    FLOAT64;
+    FLOAT64(Double.NaN);
 
     private static final Coding[] ALL = values();
-    private static final double LARGEST_INTEGER = 0x1p53;
+
+    /** Beyond this, the steps of a unit are hardly coarser than those of float32 itself. */
+    private static final long LARGEST_MULTIPLE = 1 << 21;
+
+    private static final long LARGEST_INTEGER = 1L << 53;
+
+    private final double unit;
+
+    Coding(double unit) {
+        this.unit = unit;
+    }
 
     static Coding numbered(int number) {
         Damage.check(number < ALL.length, "values have an unknown coding");
         return ALL[number];
     }
 
-    /** Writes the codes of the first coding that fits all of the numbers, and returns that coding. */
+    /** Writes the codes of the first coding that gives all of the numbers back exactly, and returns that coding. */
     static Coding encode(double[] numbers, int count, long[] codes) {
-        if (encodeIntegers(numbers, count, codes)) {
-            return INTEGER;
-        }
-        if (encodeFloats(numbers, count, codes)) {
-            return FLOAT32;
+        for (Coding coding : ALL) {
+            boolean fits = switch (coding) {
+                case INTEGER -> encodeIntegers(numbers, count, codes);
+                case BINARY_FRACTIONS, TENTHS, HUNDREDTHS, THOUSANDTHS, TEN_THOUSANDTHS ->
+                    coding.encodeMultiples(numbers, count, codes);
+                case FLOAT32 -> encodeFloats(numbers, count, codes);
+                case FLOAT64 -> false;
+            };
+            if (fits) {
+                return coding;
+            }
         }
         for (int i = 0; i < count; i++) {
             codes[i] = Long.rotateLeft(Double.doubleToRawLongBits(numbers[i]), 1) ^ Long.MIN_VALUE;
@@ -30,23 +55,81 @@ enum Coding {
         return FLOAT64;
     }
 
-    double decode(long code) {
-        if (this == FLOAT32) {
-            return decodeFloat(code);
-        }
-        return this == INTEGER ? (double) code : Double.longBitsToDouble(Long.rotateRight(code ^ Long.MIN_VALUE, 1));
+    /** Whether every number that these codes can give is a float32. */
+    boolean givesFloats(PackedCodes codes) {
+        return this == INTEGER ? codes.fitFloat32() : this != FLOAT64;
     }
 
-    static float decodeFloat(long code) {
+    void decode(PackedCodes codes, int count, double[] numbers) {
+        int distinct = codes.areAllEqual() ? Math.min(1, count) : count;
+        switch (this) {
+            case INTEGER -> {
+                for (int i = 0; i < distinct; i++) {
+                    numbers[i] = (double) codes.get(i);
+                }
+            }
+            case BINARY_FRACTIONS, TENTHS, HUNDREDTHS, THOUSANDTHS, TEN_THOUSANDTHS -> {
+                for (int i = 0; i < distinct; i++) {
+                    numbers[i] = toMultiple(codes.get(i));
+                }
+            }
+            case FLOAT32 -> {
+                for (int i = 0; i < distinct; i++) {
+                    numbers[i] = toFloat(codes.get(i));
+                }
+            }
+            case FLOAT64 -> {
+                for (int i = 0; i < distinct; i++) {
+                    numbers[i] = Double.longBitsToDouble(Long.rotateRight(codes.get(i) ^ Long.MIN_VALUE, 1));
+                }
+            }
+        }
+        if (distinct < count) {
+            Arrays.fill(numbers, 1, count, numbers[0]);
+        }
+    }
+
+    /** Only if it {@link #givesFloats}. */
+    void decode(PackedCodes codes, int count, float[] numbers) {
+        int distinct = codes.areAllEqual() ? Math.min(1, count) : count;
+        if (this == FLOAT32) {
+            for (int i = 0; i < distinct; i++) {
+                numbers[i] = toFloat(codes.get(i));
+            }
+        } else {
+            for (int i = 0; i < distinct; i++) {
+                numbers[i] = toMultiple(codes.get(i));
+            }
+        }
+        if (distinct < count) {
+            Arrays.fill(numbers, 1, count, numbers[0]);
+        }
+    }
+
+    private float toMultiple(long code) {
+        return (float) ((int) code * unit);
+    }
+
+    private static float toFloat(long code) {
         return Float.intBitsToFloat(Integer.rotateRight((int) code, 1));
     }
 
     private static boolean encodeIntegers(double[] numbers, int count, long[] codes) {
         for (int i = 0; i < count; i++) {
             codes[i] = (long) numbers[i];
-            // Comparing bits keeps minus zero out.
-            if (Double.doubleToRawLongBits((double) codes[i]) != Double.doubleToRawLongBits(numbers[i])
-                    || Math.abs(numbers[i]) > LARGEST_INTEGER) {
+            if (Math.abs(numbers[i]) > LARGEST_INTEGER || !haveSameBits((double) codes[i], numbers[i])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean encodeMultiples(double[] numbers, int count, long[] codes) {
+        double perUnit = 1 / unit;
+        for (int i = 0; i < count; i++) {
+            double code = Math.rint(numbers[i] * perUnit);
+            codes[i] = (long) code;
+            if (Math.abs(code) > LARGEST_MULTIPLE || !haveSameBits(toMultiple(codes[i]), numbers[i])) {
                 return false;
             }
         }
@@ -62,5 +145,10 @@ enum Coding {
             codes[i] = Integer.toUnsignedLong(Integer.rotateLeft(Float.floatToRawIntBits(narrow), 1));
         }
         return true;
+    }
+
+    /** Unlike {@code ==}, this tells the two zeros apart. */
+    private static boolean haveSameBits(double left, double right) {
+        return Double.doubleToRawLongBits(left) == Double.doubleToRawLongBits(right);
     }
 }

@@ -9,7 +9,6 @@ import org.trixel.model.cells.Packing;
 /** A cursor over the frames of one block, as {@link FrameEncoder} wrote them. Not thread-safe. */
 public final class Frames {
     private static final int FORM_MASK = (1 << Bitmaps.FORM_BITS) - 1;
-    private static final int FLOAT32_INTEGER_BITS = 24;
 
     private final byte[] bytes;
     private final int[] starts;
@@ -63,18 +62,12 @@ public final class Frames {
     }
 
     public boolean isFloat32() {
-        return packing == null
-                && (coding == Coding.FLOAT32
-                        || (coding == Coding.INTEGER && codes.areWithinBits(FLOAT32_INTEGER_BITS)));
+        return packing == null && coding.givesFloats(codes);
     }
 
     public int nonZeros(double[] values) {
-        PackedCodes codes = this.codes;
-        Coding coding = this.coding;
         int count = nonZeros;
-        for (int i = 0; i < count; i++) {
-            values[i] = coding.decode(codes.get(i));
-        }
+        coding.decode(codes, count, values);
         if (packing instanceof Packing(double scale, double offset)) {
             for (int i = 0; i < count; i++) {
                 values[i] = values[i] * scale + offset;
@@ -85,18 +78,8 @@ public final class Frames {
 
     public int nonZeros(float[] values) {
         checkState(isFloat32(), "These values need float64");
-        PackedCodes codes = this.codes;
-        int count = nonZeros;
-        if (coding == Coding.FLOAT32) {
-            for (int i = 0; i < count; i++) {
-                values[i] = Coding.decodeFloat(codes.get(i));
-            }
-        } else {
-            for (int i = 0; i < count; i++) {
-                values[i] = (float) coding.decode(codes.get(i));
-            }
-        }
-        return count;
+        coding.decode(codes, nonZeros, values);
+        return nonZeros;
     }
 
     /** Writes every cell's value, with NaN for missing. */

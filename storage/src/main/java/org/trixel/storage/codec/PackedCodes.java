@@ -61,8 +61,13 @@ record PackedCodes(byte[] bytes, int start, long base, int shift, int width) {
         return base + (((Bytes.longAt(bytes, start + (bit >>> 3)) >>> (bit & 7)) & mask) << shift);
     }
 
-    /** Whether no code can be larger than 2 to this power, or smaller than its negative. */
-    boolean areWithinBits(int bits) {
+    boolean areAllEqual() {
+        return width == 0;
+    }
+
+    /** Whether every possible code is small enough to be a float32. */
+    boolean fitFloat32() {
+        int bits = 24;
         long limit = 1L << bits;
         return width + shift <= bits && base >= -limit && base <= limit - (1L << (width + shift));
     }

@@ -53,6 +53,7 @@ public final class RandomValues {
 
     private static DoubleSupplier kind(Random random) {
         int bits = random.nextInt(64);
+        double divisor = Scenario.pick(random, 10, 16, 100, 1000, 10_000);
         double awkward = AWKWARD[random.nextInt(AWKWARD.length)];
         return switch (random.nextInt(10)) {
             case 0 -> () -> random.nextInt(4);
@@ -61,7 +62,7 @@ public final class RandomValues {
             case 3 -> () -> Math.exp(5 * random.nextGaussian());
             case 4 -> () -> Double.longBitsToDouble(random.nextLong() >>> bits);
             case 5 -> () -> Float.intBitsToFloat(random.nextInt());
-            case 6 -> () -> random.nextInt(-50, 300) / 100.0;
+            case 6 -> () -> random.nextInt(-50, 300) / divisor;
             case 7 -> () -> awkward;
             case 8 -> () -> random.nextInt(-4, 4);
             default -> () -> AWKWARD[random.nextInt(AWKWARD.length)];
