@@ -41,6 +41,8 @@ final class VoterKeeper implements AutoCloseable {
     private final Path folder;
     private int triesToBind;
     private boolean unfit;
+    /** A seat that has just been drawn has no log that could be at fault if Ratis fails to start. */
+    private boolean seatIsUnused;
 
     VoterKeeper(LocalNode node, RaftSettings settings, Path folder) {
         this.node = node;
@@ -72,9 +74,20 @@ final class VoterKeeper implements AutoCloseable {
         try {
             Founding founding = node.identity().founding().orElseThrow();
             node.setVoter(Voter.start(settings, founding, seat, seatFolder, node.replica(), acknowledged));
+            seatIsUnused = false;
             return Verdict.SOUND;
         } catch (IOException e) {
-            return distrust(Throwables.getRootCause(e).getMessage());
+            String reason = Throwables.getRootCause(e).getMessage();
+            if (seatIsUnused) {
+                throw new TrixelException(
+                                ErrorCode.IO_FAILURE,
+                                "Node %s cannot start Ratis in %s: %s",
+                                node.self(),
+                                seatFolder,
+                                reason)
+                        .causedBy(e);
+            }
+            return distrust(reason);
         }
     }
 
@@ -82,6 +95,7 @@ final class VoterKeeper implements AutoCloseable {
     void startAfresh() {
         close();
         unfit = false;
+        seatIsUnused = true;
     }
 
     /** The logs of earlier seats are kept until the new one is held: till then they might be the last copy. */

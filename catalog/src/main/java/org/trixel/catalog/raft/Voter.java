@@ -79,9 +79,11 @@ public final class Voter implements AutoCloseable {
                 .map(Seat::parse)
                 .map(settings::peer)
                 .toList();
+        // Ratis wants a newcomer to start knowing nobody. A leader will find it.
+        boolean isFounder = founding.getSeatsList().contains(seat.id());
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(seat.id()))
-                .setGroup(RaftGroup.valueOf(group, founders))
+                .setGroup(RaftGroup.valueOf(group, isFounder ? founders : List.of()))
                 .setProperties(settings.properties(folder))
                 .setParameters(settings.parameters(seat))
                 .setStateMachine(feeder)
