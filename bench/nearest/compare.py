@@ -5,6 +5,7 @@
 The points are two polar orbiters' swaths, one flying a little behind the other. Both sides build their index and
 find every driving cell's partner, and the answers are compared. scipy starts from unit vectors in memory, and the
 best of its settings counts. Trixel starts from pieces in memory, so it also checks and decodes positions and values.
+Times are the medians of CPU time; like a node that has been serving, Trixel has had some runs before.
 """
 
 import argparse
@@ -20,6 +21,7 @@ import numpy as np
 from scipy.spatial import cKDTree
 
 ROOT = Path(__file__).resolve().parents[2]
+WARM_UP_RUNS = 10
 EARTH_KM = 6371.0088
 ORBIT_SECONDS = 5933
 SCANS_PER_ORBIT = 4000
@@ -65,9 +67,9 @@ def time_scipy(drivers, partners, km, repeats):
     }.items():
         seconds = []
         for _ in range(repeats):
-            start = time.perf_counter()
+            start = time.process_time()
             distances, found = cKDTree(partners, **settings).query(drivers, distance_upper_bound=chord)
-            seconds.append(time.perf_counter() - start)
+            seconds.append(time.process_time() - start)
         medians[name] = statistics.median(seconds)
     return medians, np.where(np.isfinite(distances), found, -1)
 
@@ -84,7 +86,7 @@ def time_trixel(drivers, partners, km, repeats, classpath):
         drivers.astype(">i8").tofile(Path(folder, "drivers"))
         partners.astype(">i8").tofile(Path(folder, "partners"))
         command = [java, f"@{ROOT}/scripts/jvm.options", "-Xms1g", "-Xmx1g", "-XX:+UseG1GC", "-cp", classpath]
-        command += ["org.trixel.bench.nearest.NearestBenchmark", folder, str(km), str(repeats)]
+        command += ["org.trixel.bench.nearest.NearestBenchmark", folder, str(km), str(WARM_UP_RUNS + repeats)]
         seconds = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
         return seconds, np.fromfile(Path(folder, "found"), ">i4")
 
@@ -105,7 +107,7 @@ def check_agreement(drivers, partners, ours, theirs, km):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--km", type=float, default=10)
-    parser.add_argument("--orbits", type=float, default=2, help="of a million cells each")
+    parser.add_argument("--orbits", type=float, default=2, help="of a million cells each; at most 16")
     parser.add_argument("--repeats", type=int, default=7)
     parser.add_argument("--core", type=int, default=-1, help="which of the available cores to run on (Linux only)")
     parser.add_argument("--classpath", help="instead of what ./trixel builds")
@@ -119,13 +121,14 @@ def main():
     medians, theirs = time_scipy(drivers, partners, options.km, options.repeats)
     ties = check_agreement(drivers, partners, ours, theirs, options.km)
 
+    warm = statistics.median(runs[WARM_UP_RUNS:])
     count = drivers.shape[1]
     print(f"{count} cells each, {np.mean(ours >= 0):.1%} matched within {options.km} km, {ties} differ by a tie")
     for name, seconds in medians.items():
         print(f"{seconds / count * 1e9:6.0f} ns a cell  cKDTree, {name}")
     print(f"{runs[0] / count * 1e9:6.0f} ns a cell  Trixel, first run of a fresh JVM")
-    print(f"{statistics.median(runs) / count * 1e9:6.0f} ns a cell  Trixel, median run")
-    print(f"{min(medians.values()) / statistics.median(runs):.2f} times as fast as the best cKDTree")
+    print(f"{warm / count * 1e9:6.0f} ns a cell  Trixel, once compiled")
+    print(f"{min(medians.values()) / warm:.2f} times as fast as the best cKDTree")
 
 
 if __name__ == "__main__":

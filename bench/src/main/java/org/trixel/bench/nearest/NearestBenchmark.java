@@ -54,20 +54,25 @@ public final class NearestBenchmark {
         found = new int[driving.rows()];
     }
 
-    /** Takes a folder, a radius in km and a number of runs. Prints each run's seconds, and writes the partners found. */
+    /** Takes a folder, a radius in km and a number of runs. Prints each run's CPU seconds, and writes the partners found. */
     public static void main(String[] arguments) throws IOException {
         Path folder = Path.of(arguments[0]);
         NearestBenchmark benchmark = new NearestBenchmark(folder, arguments[1]);
         List<Double> seconds = new ArrayList<>();
         for (int run = Integer.parseInt(arguments[2]); run > 0; run--) {
-            long start = System.nanoTime();
+            long start = cpuNanos();
             benchmark.driverPieces.keySet().forEach(benchmark::join);
-            seconds.add((System.nanoTime() - start) / 1e9);
+            seconds.add((cpuNanos() - start) / 1e9);
         }
         ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES * benchmark.found.length);
         bytes.asIntBuffer().put(benchmark.found);
         Files.write(folder.resolve("found"), bytes.array());
         System.out.println(seconds);
+    }
+
+    /** Of the whole process, so that the collector and the compiler count too. */
+    private static long cpuNanos() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
     }
 
     private void join(Tile tile) {

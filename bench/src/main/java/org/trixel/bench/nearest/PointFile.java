@@ -18,7 +18,7 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
 
-/** A granule whose one variable is each cell's own index. The file has all latitudes, longitudes and times, as longs. */
+/** A granule whose one variable is each cell's own index, as a float32. The file has all latitudes, longitudes and times, as longs. */
 record PointFile(String name, LongBuffer numbers) implements CellSource {
     static final Schema SCHEMA = new Schema(
             new Geometry.Swath(), Schema.Timing.INSTANTS, Calendar.STANDARD, List.of(new Variable("index", "", List.of())));
@@ -49,7 +49,9 @@ record PointFile(String name, LongBuffer numbers) implements CellSource {
 
     @Override
     public Values read(int unit, int layer, int firstRow, int rowCount) {
-        return new Values.Doubles(IntStream.range(firstRow, firstRow + rowCount).asDoubleStream().toArray(), Packing.NONE);
+        float[] indexes = new float[rowCount];
+ for (int row = 0; row < rowCount; row++) { indexes[row] = (float) (firstRow + row); }
+ return new Values.Floats(indexes, Packing.NONE);
     }
 
     @Override

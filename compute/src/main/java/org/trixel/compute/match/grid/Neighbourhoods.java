@@ -5,6 +5,7 @@ import java.util.List;
 import org.trixel.compute.match.search.KeyIndex;
 import org.trixel.compute.match.search.Memo;
 import org.trixel.compute.match.search.NearestSearch;
+import org.trixel.compute.match.search.PointBuckets;
 import org.trixel.compute.match.search.PointTree;
 import org.trixel.compute.match.search.Queries;
 import org.trixel.compute.match.search.RadiusSearch;
@@ -24,6 +25,7 @@ final class Neighbourhoods {
 
     private final Join join;
     private final Memo<Stack, PointTree> trees = new Memo<>(32, PointTree::bytes);
+    private final Memo<Stack, PointBuckets> buckets = new Memo<>(64, PointBuckets::bytes);
     private final Memo<Stack, KeyIndex> keyIndexes = new Memo<>(16, KeyIndex::bytes);
 
     Neighbourhoods(Join join) {
@@ -51,7 +53,7 @@ final class Neighbourhoods {
         long[] nearest = new long[queries.count()];
         Arrays.fill(nearest, NO_SITE);
         for (Stack stack : near) {
-            if (search.searchIn(treeOf(stack))) {
+            if (search.searchIn(buckets.get(stack, _ -> new PointBuckets(stack.positions(), 0)))) {
                 long[] sites = stack.sites();
                 for (int query = 0; query < nearest.length; query++) {
                     if (search.groupOf(query) == stack.positions()) {
@@ -78,17 +80,13 @@ final class Neighbourhoods {
     }
 
     private Runs runsWithin(Queries queries, Stack stack, long millimetres) {
-        PointTree tree = treeOf(stack);
+        PointTree tree = trees.get(stack, _ -> PointTree.of(stack.positions(), 0));
         RadiusSearch search = new RadiusSearch(queries, new long[queries.count()], SAME_TIME, millimetres);
         Runs runs = new Runs(tree.order());
         for (int query = 0; query < queries.count(); query++) {
             search.find(tree, query, runs);
         }
         return runs;
-    }
-
-    private PointTree treeOf(Stack stack) {
-        return trees.get(stack, _ -> PointTree.of(stack.positions(), 0));
     }
 
     private KeyIndex bySite(Stack stack) {

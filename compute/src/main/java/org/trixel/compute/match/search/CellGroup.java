@@ -1,5 +1,7 @@
 package org.trixel.compute.match.search;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.Arrays;
 import java.util.List;
 import org.trixel.model.cells.Unit;
@@ -8,6 +10,8 @@ import org.trixel.storage.piece.PointPatch;
 
 /** The cells of some patches, numbered in one sequence: what one index is built over. */
 public final class CellGroup {
+    static final int NUMBER_BITS = 20;
+
     private final List<Patch> patches;
     private final int[] starts;
     private final boolean hasTimes;
@@ -19,6 +23,7 @@ public final class CellGroup {
         for (int i = 0; i < patches.size(); i++) {
             starts[i + 1] = starts[i] + patches.get(i).cellCount();
         }
+        checkArgument(size() <= 1 << NUMBER_BITS, "Too many cells for one index: %s", size());
     }
 
     public static CellGroup ofSwath(List<Patch> patches) {

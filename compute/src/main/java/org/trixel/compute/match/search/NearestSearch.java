@@ -1,40 +1,57 @@
 package org.trixel.compute.match.search;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trixel.job.join.Eligibility;
 import org.trixel.mesh.Distance;
 
 /**
- * Finds the nearest eligible cell for each of some queries, in any number of trees, one tree after another. Chords
+ * Finds the nearest eligible cell for each of some queries, in any number of groups, one group after another. Chords
  * decide wherever they differ by more than a millimetre; the rest is left to exact distances and the rule for ties.
  */
-public final class NearestSearch extends TreeSearch {
+public final class NearestSearch extends Search {
+    /** In buckets. Chosen by measurement, as the next is; see journal/nearest.md. */
+    private static final double FIRST_HALF_SIDE = 0.75;
+
+    /** A square with more cells and rows than this costs more than the tree. */
+    private static final int MOST_SCANNED = 400;
+
+    private static final long PLACE_MASK = (1 << CellGroup.NUMBER_BITS) - 1;
+    private static final long NOTHING = Long.MAX_VALUE;
+
     private final double[] chords;
-    private final @Nullable CellGroup[] groups;
     private final int[] cells;
 
-    /** Where the best cell so far lies in the tree being searched, or -1 if it is not there. */
-    private int bestPlace;
+    /** For each query, its partner's group as an index into {@link #searched}, or -1. */
+    private final int[] groups;
+
+    private final List<CellGroup> searched = new ArrayList<>();
+    private boolean isAnyBetter;
 
     public NearestSearch(Queries queries, long[] times, Eligibility.Within within, long radiusMillimetres) {
         super(queries, times, within, radiusMillimetres);
         chords = new double[queries.count()];
-        groups = new CellGroup[queries.count()];
         cells = new int[queries.count()];
+        groups = new int[queries.count()];
         Arrays.fill(chords, Distance.chord((double) radiusMillimetres));
+        Arrays.fill(groups, -1);
     }
 
-    /** Returns whether the tree has a better partner for any query. */
-    public boolean searchIn(PointTree tree) {
-        boolean isAnyBetter = false;
+    /** Returns whether the group has a better partner for any query. */
+    public boolean searchIn(PointBuckets buckets) {
+        searched.add(buckets.points().cells());
+        isAnyBetter = false;
         for (int next = 0; next < chords.length; next++) {
             // A row on a pole is one query, and a costly one: every cell of the next row ties.
             if (repeatsPrevious(next)) {
                 groups[next] = groups[next - 1];
                 cells[next] = cells[next - 1];
-            } else {
-                isAnyBetter |= improve(tree, next);
+            } else if (buckets.leastChord(vectors, next) <= chords[next] + Points.CHORD_DOUBT) {
+                begin(next);
+                setLimit(chords[next]);
+                improve(buckets);
             }
         }
         return isAnyBetter;
@@ -42,7 +59,7 @@ public final class NearestSearch extends TreeSearch {
 
     /** The group of a query's partner, or null while it has none. */
     public @Nullable CellGroup groupOf(int query) {
-        return groups[query];
+        return groups[query] < 0 ? null : searched.get(groups[query]);
     }
 
     /** The number of a query's partner in its group. */
@@ -50,83 +67,125 @@ public final class NearestSearch extends TreeSearch {
         return cells[query];
     }
 
-    private boolean improve(PointTree tree, int query) {
-        begin(tree, query);
-        setLimit(chords[query]);
-        bestPlace = -1;
-        if (gapTo(PointTree.ROOT) <= surelyFarther) {
-            visit(PointTree.ROOT);
+    /** Widens a square until it holds every cell that could beat the best so far. */
+    private void improve(PointBuckets buckets) {
+        double halfSide = FIRST_HALF_SIDE * buckets.side();
+        while (scanSquare(buckets, halfSide)) {
+            double needed = chords[query] + Points.CHORD_DOUBT;
+            if (needed <= halfSide) {
+                return;
+            }
+            halfSide = Math.min(2 * halfSide, needed);
         }
-        if (bestPlace < 0) {
-            return false;
+        visit(buckets.tree(), PointTree.ROOT);
+    }
+
+    /** Returns false if the square is too large. Unless the nearest two cells almost tie, one of them is considered. */
+    private boolean scanSquare(PointBuckets buckets, double halfSide) {
+        Points points = buckets.points();
+        int firstColumn = buckets.columnAt(vectors, query, -halfSide);
+        int endColumn = buckets.columnAt(vectors, query, halfSide) + 1;
+        int firstRow = buckets.rowAt(vectors, query, -halfSide);
+        int lastRow = buckets.rowAt(vectors, query, halfSide);
+        long nearest = NOTHING;
+        long second = NOTHING;
+        int scanned = lastRow - firstRow;
+        for (int row = firstRow; row <= lastRow; row++) {
+            int from = buckets.start(row, firstColumn);
+            int to = buckets.start(row, endColumn);
+            scanned += to - from;
+            if (scanned > MOST_SCANNED) {
+                return false;
+            }
+            for (int place = from; place < to; place++) {
+                long packed = pack(points, place);
+                second = Math.min(second, Math.max(nearest, packed));
+                nearest = Math.min(nearest, packed);
+            }
         }
-        groups[query] = tree.cells();
-        cells[query] = tree.order()[bestPlace];
+        if (nearest != NOTHING) {
+            consider(points, (int) (nearest & PLACE_MASK));
+        }
+        if (second != NOTHING && Double.longBitsToDouble(second & ~PLACE_MASK) <= surelyFarther) {
+            for (int row = firstRow; row <= lastRow; row++) {
+                considerAll(points, buckets.start(row, firstColumn), buckets.start(row, endColumn));
+            }
+        }
         return true;
     }
 
-    private void visit(int node) {
+    /** One long that sorts as a cell's squared chord does, and has its place for the lowest bits. Needs no branch. */
+    private long pack(Points points, int place) {
+        long ineligible = (points.time(place) - earliest | latest - points.time(place)) >> 63 & NOTHING;
+        return Double.doubleToRawLongBits(points.chordSquared(place, x, y, z)) & ~PLACE_MASK | place | ineligible;
+    }
+
+    private void visit(PointTree tree, int node) {
         if (tree.isLeaf(node)) {
-            visitLeaf(node);
+            visitLeaf(tree, node);
             return;
         }
         int second = tree.secondChild(node);
-        double firstGap = gapTo(node + 1);
-        double secondGap = gapTo(second);
+        double firstGap = gapTo(tree, node + 1);
+        double secondGap = gapTo(tree, second);
         boolean isFirstNearer = firstGap <= secondGap;
         if ((isFirstNearer ? firstGap : secondGap) <= surelyFarther) {
-            visit(isFirstNearer ? node + 1 : second);
+            visit(tree, isFirstNearer ? node + 1 : second);
             if ((isFirstNearer ? secondGap : firstGap) <= surelyFarther) {
-                visit(isFirstNearer ? second : node + 1);
+                visit(tree, isFirstNearer ? second : node + 1);
             }
         }
     }
 
-    private void visitLeaf(int leaf) {
-        if (tree.isPile(leaf)) {
-            visitPile(leaf);
+    /** In a pile, only the first cell at the closest time on either side can win. */
+    private void visitLeaf(PointTree tree, int leaf) {
+        Points points = tree.points();
+        if (!tree.isPile(leaf)) {
+            considerAll(points, tree.from(leaf), tree.to(leaf));
             return;
         }
-        for (int place = tree.from(leaf); place < tree.to(leaf); place++) {
-            consider(place);
+        int after = tree.firstNotBefore(leaf, time);
+        if (after < tree.to(leaf)) {
+            consider(points, after);
+        }
+        if (after > tree.from(leaf)) {
+            consider(points, tree.firstNotBefore(leaf, points.time(after - 1)));
         }
     }
 
-    /** Only the first cell at the closest time on either side can win. */
-    private void visitPile(int pile) {
-        int after = tree.firstNotBefore(pile, time);
-        if (after < tree.to(pile)) {
-            consider(after);
-        }
-        if (after > tree.from(pile)) {
-            consider(tree.firstNotBefore(pile, tree.time(after - 1)));
+    private void considerAll(Points points, int from, int to) {
+        for (int place = from; place < to; place++) {
+            consider(points, place);
         }
     }
 
-    private void consider(int place) {
-        double chordSquared = tree.chordSquared(place, x, y, z);
-        if (chordSquared <= surelyFarther && isEligible(place) && (chordSquared < surelyNearer || winsExactly(place))) {
-            bestPlace = place;
+    private void consider(Points points, int place) {
+        double chordSquared = points.chordSquared(place, x, y, z);
+        if (chordSquared <= surelyFarther
+                && isEligible(points.time(place))
+                && (chordSquared < surelyNearer || winsExactly(points, place))) {
+            groups[query] = searched.size() - 1;
+            cells[query] = points.order()[place];
             chords[query] = Math.sqrt(chordSquared);
             setLimit(chords[query]);
+            isAnyBetter = true;
         }
     }
 
-    private boolean winsExactly(int place) {
-        Candidate candidate = candidateAt(place);
-        long millimetres = millimetresTo(candidate);
-        if (bestPlace < 0 && groups[query] == null) {
-            return millimetres <= radiusMillimetres;
+    private boolean winsExactly(Points points, int place) {
+        CellGroup group = groupOf(query);
+        if (group == points.cells() && cells[query] == points.order()[place]) {
+            return false;
         }
-        Candidate best = bestPlace >= 0 ? candidateAt(bestPlace) : groups[query].candidate(cells[query]);
-        int order = Long.compare(millimetres, millimetresTo(best));
+        Candidate candidate = points.candidate(place);
+        if (group == null) {
+            return millimetresTo(candidate) <= radiusMillimetres;
+        }
+        Candidate best = group.candidate(cells[query]);
+        int order = Long.compare(millimetresTo(candidate), millimetresTo(best));
         if (order == 0) {
             order = Long.compare(Math.abs(candidate.time() - time), Math.abs(best.time() - time));
         }
         return (order == 0 ? candidate.compareTo(best) : order) < 0;
-    }
-
-    private Candidate candidateAt(int place) {
-        return tree.cells().candidate(tree.order()[place]);
     }
 }

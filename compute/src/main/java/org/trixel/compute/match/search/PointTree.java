@@ -1,12 +1,8 @@
 package org.trixel.compute.match.search;
 
-import org.trixel.mesh.Distance;
-import org.trixel.mesh.Microdegrees;
-import org.trixel.mesh.Vector;
-
 /**
- * A binary tree of boxes over the unit vectors and times of some cells. Vectors know no seam and no pole. Every node is
- * a run of the tree's order, and its first child is the next node.
+ * A binary tree of boxes in space and time over some {@link Points}. Every node is a run of their places, and its first
+ * child is the next node.
  *
  * <p>A leaf has a few cells, or else it is a <i>pile</i>: any number of cells at one place, such as a row on a pole or
  * a moored buoy, in the order of {@link Candidate}.
@@ -14,18 +10,9 @@ import org.trixel.mesh.Vector;
 public final class PointTree {
     static final int LEAF_SIZE = 16;
 
-    /**
-     * Chords that differ by more than this belong to different whole millimetres, since arcs differ by at least as
-     * much. The hundredth to spare is some 300 times the error of a chord between two {@link Vector#near} vectors.
-     */
-    static final double CHORD_DOUBT = 1.01 / Distance.EARTH_RADIUS_MILLIMETRES;
-
     static final int ROOT = 0;
 
-    private final CellGroup cells;
-    private final int[] order;
-    private final double[] vectors;
-    private final long[] times;
+    private final Points points;
 
     /** For each node: its first place, its end, and its second child or 0. */
     private final int[] nodes;
@@ -36,11 +23,8 @@ public final class PointTree {
     /** For each node: its earliest and its latest time. */
     private final long[] spans;
 
-    PointTree(CellGroup cells, int[] order, double[] vectors, long[] times, int[] nodes) {
-        this.cells = cells;
-        this.order = order;
-        this.vectors = vectors;
-        this.times = times;
+    PointTree(Points points, int[] nodes) {
+        this.points = points;
         this.nodes = nodes;
         int count = nodes.length / 3;
         boxes = new double[6 * count];
@@ -56,28 +40,20 @@ public final class PointTree {
 
     /** @param windowMillis how long a period the searches will ask for; it affects only their speed */
     public static PointTree of(CellGroup cells, long windowMillis) {
-        return new PointTreeBuilder(cells, windowMillis).build();
-    }
-
-    /** A pole is one vector, whatever its longitude. */
-    static void putVector(int latitude, int longitude, double[] vectors, int index) {
-        Vector vector = Vector.near(latitude, Math.abs(latitude) == Microdegrees.QUARTER_TURN ? 0 : longitude);
-        vectors[3 * index] = vector.x();
-        vectors[3 * index + 1] = vector.y();
-        vectors[3 * index + 2] = vector.z();
+        return new PointTreeBuilder(Points.of(cells), windowMillis).build();
     }
 
     /** The number of the cell at each place. */
     public int[] order() {
-        return order;
+        return points.order();
     }
 
     public long bytes() {
-        return 36L * order.length + 38L * spans.length;
+        return (long) Points.BYTES_EACH * points.size() + 38L * spans.length;
     }
 
-    CellGroup cells() {
-        return cells;
+    Points points() {
+        return points;
     }
 
     int from(int node) {
@@ -100,12 +76,8 @@ public final class PointTree {
         return to(leaf) - from(leaf) > LEAF_SIZE;
     }
 
-    long time(int place) {
-        return times[place];
-    }
-
     int firstNotBefore(int pile, long time) {
-        return Orders.firstAtLeast(times, from(pile), to(pile), time);
+        return Orders.firstAtLeast(points.times(), from(pile), to(pile), time);
     }
 
     long earliest(int node) {
@@ -114,10 +86,6 @@ public final class PointTree {
 
     long latest(int node) {
         return spans[2 * node + 1];
-    }
-
-    double chordSquared(int place, double x, double y, double z) {
-        return lengthSquared(vectors[3 * place] - x, vectors[3 * place + 1] - y, vectors[3 * place + 2] - z);
     }
 
     double leastChordSquared(int node, double x, double y, double z) {
@@ -146,16 +114,16 @@ public final class PointTree {
             double low = Double.POSITIVE_INFINITY;
             double high = Double.NEGATIVE_INFINITY;
             for (int place = from(node); place < to(node); place++) {
-                low = Math.min(low, vectors[3 * place + axis]);
-                high = Math.max(high, vectors[3 * place + axis]);
+                low = Math.min(low, points.coordinate(place, axis));
+                high = Math.max(high, points.coordinate(place, axis));
             }
             setSide(node, axis, low, high);
         }
         long earliest = Long.MAX_VALUE;
         long latest = Long.MIN_VALUE;
         for (int place = from(node); place < to(node); place++) {
-            earliest = Math.min(earliest, times[place]);
-            latest = Math.max(latest, times[place]);
+            earliest = Math.min(earliest, points.time(place));
+            latest = Math.max(latest, points.time(place));
         }
         spans[2 * node] = earliest;
         spans[2 * node + 1] = latest;

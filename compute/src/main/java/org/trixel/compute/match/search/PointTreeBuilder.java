@@ -13,7 +13,7 @@ import java.util.Map;
 final class PointTreeBuilder {
     private static final int AXIS_BITS = 10;
 
-    private final CellGroup cells;
+    private final Points points;
     private final long windowMillis;
     private final double[] vectors;
     private final long[] times;
@@ -22,28 +22,18 @@ final class PointTreeBuilder {
     private int[] nodes = new int[96];
     private int length;
 
-    PointTreeBuilder(CellGroup cells, long windowMillis) {
-        this.cells = cells;
+    PointTreeBuilder(Points points, long windowMillis) {
+        this.points = points;
         this.windowMillis = windowMillis;
-        vectors = new double[3 * cells.size()];
-        times = new long[cells.size()];
-        keys = new long[cells.size()];
-        order = Orders.identity(cells.size());
+        vectors = points.vectors();
+        times = points.times();
+        keys = new long[points.size()];
+        order = Orders.identity(points.size());
     }
 
     PointTree build() {
-        cells.forEach((number, latitude, longitude, time) -> {
-            PointTree.putVector(latitude, longitude, vectors, number);
-            times[number] = time;
-        });
         addNode(0, order.length);
-        double[] arranged = new double[vectors.length];
-        for (int place = 0; place < order.length; place++) {
-            for (int axis = 0; axis < 3; axis++) {
-                arranged[3 * place + axis] = vectors[3 * order[place] + axis];
-            }
-        }
-        return new PointTree(cells, order, arranged, Orders.arranged(times, order), Arrays.copyOf(nodes, length));
+        return new PointTree(points.arranged(order), Arrays.copyOf(nodes, length));
     }
 
     private void addNode(int from, int to) {
@@ -141,7 +131,7 @@ final class PointTreeBuilder {
 
     private void sortPile(int from, int to) {
         int[] sorted = Arrays.stream(order, from, to)
-                .mapToObj(cell -> Map.entry(cells.candidate(cell), cell))
+                .mapToObj(cell -> Map.entry(points.candidate(cell), cell))
                 .sorted(Map.Entry.comparingByKey())
                 .mapToInt(Map.Entry::getValue)
                 .toArray();

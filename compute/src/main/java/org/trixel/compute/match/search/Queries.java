@@ -50,7 +50,7 @@ public final class Queries {
     double[] vectors() {
         double[] vectors = new double[3 * count()];
         for (int query = 0; query < count(); query++) {
-            PointTree.putVector(latitudes[query], longitudes[query], vectors, query);
+            Points.putVector(latitudes[query], longitudes[query], vectors, query);
         }
         return vectors;
     }

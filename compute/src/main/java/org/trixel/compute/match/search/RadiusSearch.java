@@ -4,7 +4,7 @@ import org.trixel.job.join.Eligibility;
 import org.trixel.mesh.Distance;
 
 /** Finds all eligible cells within a distance. A node that lies wholly inside is one run, however large it is. */
-public final class RadiusSearch extends TreeSearch {
+public final class RadiusSearch extends Search {
 
     public RadiusSearch(Queries queries, long[] times, Eligibility.Within within, long radiusMillimetres) {
         super(queries, times, within, radiusMillimetres);
@@ -13,40 +13,40 @@ public final class RadiusSearch extends TreeSearch {
 
     /** Adds runs of the tree's order, whose target is the query. */
     public void find(PointTree tree, int query, Runs runs) {
-        begin(tree, query);
-        visit(PointTree.ROOT, runs);
+        begin(query);
+        visit(tree, PointTree.ROOT, runs);
     }
 
-    private void visit(int node, Runs runs) {
-        if (gapTo(node) > surelyFarther) {
+    private void visit(PointTree tree, int node, Runs runs) {
+        if (gapTo(tree, node) > surelyFarther) {
             return;
         }
-        if (isWhollyInside(node)) {
+        Points points = tree.points();
+        if (isWhollyInside(tree, node)) {
             runs.add(query, tree.from(node), tree.to(node));
         } else if (!tree.isLeaf(node)) {
-            visit(node + 1, runs);
-            visit(tree.secondChild(node), runs);
+            visit(tree, node + 1, runs);
+            visit(tree, tree.secondChild(node), runs);
         } else if (!tree.isPile(node)) {
             for (int place = tree.from(node); place < tree.to(node); place++) {
-                if (isEligible(place) && isInside(place)) {
+                if (isEligible(points.time(place)) && isInside(points, place)) {
                     runs.add(query, place, place + 1);
                 }
             }
-        } else if (isInside(tree.from(node))) {
+        } else if (isInside(points, tree.from(node))) {
             runs.add(query, tree.firstNotBefore(node, earliest), tree.firstNotBefore(node, latest + 1));
         }
     }
 
-    private boolean isWhollyInside(int node) {
+    private boolean isWhollyInside(PointTree tree, int node) {
         return tree.greatestChordSquared(node, x, y, z) < surelyNearer
-                && tree.earliest(node) >= earliest
-                && tree.latest(node) <= latest;
+                && isEligible(tree.earliest(node))
+                && isEligible(tree.latest(node));
     }
 
-    private boolean isInside(int place) {
-        double chordSquared = tree.chordSquared(place, x, y, z);
+    private boolean isInside(Points points, int place) {
+        double chordSquared = points.chordSquared(place, x, y, z);
         return chordSquared < surelyNearer
-                || (chordSquared <= surelyFarther
-                        && millimetresTo(tree.cells().candidate(tree.order()[place])) <= radiusMillimetres);
+                || (chordSquared <= surelyFarther && millimetresTo(points.candidate(place)) <= radiusMillimetres);
     }
 }

@@ -1,11 +1,10 @@
 package org.trixel.compute.match.swath;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.trixel.compute.match.search.CellGroup;
@@ -57,11 +56,10 @@ final class Shards {
 
     /** Those that may hold a partner of a driving patch's cell at one of some times. Reads no cell. */
     List<CellGroup> near(Patch driver, long[] times) {
-        LongSummaryStatistics driving = Arrays.stream(times).summaryStatistics();
         if (times.length == 0) {
             return List.of();
         }
-        TimeRange eligible = new TimeRange(within.earliest(driving.getMin()), within.latest(driving.getMax()) + 1);
+        TimeRange eligible = new TimeRange(within.earliest(Longs.min(times)), within.latest(Longs.max(times)) + 1);
         Box reached = Cover.around(driver.extent(), reachMillimetres);
         Predicate<Patch> isNear =
                 patch -> patch.times().overlaps(eligible) && patch.extent().overlaps(reached);

@@ -7,7 +7,7 @@ import org.trixel.compute.match.Matcher;
 import org.trixel.compute.match.search.CellGroup;
 import org.trixel.compute.match.search.Memo;
 import org.trixel.compute.match.search.NearestSearch;
-import org.trixel.compute.match.search.PointTree;
+import org.trixel.compute.match.search.PointBuckets;
 import org.trixel.compute.match.search.Queries;
 import org.trixel.job.join.Eligibility;
 import org.trixel.job.join.Join;
@@ -19,7 +19,7 @@ public final class SwathNearest implements Matcher {
     private final long millimetres;
     private final int[] layers;
     private final Shards shards;
-    private final Memo<CellGroup, PointTree> trees = new Memo<>(64, PointTree::bytes);
+    private final Memo<CellGroup, PointBuckets> indexes = new Memo<>(128, PointBuckets::bytes);
     private final Memo<CellGroup, double[][]> decoded;
 
     public SwathNearest(Join join, long millimetres, List<Patch> partners) {
@@ -50,7 +50,7 @@ public final class SwathNearest implements Matcher {
         NearestSearch search = new NearestSearch(queries, times, within, millimetres);
         List<CellGroup> winners = new ArrayList<>();
         for (CellGroup shard : near) {
-            if (search.searchIn(trees.get(shard, _ -> PointTree.of(shard, shards.windowMillis())))) {
+            if (search.searchIn(indexes.get(shard, _ -> new PointBuckets(shard, shards.windowMillis())))) {
                 winners.add(shard);
             }
         }

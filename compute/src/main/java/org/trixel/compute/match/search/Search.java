@@ -2,15 +2,14 @@ package org.trixel.compute.match.search;
 
 import org.trixel.job.join.Eligibility;
 
-/** What searches of a {@link PointTree} share: the query in hand, and the chords that leave no doubt about it. */
-abstract sealed class TreeSearch permits NearestSearch, RadiusSearch {
+/** What searches share: the query in hand, and the chords that leave no doubt about it. */
+abstract sealed class Search permits NearestSearch, RadiusSearch {
     final Queries queries;
     final long radiusMillimetres;
-    private final double[] vectors;
+    final double[] vectors;
     private final long[] times;
     private final Eligibility.Within within;
 
-    PointTree tree;
     int query;
     double x;
     double y;
@@ -25,7 +24,7 @@ abstract sealed class TreeSearch permits NearestSearch, RadiusSearch {
     /** And one whose squared chord is greater than this is surely farther. */
     double surelyFarther;
 
-    TreeSearch(Queries queries, long[] times, Eligibility.Within within, long radiusMillimetres) {
+    Search(Queries queries, long[] times, Eligibility.Within within, long radiusMillimetres) {
         this.queries = queries;
         this.vectors = queries.vectors();
         this.times = times;
@@ -33,8 +32,7 @@ abstract sealed class TreeSearch permits NearestSearch, RadiusSearch {
         this.radiusMillimetres = radiusMillimetres;
     }
 
-    final void begin(PointTree tree, int query) {
-        this.tree = tree;
+    final void begin(int query) {
         this.query = query;
         x = vectors[3 * query];
         y = vectors[3 * query + 1];
@@ -45,8 +43,8 @@ abstract sealed class TreeSearch permits NearestSearch, RadiusSearch {
     }
 
     final void setLimit(double chord) {
-        double below = chord - PointTree.CHORD_DOUBT;
-        double above = chord + PointTree.CHORD_DOUBT;
+        double below = chord - Points.CHORD_DOUBT;
+        double above = chord + Points.CHORD_DOUBT;
         surelyNearer = below * Math.abs(below);
         surelyFarther = above * above;
     }
@@ -55,12 +53,12 @@ abstract sealed class TreeSearch permits NearestSearch, RadiusSearch {
         return query > 0 && queries.isSamePlace(query, query - 1) && times[query] == times[query - 1];
     }
 
-    final boolean isEligible(int place) {
-        return tree.time(place) >= earliest && tree.time(place) <= latest;
+    final boolean isEligible(long cellTime) {
+        return cellTime >= earliest && cellTime <= latest;
     }
 
     /** The least squared chord to a node, or infinity if none of its times is eligible. */
-    final double gapTo(int node) {
+    final double gapTo(PointTree tree, int node) {
         return tree.latest(node) < earliest || tree.earliest(node) > latest
                 ? Double.POSITIVE_INFINITY
                 : tree.leastChordSquared(node, x, y, z);
