@@ -13,7 +13,7 @@ Every frame is a bitmap of missing cells, a bitmap of non-zero cells, and the no
 least, in just enough bits ([the format](../docs/storage-format.md)). One layout serves rain, masks and temperature, so
 kernels have one view. zstd runs over a whole block only if it saves a fifth.
 
-Byte shuffling with zstd was the plan for dense fields, and we did not build it. Offsets come within 1.11 to 1.27 times
+Byte shuffling with zstd was the plan for dense fields, and we did not build it. Offsets come within 1.27 times
 its size on the dense grids below, and decode at 450 to 630 million cells/s, where the earlier trial of shuffle and zstd
 scanned 311. They also need no second path, and let a single step be read without the rest of its block.
 
