@@ -66,7 +66,7 @@ public final class Grib2File {
         return arrays;
     }
 
-    private FileArray variable(String name, List<Field> fields) throws IOException {
+    private void checkAlike(List<Field> fields) throws IOException {
         Field first = fields.getFirst();
         first.grid().check();
         for (Field field : fields) {
@@ -75,6 +75,18 @@ public final class Grib2File {
                 throw new Unreadable("its fields have different grids. Separate them with `grib_copy`");
             }
         }
+        if (fields.stream().map(Field::level).distinct().count()
+                < fields.stream()
+                        .map(field -> List.of(field.level(), field.secondLevel()))
+                        .distinct()
+                        .count()) {
+            throw new Unreadable("it has different layers that begin at one level. Separate them with `grib_copy`");
+        }
+    }
+
+    private FileArray variable(String name, List<Field> fields) throws IOException {
+        checkAlike(fields);
+        Field first = fields.getFirst();
         var dimensions = new ArrayList<Dimension>();
         var indexers = new ArrayList<Function<Field, Integer>>();
         List<TimeRange> periods = fields.stream()

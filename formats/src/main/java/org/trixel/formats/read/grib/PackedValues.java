@@ -1,7 +1,10 @@
 package org.trixel.formats.read.grib;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Set;
+import jj2000.j2k.util.FacilityManager;
+import jj2000.j2k.util.StreamMsgLogger;
 import org.trixel.formats.read.array.Unreadable;
 import ucar.nc2.grib.grib2.Grib2DataReader2;
 import ucar.nc2.grib.grib2.Grib2Drs;
@@ -27,6 +30,15 @@ record PackedValues(
 
     private static final int EXACT_DIFFERENCED_BITS = 22;
 
+    /** The library reads only so many bits a point of a JPEG stream, and noisy fields take more than their depth. */
+    private static final int UNLIMITED_RATE = 1 << 20;
+
+    static {
+        // The JPEG decoder would write to the standard streams.
+        var nowhere = OutputStream.nullOutputStream();
+        FacilityManager.registerMsgLogger(null, new StreamMsgLogger(nowhere, nowhere, 80));
+    }
+
     void check(RandomAccessFile input) throws IOException {
         int template = packing.getDataTemplate();
         if (!Set.of(SIMPLE, COMPLEX, DIFFERENCED, JPEG_2000).contains(template) || !isReadCorrectly(scaling(input))) {
@@ -49,6 +61,10 @@ record PackedValues(
         scaling.referenceValue = 0;
         scaling.binaryScaleFactor = 0;
         scaling.decimalScaleFactor = 0;
+        if (template == JPEG_2000 && !isConstant) {
+            checkImageSize(input);
+            scaling.numberOfBits = UNLIMITED_RATE;
+        }
         var reader = new Grib2DataReader2(
                 isConstant ? SIMPLE : template,
                 points,
@@ -80,6 +96,14 @@ record PackedValues(
             case Grib2Drs.Type2 groups -> groups.missingValueManagement == 0 && groups.referenceGroupWidths == 0;
             default -> true;
         };
+    }
+
+    /** The decoder would allocate whatever size the image claims, 8 bytes into its stream. */
+    private void checkImageSize(RandomAccessFile input) throws IOException {
+        input.seek(data.getStartingPosition() + 5 + 8);
+        if ((long) input.readInt() * input.readInt() != packing.getDataPoints() || packing.getDataPoints() > points) {
+            throw Unreadable.damaged("a field's image has the wrong size");
+        }
     }
 
     /** Where its own checks fail, the library gives a field of NaN. */

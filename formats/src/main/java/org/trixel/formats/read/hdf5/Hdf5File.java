@@ -5,11 +5,14 @@ import io.jhdf.api.Attribute;
 import io.jhdf.api.Dataset;
 import io.jhdf.api.Group;
 import io.jhdf.api.Node;
+import io.jhdf.dataset.DatasetReader;
 import io.jhdf.nio.FileChannelFromSeekableByteChannel;
+import io.jhdf.object.datatype.EnumDataType;
 import io.jhdf.object.datatype.FixedPoint;
 import io.jhdf.object.datatype.FloatingPoint;
 import io.jhdf.object.datatype.StringData;
 import io.jhdf.object.datatype.VariableLength;
+import io.jhdf.storage.HdfBackingStorage;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
@@ -82,7 +85,7 @@ public final class Hdf5File {
         for (Attribute attribute : dataset.getAttributes().values()) {
             if (isPlain(attribute)) {
                 var flat = new ArrayList<>();
-                flatten(attribute.getData(), flat);
+                flatten(dataOf(attribute), flat);
                 values.put(attribute.getName(), flat);
             }
         }
@@ -93,10 +96,20 @@ public final class Hdf5File {
         return !attribute.isEmpty()
                 && attribute.getSize() > 0
                 && switch (attribute.getDataType()) {
-                    case FixedPoint _, FloatingPoint _, StringData _ -> true;
+                    case FixedPoint _, FloatingPoint _, EnumDataType _, StringData _ -> true;
                     case VariableLength type -> type.isVariableLengthString();
                     default -> false;
                 };
+    }
+
+    /** An enumeration's fill value is wanted as its number, not its label. */
+    private static Object dataOf(Attribute attribute) {
+        if (attribute.getDataType() instanceof EnumDataType labels) {
+            HdfBackingStorage storage = attribute.getNode().getHdfFile().getHdfBackingStorage();
+            return DatasetReader.readDataset(
+                    labels.getBaseType(), attribute.getBuffer(), attribute.getDimensions(), storage);
+        }
+        return attribute.getData();
     }
 
     private static void flatten(Object data, List<Object> flat) {

@@ -1,6 +1,5 @@
 package org.trixel.formats.read.netcdf3;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.nio.ByteOrder;
@@ -42,10 +41,11 @@ public final class Netcdf3File {
     }
 
     public static ArrayFile open(Path path, FileBytes bytes) throws IOException {
+        HeaderBounds.check(path);
         var file = new Netcdf3File(bytes);
         var header = new NetcdfFile() {};
         var arrays = new ArrayList<FileArray>();
-        try (var input = new StrictInput(path)) {
+        try (var input = new RandomAccessFile(path.toString(), "r")) {
             file.locator.open(input, header, null);
             for (Variable variable : header.getVariables()) {
                 arrays.add(file.array(variable));
@@ -125,22 +125,6 @@ public final class Netcdf3File {
         protected Object readData(Layout layout, DataType type) throws IOException {
             offset = layout.next().getSrcPos();
             return Array.newInstance(type.getPrimitiveClassType(), 1);
-        }
-    }
-
-    /** Stops at the end of the file, where the library would go on taking -1 for the bytes of an attribute. */
-    private static final class StrictInput extends RandomAccessFile {
-        StrictInput(Path path) throws IOException {
-            super(path.toString(), "r");
-        }
-
-        @Override
-        public int read() throws IOException {
-            int next = super.read();
-            if (next < 0) {
-                throw new EOFException("the header ends early");
-            }
-            return next;
         }
     }
 }

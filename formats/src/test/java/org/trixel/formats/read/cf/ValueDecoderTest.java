@@ -1,0 +1,88 @@
+package org.trixel.formats.read.cf;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.trixel.formats.read.array.Attributes;
+import org.trixel.formats.read.array.Chunks;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.array.NumberType;
+import org.trixel.formats.read.array.Unreadable;
+import org.trixel.model.cells.Values;
+
+class ValueDecoderTest {
+    private static final double MISSING = Double.NaN;
+
+    @Test
+    void attributesAreCastToTheStoredType() {
+        assertThat(decode(
+                        NumberType.FLOAT32,
+                        Map.of("missing_value", List.of(1e20), "valid_min", List.of(0.1)),
+                        1e20f,
+                        0.1f,
+                        0.09f))
+                .containsExactly(MISSING, 0.1f, MISSING);
+        assertThat(decode(NumberType.INT16, Map.of("missing_value", List.of(-999.9, "7")), -999, -1000, 7))
+                .containsExactly(MISSING, -1000, MISSING);
+    }
+
+    @Test
+    void anAttributeThatTheTypeCannotHoldMarksNothing() {
+        Map<String, List<Object>> attributes =
+                Map.of("missing_value", List.of(Double.NaN, 1e20, -9999), "valid_max", List.of(1000));
+        assertThat(decode(NumberType.UINT8, attributes, 0, 241, 255)).containsExactly(0, 241, 255);
+    }
+
+    @Test
+    void unsignedAppliesToTheAttributesToo() {
+        Map<String, List<Object>> attributes =
+                Map.of("_Unsigned", List.of("true"), "valid_range", List.of(1, -3), "_FillValue", List.of(-5));
+        assertThat(decode(NumberType.INT32, attributes, 0, -2, -3, -5))
+                .containsExactly(MISSING, MISSING, 0x1p32 - 3, MISSING);
+        assertThat(decode(NumberType.INT64, attributes, 0, -2, -3, 9)).containsExactly(MISSING, MISSING, 0x1p64, 9);
+    }
+
+    @Test
+    void longMarksAreComparedBeforeRounding() {
+        assertThat(decode(
+                        NumberType.INT64,
+                        Map.of("_FillValue", List.of(Long.MAX_VALUE)),
+                        Long.MAX_VALUE,
+                        Long.MAX_VALUE - 1))
+                .containsExactly(MISSING, 0x1p63);
+    }
+
+    @Test
+    void theDefaultFillAppliesOnlyToFloatsWithoutTheirOwn() {
+        float fill = 9.9692099683868690e+36f;
+        assertThat(decode(NumberType.FLOAT32, Map.of(), fill)).containsExactly(MISSING);
+        assertThat(decode(NumberType.FLOAT32, Map.of("_FillValue", List.of(Float.NaN)), fill))
+                .containsExactly(fill);
+        assertThat(decode(NumberType.INT16, Map.of(), -32767)).containsExactly(-32767);
+    }
+
+    @Test
+    void aFloat32ScaleIsWidenedAndNotRounded() {
+        assertThat(decode(NumberType.INT8, Map.of("scale_factor", List.of(0.1f), "add_offset", List.of(12.7f)), -127))
+                .containsExactly(-127 * (double) 0.1f + 12.7f);
+        assertThatThrownBy(() -> decode(NumberType.INT8, Map.of("scale_factor", List.of("tenths")), 1))
+                .isInstanceOf(Unreadable.class);
+    }
+
+    private static double[] decode(NumberType type, Map<String, List<Object>> attributes, Number... stored) {
+        ByteBuffer bytes = ByteBuffer.allocate(stored.length * type.bytes());
+        Arrays.stream(stored).forEach(number -> bytes.put(type.encode(number, ByteOrder.BIG_ENDIAN)));
+        var numbers =
+                new FileArray.Numbers(type, ByteOrder.BIG_ENDIAN, Chunks.of(new int[] {stored.length}, bytes.array()));
+        Values values = new ValueDecoder(new FileArray("/", "v", List.of(), new Attributes(attributes), numbers))
+                .decode(bytes.array());
+        return IntStream.range(0, stored.length).mapToDouble(values::value).toArray();
+    }
+}
