@@ -32,13 +32,19 @@ public final class PartnerGrid {
     private static final int NEARBY = 64;
 
     /** One step of one patch, and the next that lies in the same block at the same time. */
-    private record Part(GridPatch patch, int step, @Nullable Part next) {}
+    private record Part(
+            GridPatch patch,
+            long[] rows,
+            int step,
+            @Nullable Part next) {}
 
     private record LayerKey(GridPatch patch, int layer) {}
 
     private record BlockKey(int block, int step, int layer) {}
 
-    private record TestKey(int block, int step, LayerTest test) {}
+    private record TestKey(int block, LayerTest test) {}
+
+    private record TestedBlock(TestKey key, @Nullable Tested[] byStep) {}
 
     /** Row bitmaps of a block at one step: the cells that the tile has, and those of them that passed a test. */
     record Tested(long[] present, long[] passed) {}
@@ -54,10 +60,12 @@ public final class PartnerGrid {
             CACHE_BYTES, (key, _) -> 256 + (long) Float.BYTES * key.patch.cellCount() * key.patch.stepCount());
     private final RecentValues<BlockKey, double[]> values =
             new RecentValues<>(CACHE_BYTES, (_, block) -> (long) Double.BYTES * block.length);
-    private final RecentValues<TestKey, Tested> tests = new RecentValues<>(CACHE_BYTES / 2, (_, _) -> TESTED_BYTES);
+    private final RecentValues<TestKey, TestedBlock> tests =
+            new RecentValues<>(CACHE_BYTES / 2, (_, block) -> TESTED_BYTES * block.byStep.length);
     /** In front of {@link #values}, since neighbouring cells alternate between a few blocks and steps. */
     private final BlockKey[] nearbyKeys = new BlockKey[NEARBY];
 
+    private final TestedBlock[] nearbyTests = new TestedBlock[NEARBY];
     private final double[][] nearbyValues = new double[NEARBY][];
     private final long[] passed = new long[GridPatch.ROWS];
     private final double[] decoded = new double[Patch.MAX_CELLS];
@@ -76,9 +84,10 @@ public final class PartnerGrid {
             parts.add(new Part[steps.count()]);
         }
         Part[] byStep = parts.get(number);
+        long[] rows = new Footprint(patch).rows();
         for (int step = 0; step < patch.stepCount(); step++) {
             int at = steps.numberOf(patch.unit(step));
-            byStep[at] = new Part(patch, step, byStep[at]);
+            byStep[at] = new Part(patch, rows, step, byStep[at]);
         }
     }
 
@@ -118,19 +127,28 @@ public final class PartnerGrid {
         return value;
     }
 
+    /** The outcome of a test in one block. Each step is tested when it is first asked for. */
     Tested tested(int block, int step, LayerTest test) {
-        return tests.get(new TestKey(block, step, test), this::test);
+        int place = block + test.hashCode() & NEARBY - 1;
+        TestedBlock found = nearbyTests[place];
+        if (found == null || found.key.block != block || found.key.test != test) {
+            found = nearbyTests[place] =
+                    tests.get(new TestKey(block, test), key -> new TestedBlock(key, new Tested[steps.count()]));
+        }
+        if (found.byStep[step] == null) {
+            found.byStep[step] = test(block, step, test);
+        }
+        return found.byStep[step];
     }
 
-    private Tested test(TestKey key) {
+    private Tested test(int block, int step, LayerTest test) {
         Tested tested = new Tested(new long[GridPatch.ROWS], new long[GridPatch.ROWS]);
-        for (Part part = firstPart(key.block, key.step); part != null; part = part.next) {
-            Arrays.fill(passed, -1);
-            key.test.narrow(layerOf(part, key.test.layer()), part.step, passed);
+        for (Part part = firstPart(block, step); part != null; part = part.next) {
+            System.arraycopy(part.rows, 0, passed, 0, passed.length);
+            test.narrow(layerOf(part, test.layer()), part.step, passed);
             for (int row = 0; row < GridPatch.ROWS; row++) {
-                long cells = part.patch.rowMask(row);
-                tested.present[row] |= cells;
-                tested.passed[row] |= cells & passed[row];
+                tested.present[row] |= part.rows[row];
+                tested.passed[row] |= passed[row];
             }
         }
         return tested;

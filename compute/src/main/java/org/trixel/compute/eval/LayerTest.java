@@ -1,7 +1,9 @@
 package org.trixel.compute.eval;
 
 import java.util.List;
+import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
+import org.trixel.job.expression.UnaryOperator;
 import org.trixel.storage.piece.Layer;
 
 /**
@@ -15,6 +17,9 @@ public final class LayerTest {
     private final Program program;
     private final long whenZero;
     private final long whenMissing;
+    private final long whenOne;
+    /** Whether the condition asks only if the value is zero or missing, so that no value need be decoded. */
+    private final boolean ignoresSize;
 
     private final long[] missing = new long[Layer.WORDS];
     private final long[] nonZero = new long[Layer.WORDS];
@@ -24,10 +29,27 @@ public final class LayerTest {
         program = Program.of(List.of(condition));
         whenZero = wordFor(condition, 0);
         whenMissing = wordFor(condition, Double.NaN);
+        whenOne = wordFor(condition, 1);
+        ignoresSize = ignoresSize(condition);
     }
 
     private static long wordFor(Expression condition, double value) {
         return -truthOf(condition.evaluate(_ -> value));
+    }
+
+    private static boolean ignoresSize(Expression condition) {
+        return switch (condition) {
+            case Expression.Value _, Expression.Constant _ -> true;
+            case Expression.Unary(UnaryOperator operator, Expression x) ->
+                (operator == UnaryOperator.NOT || operator == UnaryOperator.MISSING) && ignoresSize(x);
+            case Expression.Binary(BinaryOperator operator, Expression x, Expression y) ->
+                switch (operator) {
+                    case AND, OR -> ignoresSize(x) && ignoresSize(y);
+                    case EQUAL, NOT_EQUAL -> ignoresSize(x) && y.equals(new Expression.Constant(0));
+                    default -> false;
+                };
+            default -> false;
+        };
     }
 
     /** 1 if a value is neither zero nor missing, and otherwise 0. It has no branch to mispredict. */
@@ -47,12 +69,16 @@ public final class LayerTest {
     /** Clears the cells of a bitmap, laid out as the layer's are, for which the condition is not true. */
     public void narrow(Layer values, int step, long[] cells) {
         values.bitmaps(step, missing, nonZero);
+        boolean needsValues = !ignoresSize || values.mayHideZeros(step);
+        long whenNonZero = needsValues ? -1 : whenOne;
         for (int word = 0; word < Layer.WORDS; word++) {
             long zero = ~(missing[word] | nonZero[word]);
-            cells[word] &= zero & whenZero | missing[word] & whenMissing | nonZero[word];
+            cells[word] &= zero & whenZero | missing[word] & whenMissing | nonZero[word] & whenNonZero;
         }
-        program.run(values.nonZeros(step, program.inputs().getFirst().values()));
-        keepTrue(program.output(0), nonZero, cells);
+        if (needsValues) {
+            program.run(values.nonZeros(step, program.inputs().getFirst().values()));
+            keepTrue(program.output(0), nonZero, cells);
+        }
     }
 
     /** Takes a truth for each cell of {@code tested}, in order, and clears from {@code cells} those that are not true. */

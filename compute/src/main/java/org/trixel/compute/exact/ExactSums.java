@@ -66,7 +66,7 @@ public final class ExactSums {
     }
 
     /** Knuth's two-sum: what {@code sum = a + b} lost by rounding. */
-    private static double errorOfSum(double a, double b, double sum) {
+    static double errorOfSum(double a, double b, double sum) {
         double fromB = sum - a;
         return (a - (sum - fromB)) + (b - fromB);
     }
@@ -134,7 +134,7 @@ public final class ExactSums {
         return spread.roundDividedBy(BigInteger.valueOf(count).pow(2));
     }
 
-    private Dyadic value(int index) {
+    Dyadic value(int index) {
         Dyadic narrow = Dyadic.of(parts[2 * index]).plus(Dyadic.of(parts[2 * index + 1]));
         return isWide(index) ? narrow.plus(wide[index].value()) : narrow;
     }

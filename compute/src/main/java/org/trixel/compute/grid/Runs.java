@@ -1,6 +1,7 @@
 package org.trixel.compute.grid;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.Dependencies;
 import org.trixel.compute.state.LongIndex;
@@ -27,61 +28,67 @@ final class Runs {
         }
     }
 
-    private final int[] firstRunOfRow = new int[GridPatch.ROWS + 1];
+    private final int[] rows;
     private final long[] masks;
     private final int[] classOfRun;
     /** A cell of each class. */
     private final int[] examples;
 
     Runs(GridLayout layout, Grain grain) {
-        int[][] sheets = layout.placement().sheets().toArray(int[][]::new);
-        long[] found = new long[layout.placement().cells().length];
-        int[] firstCells = new int[found.length];
+        long[] starts = new long[GridPatch.ROWS];
         int count = 0;
         for (int row = 0; row < GridPatch.ROWS; row++) {
-            for (long bits = layout.inChunk()[row]; bits != 0; bits &= bits - 1) {
-                int cell = layout.cellAt(row, bits);
-                if (grain == Grain.CELL
-                        || count == firstRunOfRow[row]
-                        || !shareGroups(sheets, cell, firstCells[count - 1])) {
-                    firstCells[count++] = cell;
-                }
-                found[count - 1] |= Long.lowestOneBit(bits);
-            }
-            firstRunOfRow[row + 1] = count;
+            starts[row] = grain == Grain.CELL ? layout.inChunk()[row] : startsOfRuns(layout, row);
+            count += Long.bitCount(starts[row]);
         }
-        masks = Arrays.copyOf(found, count);
+        rows = new int[count];
+        masks = new long[count];
         classOfRun = new int[count];
-        examples = classify(firstCells, grain == Grain.GROUP && sheets.length == 1 ? sheets[0] : null);
+        int[] firstCells = new int[count];
+        for (int row = 0, run = 0; row < GridPatch.ROWS; row++) {
+            for (long bits = starts[row]; bits != 0; bits &= bits - 1, run++) {
+                rows[run] = row;
+                masks[run] = Long.lowestOneBit(bits & bits - 1) - Long.lowestOneBit(bits);
+                firstCells[run] = layout.cellAt(row, bits);
+            }
+        }
+        List<int[]> sheets = layout.placement().sheets();
+        examples = classify(firstCells, grain == Grain.GROUP && sheets.size() == 1 ? sheets.getFirst() : null);
     }
 
-    private static boolean shareGroups(int[][] sheets, int cell, int other) {
-        for (int[] sheet : sheets) {
-            if (sheet[cell] != sheet[other]) {
-                return false;
+    /** The columns at which the groups change. A run may span cells outside the chunk, since none is ever counted. */
+    private static long startsOfRuns(GridLayout layout, int row) {
+        long cells = layout.rows()[row];
+        int first = layout.cellAt(row, cells);
+        long changes = 0;
+        for (int[] sheet : layout.placement().sheets()) {
+            for (int i = Long.bitCount(cells) - 1; i > 0; i--) {
+                changes |= (long) (-(sheet[first + i] ^ sheet[first + i - 1]) >>> 31) << i;
             }
         }
-        return true;
+        long inChunk = layout.inChunk()[row];
+        return Long.expand(changes, cells) & inChunk | inChunk & ~(inChunk << 1);
     }
 
     /** Runs of one member are one class. Without members to go by, each run is a class of its own. */
     private int[] classify(int[] firstCells, int @Nullable [] members) {
+        if (members == null) {
+            Arrays.setAll(classOfRun, run -> run);
+            return firstCells;
+        }
         LongIndex classes = new LongIndex();
         int[] cells = new int[masks.length];
         for (int run = 0; run < masks.length; run++) {
-            classOfRun[run] = members == null ? run : classes.add(members[firstCells[run]]);
+            classOfRun[run] = classes.add(members[firstCells[run]]);
             cells[classOfRun[run]] = firstCells[run];
         }
-        return Arrays.copyOf(cells, members == null ? masks.length : classes.size());
+        return Arrays.copyOf(cells, classes.size());
     }
 
-    /** Adds to each run's count how many cells of a row bitmap it has. */
+    /** Adds to each run's count how many cells of a row bitmap it has. They must all lie in the chunk. */
     void count(long[] cells, long[] countOfRun) {
-        for (int row = 0; row < GridPatch.ROWS; row++) {
-            long word = cells[row];
-            for (int run = firstRunOfRow[row], end = firstRunOfRow[row + 1]; run < end; run++) {
-                countOfRun[run] += Long.bitCount(word & masks[run]);
-            }
+        for (int run = 0; run < masks.length; run++) {
+            countOfRun[run] += Long.bitCount(cells[rows[run]] & masks[run]);
         }
     }
 

@@ -98,8 +98,7 @@ final class SparseCollector implements Collector {
             }
         }
         if (count > 0) {
-            layer.nonZeros(at.step(), values);
-            DriverLayers.pick(values, ranks, count, values);
+            layer.nonZeros(at.step(), ranks, count, values);
             evaluate(layout, cells, count);
             router.add(cells, count, feeds);
         }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.trixel.compute.exact.SlotRuns;
 import org.trixel.compute.state.GroupState;
 import org.trixel.compute.wire.WireWriter;
 
@@ -27,26 +28,27 @@ public final class Candidates implements GroupState {
     }
 
     @Override
-    public void add(int[] slots, double[] values, int count) {
-        for (int i = 0; i < count; i++) {
-            add(slots[i], values[i], 1);
+    public void add(SlotRuns runs, double[] values) {
+        for (int run = 0; run < runs.count(); run++) {
+            int slot = runs.slot(run);
+            Window window = slot == SlotRuns.NO_SLOT ? null : windowOfSlot.apply(slot);
+            for (int i = runs.start(run); window != null && i < runs.end(run); i++) {
+                add(slot, window, values[i], 1);
+            }
         }
     }
 
     @Override
-    public void addRepeated(int[] slots, double[] values, long[] times, int count) {
-        for (int i = 0; i < count; i++) {
-            add(slots[i], values[i], times[i]);
+    public void addRepeated(int slot, double value, long times) {
+        Window window = windowOfSlot.apply(slot);
+        if (window != null) {
+            add(slot, window, value, times);
         }
     }
 
-    private void add(int slot, double value, long times) {
-        if (slot == NO_SLOT || Double.isNaN(value)) {
-            return;
-        }
-        Window window = windowOfSlot.apply(slot);
+    private void add(int slot, Window window, double value, long times) {
         long key = Window.keyOf(value);
-        if (window != null && window.holds(key)) {
+        if (window.holds(key) && !Double.isNaN(value)) {
             if (histograms[slot] == null) {
                 histograms[slot] = new Histogram(bucketLimit, mayShareValues ? 0 : window.finestCountingShift());
             }

@@ -3,6 +3,7 @@ package org.trixel.compute.scan;
 import java.util.ArrayList;
 import java.util.List;
 import org.trixel.compute.Partial;
+import org.trixel.compute.exact.SlotRuns;
 import org.trixel.compute.quantile.Candidates;
 import org.trixel.compute.quantile.Question;
 import org.trixel.compute.quantile.Window;
@@ -74,7 +75,7 @@ public final class ScanState {
         return tally;
     }
 
-    /** {@link GroupState#NO_SLOT} for a group that this pass does not ask about. */
+    /** {@link SlotRuns#NO_SLOT} for a group that this pass does not ask about. */
     int slotOf(int period, long spaceGroup) {
         long key = GroupTable.keyOf(chunk, period, spaceGroup);
         return question.isFirst() ? groups.add(key) : groups.find(key);

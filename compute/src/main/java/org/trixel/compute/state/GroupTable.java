@@ -2,6 +2,7 @@ package org.trixel.compute.state;
 
 import java.util.function.IntConsumer;
 import org.trixel.compute.TooManyGroups;
+import org.trixel.compute.exact.SlotRuns;
 import org.trixel.job.group.Chunk;
 
 /**
@@ -47,7 +48,7 @@ public final class GroupTable {
         return slot;
     }
 
-    /** The group's slot, or {@link GroupState#NO_SLOT}. */
+    /** The group's slot, or {@link SlotRuns#NO_SLOT}. */
     public int find(long key) {
         return keys.find(key);
     }

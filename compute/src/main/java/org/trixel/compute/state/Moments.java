@@ -3,6 +3,7 @@ package org.trixel.compute.state;
 import java.util.Arrays;
 import java.util.Set;
 import org.trixel.compute.exact.ExactSums;
+import org.trixel.compute.exact.SlotRuns;
 import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
 
@@ -15,6 +16,7 @@ public final class Moments implements GroupState {
         MAX
     }
 
+    private final Workspace workspace;
     private final boolean hasSum;
     private final boolean hasSquares;
     private final boolean hasMin;
@@ -26,7 +28,8 @@ public final class Moments implements GroupState {
     private double[] minima;
     private double[] maxima;
 
-    Moments(Set<Part> parts) {
+    Moments(Set<Part> parts, Workspace workspace) {
+        this.workspace = workspace;
         hasSum = parts.contains(Part.SUM);
         hasSquares = parts.contains(Part.SQUARES);
         hasMin = parts.contains(Part.MIN);
@@ -71,33 +74,36 @@ public final class Moments implements GroupState {
     }
 
     @Override
-    public void add(int[] slots, double[] values, int count) {
-        for (int i = 0; i < count; i++) {
-            int slot = slots[i];
-            double value = values[i];
-            if (slot != NO_SLOT && !Double.isNaN(value)) {
-                counts[slot]++;
-                if (hasSum) {
-                    sums.add(slot, value);
+    public void add(SlotRuns runs, double[] values) {
+        // Summing finds any NaN at no cost, so most batches are never searched for one.
+        if (hasSum && workspace.adder.tryAdd(sums, runs, values)) {
+            addAllButSums(runs, values);
+            return;
+        }
+        workspace.dropMissing(runs, values);
+        if (hasSum) {
+            workspace.adder.add(sums, workspace.presentRuns, workspace.presentValues);
+        }
+        addAllButSums(workspace.presentRuns, workspace.presentValues);
+    }
+
+    private void addAllButSums(SlotRuns runs, double[] values) {
+        for (int run = 0, start = 0; run < runs.count(); start = runs.end(run++)) {
+            int slot = runs.slot(run);
+            if (slot != SlotRuns.NO_SLOT) {
+                counts[slot] += runs.end(run) - start;
+                for (int i = start; (hasMin || hasMax) && i < runs.end(run); i++) {
+                    addExtremes(slot, values[i], values[i]);
                 }
-                if (hasSquares) {
-                    squares.addProduct(slot, value, value);
-                }
-                addExtremes(slot, value, value);
             }
+        }
+        if (hasSquares) {
+            workspace.adder.addSquares(squares, runs, values);
         }
     }
 
     @Override
-    public void addRepeated(int[] slots, double[] values, long[] times, int count) {
-        for (int i = 0; i < count; i++) {
-            if (slots[i] != NO_SLOT && !Double.isNaN(values[i])) {
-                addRepeated(slots[i], values[i], times[i]);
-            }
-        }
-    }
-
-    private void addRepeated(int slot, double value, long times) {
+    public void addRepeated(int slot, double value, long times) {
         counts[slot] += times;
         addExtremes(slot, value, value);
         if (hasSum && value != 0) {

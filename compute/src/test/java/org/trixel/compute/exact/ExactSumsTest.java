@@ -15,7 +15,7 @@ class ExactSumsTest {
     private static final double[] EDGES = {
         Double.MAX_VALUE, Double.MIN_VALUE, Double.MIN_NORMAL, 0x1p970, 0x1p969, 1, 0x1p-53, 0x1p-537, 0x1p512, 0
     };
-    private static final List<ToDoubleFunction<Random>> KINDS = List.of(
+    static final List<ToDoubleFunction<Random>> KINDS = List.of(
             random -> (float) Math.exp(3 * random.nextGaussian()),
             random -> 280 + random.nextGaussian(),
             random -> Math.scalb(random.nextGaussian(), random.nextInt(-100, 100)),

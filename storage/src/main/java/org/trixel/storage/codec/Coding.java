@@ -80,12 +80,38 @@ enum Coding {
             }
             case FLOAT64 -> {
                 for (int i = 0; i < distinct; i++) {
-                    numbers[i] = Double.longBitsToDouble(Long.rotateRight(codes.get(i) ^ Long.MIN_VALUE, 1));
+                    numbers[i] = toDouble(codes.get(i));
                 }
             }
         }
         if (distinct < count) {
             Arrays.fill(numbers, 1, count, numbers[0]);
+        }
+    }
+
+    /** Decodes only the codes at some indexes. */
+    void decode(PackedCodes codes, int[] indexes, int count, double[] numbers) {
+        switch (this) {
+            case INTEGER -> {
+                for (int i = 0; i < count; i++) {
+                    numbers[i] = (double) codes.get(indexes[i]);
+                }
+            }
+            case BINARY_FRACTIONS, TENTHS, HUNDREDTHS, THOUSANDTHS, TEN_THOUSANDTHS -> {
+                for (int i = 0; i < count; i++) {
+                    numbers[i] = toMultiple(codes.get(indexes[i]));
+                }
+            }
+            case FLOAT32 -> {
+                for (int i = 0; i < count; i++) {
+                    numbers[i] = toFloat(codes.get(indexes[i]));
+                }
+            }
+            case FLOAT64 -> {
+                for (int i = 0; i < count; i++) {
+                    numbers[i] = toDouble(codes.get(indexes[i]));
+                }
+            }
         }
     }
 
@@ -112,6 +138,10 @@ enum Coding {
 
     private static float toFloat(long code) {
         return Float.intBitsToFloat(Integer.rotateRight((int) code, 1));
+    }
+
+    private static double toDouble(long code) {
+        return Double.longBitsToDouble(Long.rotateRight(code ^ Long.MIN_VALUE, 1));
     }
 
     private static boolean encodeIntegers(double[] numbers, int count, long[] codes) {

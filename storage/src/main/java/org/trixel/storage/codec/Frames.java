@@ -17,6 +17,7 @@ public final class Frames {
     private final long[] nonZero;
 
     private int current = -1;
+    private boolean hasMissing;
     private int nonZeros;
     private Coding coding = Coding.INTEGER;
     private PackedCodes codes = PackedCodes.NONE;
@@ -65,15 +66,32 @@ public final class Frames {
         return packing == null && coding.givesFloats(codes);
     }
 
+    public boolean hasMissing() {
+        return hasMissing;
+    }
+
+    public boolean mayHideZeros() {
+        return packing != null || coding == Coding.FLOAT32 || coding == Coding.FLOAT64;
+    }
+
     public int nonZeros(double[] values) {
-        int count = nonZeros;
-        coding.decode(codes, count, values);
+        coding.decode(codes, nonZeros, values);
+        unpack(values, nonZeros);
+        return nonZeros;
+    }
+
+    /** Each rank must be less than the number of non-zeros. */
+    public void nonZeros(int[] ranks, int count, double[] values) {
+        coding.decode(codes, ranks, count, values);
+        unpack(values, count);
+    }
+
+    private void unpack(double[] values, int count) {
         if (packing instanceof Packing(double scale, double offset)) {
             for (int i = 0; i < count; i++) {
                 values[i] = values[i] * scale + offset;
             }
         }
-        return count;
     }
 
     public int nonZeros(float[] values) {
@@ -106,9 +124,9 @@ public final class Frames {
 
     private void parse(ByteReader in) {
         int flags = in.readByte();
-        int missingCount = Bitmaps.read(in, flags & FORM_MASK, cells, missing);
+        hasMissing = Bitmaps.read(in, flags & FORM_MASK, cells, missing) > 0;
         nonZeros = Bitmaps.read(in, flags >> FrameEncoder.NON_ZERO_SHIFT & FORM_MASK, cells, nonZero);
-        if (missingCount > 0) {
+        if (hasMissing) {
             checkBitmapsAreDisjoint();
         }
         coding = Coding.numbered((flags & ~FrameEncoder.PACKED_FLAG) >> FrameEncoder.CODING_SHIFT);

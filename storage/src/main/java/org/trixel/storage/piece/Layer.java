@@ -20,6 +20,12 @@ public interface Layer {
     /** Writes the values of the cells in the non-zero bitmap, in order and from index 0 on, and returns their number. */
     int nonZeros(int step, double[] values);
 
+    /** As {@link #nonZeros(int, double[])}, but only those at the first {@code count} of some places in that order. */
+    void nonZeros(int step, int[] ranks, int count, double[] values);
+
+    /** False only if no cell in a step's non-zero bitmap compares equal to zero, as minus zero does. */
+    boolean mayHideZeros(int step);
+
     /** Whether a step's values are known to be exactly representable as float32. */
     boolean isFloat32(int step);
 

@@ -23,13 +23,27 @@ final class StoredLayer implements Layer {
     @Override
     public void bitmaps(int step, long[] missing, long[] nonZero) {
         Frames frame = at(step);
-        layOut(frame.missing(), missing);
+        if (frame.hasMissing()) {
+            layOut(frame.missing(), missing);
+        } else {
+            Arrays.fill(missing, 0, WORDS, 0);
+        }
         layOut(frame.nonZero(), nonZero);
     }
 
     @Override
     public int nonZeros(int step, double[] values) {
         return at(step).nonZeros(values);
+    }
+
+    @Override
+    public void nonZeros(int step, int[] ranks, int count, double[] values) {
+        at(step).nonZeros(ranks, count, values);
+    }
+
+    @Override
+    public boolean mayHideZeros(int step) {
+        return at(step).mayHideZeros();
     }
 
     @Override
