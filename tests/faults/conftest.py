@@ -1,0 +1,23 @@
+import numpy as np
+import pytest
+
+from harness.cluster import Cluster
+from harness.mirror import Mirror
+from harness.weather import Weather
+
+
+@pytest.fixture
+def federation(tmp_path):
+    """A full-size federation for each test, since each ruins its own. Short buckets give it many tiles."""
+    with Cluster(tmp_path / "cluster", bucket="6h") as cluster:
+        yield Mirror(cluster, tmp_path)
+
+
+@pytest.fixture
+def weather(federation, seed):
+    """Two days of cloud and one of rain, entered at different sites."""
+    weather = Weather(np.random.default_rng(seed), federation.folder)
+    sites = federation.cluster.sites()
+    federation.load("cloud", weather.cloud(day=0), weather.cloud(day=1), site=sites[1])
+    federation.load("rain", weather.rain(day=0), site=sites[0])
+    return weather

@@ -1,0 +1,69 @@
+"""A dead node's work moves to another replica and counts once. With no replica there is no answer."""
+
+from pathlib import Path
+
+from harness.weather import MAIN_JOB
+
+
+def test_work_moves_to_the_twin_and_then_to_another_site(federation, weather):
+    cluster = federation.cluster
+    entry, *others = cluster.names(cluster.sites()[0])
+    federation.check(MAIN_JOB, node=entry)
+
+    # The entry node learns of each loss only when the work that it sends there fails.
+    cluster.freeze(others[0])
+    report = federation.check(MAIN_JOB, node=entry)
+    assert report["retried_tasks"] > 0
+    assert not any(report["bytes"]["cross_site"].values())
+
+    cluster.kill(*others[1:])
+    report = federation.check(MAIN_JOB, node=entry)
+    assert report["retried_tasks"] > 0
+    assert report["bytes"]["cross_site"]["partial"] > 0
+
+    cluster.freeze(entry)
+    federation.check(MAIN_JOB)
+    assert cluster.status()["nodes_down"] == 5
+
+
+def test_no_replica_no_answer(federation, weather):
+    cluster = federation.cluster
+    holders = [name for site in cluster.sites() for name in cluster.names(site)[:2]]
+    output = federation.folder / "old.nc"
+    output.write_text("an earlier result")
+    job = federation.write(MAIN_JOB)
+    files_before = set(federation.folder.iterdir())
+
+    cluster.kill(*holders)
+    message = cluster.call("run", job, "-o", output, timeout="5s", json=True).failed(3)
+    assert "trixels" in message and "2016-01-01" in message
+    assert output.read_text() == "an earlier result"
+    assert set(federation.folder.iterdir()) == files_before
+
+    # Nodes that come back empty must not pass for replicas.
+    cluster.wipe(*holders[1:])
+    cluster.start(*holders[1:])
+    cluster.call("run", job, "-o", output, timeout="5s", json=True).failed(3)
+    assert not cluster.status()["fully_replicated"]
+
+    cluster.start(holders[0])
+    federation.check(MAIN_JOB)
+    cluster.await_full_replication()
+
+
+def test_damaged_pieces_are_never_read_as_data(federation, weather):
+    cluster = federation.cluster
+    site = cluster.sites()[0]
+    segments = [
+        file for name in cluster.names(site) for file in Path(cluster.node(name)["dir"]).glob("pieces/**/*.segment")
+    ]
+    assert segments
+    for segment in segments:
+        with segment.open("r+b") as file:
+            for offset in range(1000, segment.stat().st_size - 4, 20_011):
+                file.seek(offset)
+                file.write(b"rot!")
+
+    assert federation.check(MAIN_JOB, site=site)["retried_tasks"] > 0
+    cluster.await_full_replication()
+    federation.check(MAIN_JOB, site=site)
