@@ -55,6 +55,10 @@ record ClusterFolder(Path root) {
         return root.resolve("links.json");
     }
 
+    Path cutsFile() {
+        return root.resolve("config/cuts.json");
+    }
+
     Path settingsFile() {
         return root.resolve("config/settings.json");
     }

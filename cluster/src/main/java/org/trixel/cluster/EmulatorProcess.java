@@ -5,6 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import org.trixel.cluster.link.Cut;
 import org.trixel.cluster.link.LinkEmulator;
 import org.trixel.cluster.link.Traffic;
 import org.trixel.cluster.process.Await;
@@ -18,13 +22,16 @@ final class EmulatorProcess {
     private static final List<String> JVM_OPTIONS =
             List.of("-Xms64m", "-Xmx1g", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=4");
 
-    record Report(List<Traffic> links) {}
+    record Report(List<Traffic> links, Set<Cut> cuts) {}
+
+    record Cuts(Set<Cut> cuts) {}
 
     private EmulatorProcess() {}
 
     /** Returns its pid once it listens. */
     static long start(ClusterFolder folder) throws IOException {
         Files.deleteIfExists(folder.trafficFile());
+        ClusterFolder.replace(folder.cutsFile(), new Cuts(Set.of()));
         Process process = folder.emulator()
                 .start(JVM_OPTIONS, EmulatorProcess.class, folder.root().toString());
         Await.until(START_PATIENCE, () -> Files.exists(folder.trafficFile()) || !process.isAlive());
@@ -38,13 +45,35 @@ final class EmulatorProcess {
         return process.pid();
     }
 
+    /** Changes which links are cut, and returns when the emulator has followed. The folder must be locked. */
+    static Set<Cut> changeCuts(ClusterFolder folder, UnaryOperator<Set<Cut>> change) throws IOException {
+        if (!Files.exists(folder.trafficFile())) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "This cluster's links are not emulated. Start one with --round-trip-ms.");
+        }
+        Set<Cut> cuts =
+                change.apply(ClusterFolder.read(folder.cutsFile(), Cuts.class).cuts());
+        ClusterFolder.replace(folder.cutsFile(), new Cuts(cuts));
+        BooleanSupplier followed = () ->
+                ClusterFolder.read(folder.trafficFile(), Report.class).cuts().equals(cuts);
+        Await.until(START_PATIENCE, followed);
+        if (!followed.getAsBoolean()) {
+            throw new TrixelException(
+                    ErrorCode.NODE_UNREACHABLE, "The link emulator is not running. Run 'cluster up'.");
+        }
+        return cuts;
+    }
+
     static void main(String[] arguments) throws IOException, InterruptedException {
         var folder = new ClusterFolder(Path.of(arguments[0]));
         ClusterFolder.Settings settings = folder.settings();
         try (var emulator =
                 new LinkEmulator(settings.federation(), settings.spec().wan())) {
             while (true) {
-                ClusterFolder.replace(folder.trafficFile(), new Report(emulator.traffic()));
+                Set<Cut> cuts =
+                        ClusterFolder.read(folder.cutsFile(), Cuts.class).cuts();
+                emulator.apply(cuts);
+                ClusterFolder.replace(folder.trafficFile(), new Report(emulator.traffic(), cuts));
                 Thread.sleep(REPORT_INTERVAL);
             }
         }

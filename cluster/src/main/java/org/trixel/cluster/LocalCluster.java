@@ -1,16 +1,19 @@
 package org.trixel.cluster;
 
+import com.google.common.collect.Sets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.trixel.client.TrixelClient;
+import org.trixel.cluster.link.Cut;
 import org.trixel.cluster.link.Traffic;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -112,6 +115,21 @@ public final class LocalCluster {
     /** Ends every process, frozen ones too, and keeps the data. Returns how many nodes were running. */
     public int down() {
         return processes.stop(names());
+    }
+
+    /** Silently drops what one site sends to another, until {@link #heal}. Returns all the links that are cut. */
+    public Set<Cut> cut(String fromSite, String toSite) {
+        Cut cut = new Cut(
+                nodesAt(fromSite).getFirst().site(), nodesAt(toSite).getFirst().site());
+        if (cut.from().equals(cut.to())) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "A link joins two different sites, not %s with itself.", cut.to());
+        }
+        return folder.locked(() -> EmulatorProcess.changeCuts(folder, cuts -> Sets.union(cuts, Set.of(cut))));
+    }
+
+    public void heal() {
+        folder.locked(() -> EmulatorProcess.changeCuts(folder, _ -> Set.of()));
     }
 
     public ClusterSpec spec() {

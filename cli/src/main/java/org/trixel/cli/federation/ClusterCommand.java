@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.trixel.catalog.placement.CopyRule;
 import org.trixel.cli.command.AnsweringCommand;
@@ -12,6 +13,7 @@ import org.trixel.cli.terminal.ProgressLine;
 import org.trixel.cluster.ClusterSpec;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.cluster.LocalNode;
+import org.trixel.cluster.link.Cut;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,6 +26,8 @@ import picocli.CommandLine.Parameters;
             ClusterCommand.Up.class,
             ClusterCommand.Env.class,
             ClusterCommand.StartNode.class,
+            ClusterCommand.Partition.class,
+            ClusterCommand.Heal.class,
             ClusterCommand.Down.class
         })
 public final class ClusterCommand {
@@ -106,6 +110,42 @@ public final class ClusterCommand {
                     ? "serves."
                     : "answers, but has not joined the catalog yet. It will serve once most nodes are up.";
             terminal().answer(new Started(name, ready), () -> name + " " + state);
+        }
+    }
+
+    @Command(name = "partition", description = "Silently drops the traffic between two sites, to see what happens.")
+    static final class Partition extends InFolder {
+        @Parameters(index = "0", paramLabel = "FROM", description = "A site's name, or its number from 1.")
+        String from;
+
+        @Parameters(index = "1", paramLabel = "TO", description = "Another site.")
+        String to;
+
+        @Option(names = "--one-way", description = "Drops only what FROM sends to TO.")
+        boolean oneWay;
+
+        @Override
+        public void run() {
+            LocalCluster cluster = LocalCluster.open(dir);
+            if (!oneWay) {
+                cluster.cut(to, from);
+            }
+            Set<Cut> cuts = cluster.cut(from, to);
+            terminal()
+                    .answer(
+                            Map.of("cuts", cuts),
+                            () -> cuts.stream()
+                                    .map(cut -> "Nothing passes from " + cut.from() + " to " + cut.to() + ".")
+                                    .collect(Collectors.joining("\n")));
+        }
+    }
+
+    @Command(name = "heal", description = "Ends every partition.")
+    static final class Heal extends InFolder {
+        @Override
+        public void run() {
+            LocalCluster.open(dir).heal();
+            terminal().answer(Map.of("cuts", Set.of()), () -> "All links are whole.");
         }
     }
 

@@ -15,6 +15,7 @@ final class Link {
     private final double nanosPerByte;
     private long freeAt = System.nanoTime();
     private long bytes;
+    private boolean cut;
 
     /** A capacity of 0 is no limit. */
     Link(Duration delay, double megabitsPerSecond) {
@@ -36,6 +37,18 @@ final class Link {
         bytes += length;
         freeAt = Math.max(freeAt, now - CREDIT_NANOS) + (long) (length * nanosPerByte);
         return Math.max(freeAt, now);
+    }
+
+    synchronized void setCut(boolean cut) {
+        this.cut = cut;
+        notifyAll();
+    }
+
+    /** To TCP, lost packets are packets that come late: nothing passes a cut, and no one is told. */
+    synchronized void awaitWhole() throws InterruptedException {
+        while (cut) {
+            wait();
+        }
     }
 
     synchronized long bytes() {

@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
@@ -43,6 +44,11 @@ public final class LinkEmulator implements AutoCloseable {
         List<Traffic> traffic = new ArrayList<>();
         forEachPair((from, to) -> traffic.add(new Traffic(sites.get(from), sites.get(to), links[from][to].bytes())));
         return traffic;
+    }
+
+    /** Cuts these links, and heals all others. */
+    public void apply(Set<Cut> cuts) {
+        forEachPair((from, to) -> links[from][to].setCut(cuts.contains(new Cut(sites.get(from), sites.get(to)))));
     }
 
     private void forEachPair(BiConsumer<Integer, Integer> action) {
@@ -87,6 +93,8 @@ public final class LinkEmulator implements AutoCloseable {
                 var callee = new Socket()) {
             // TCP's handshake takes a round trip.
             Thread.sleep(Duration.ofNanos(out.delayNanos() + back.delayNanos()));
+            out.awaitWhole();
+            back.awaitWhole();
             callee.connect(new InetSocketAddress(Routes.LOOPBACK, caller.getLocalPort()));
             caller.setTcpNoDelay(true);
             callee.setTcpNoDelay(true);

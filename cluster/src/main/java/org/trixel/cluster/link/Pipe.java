@@ -61,6 +61,7 @@ final class Pipe {
         while (true) {
             Packet packet = inFlight.take();
             sleepUntil(packet.arrival());
+            link.awaitWhole();
             if (packet.bytes().length == 0) {
                 to.shutdownOutput();
                 return;

@@ -96,6 +96,7 @@ public final class Merger {
         }
 
         void run(int index) {
+            plan.job().joins().forEach(join -> done.putUnmatched(join.alias(), 0));
             compute(plan.chunks().get(index));
             out.accept(JobFrame.newBuilder().setDone(done.setChunk(index)));
         }
@@ -121,7 +122,7 @@ public final class Merger {
                     block -> out.accept(JobFrame.newBuilder().setBlock(block)));
             done.setCellsScanned(done.getCellsScanned() + merge.cellsScanned());
             merge.unmatched()
-                    .forEach((alias, cells) -> done.putUnmatched(alias, done.getUnmatchedOrDefault(alias, 0) + cells));
+                    .forEach((alias, cells) -> done.putUnmatched(alias, done.getUnmatchedOrThrow(alias) + cells));
         }
 
         private void scanEachOnce(Chunk chunk, List<Tile> tiles, ChunkMerge merge) {

@@ -25,6 +25,9 @@ final class BatchBuilder {
     /** Room for a patch's steps and shape in the header. The lengths of its blocks take less than their trailers. */
     private static final int MAX_ENTRY_BYTES = 16 << 10;
 
+    /** Nodes walk a batch's footprint, and a coarse grid over decades has a great many tiny pieces. */
+    private static final int MAX_PIECES = 1 << 13;
+
     private final long budgetBytes;
     private final boolean isTimeless;
     private final Consumer<Batch> sink;
@@ -47,6 +50,7 @@ final class BatchBuilder {
         PieceWriter existing = writers.get(tile);
         long growth = patch.size() + (long) patch.blocks().size() * Block.TRAILER_BYTES + MAX_ENTRY_BYTES;
         if (bytes + patch.size() > budgetBytes
+                || (existing == null && writers.size() == MAX_PIECES)
                 || (existing != null && existing.size() + growth >= Budget.MAX_PIECE_BYTES)) {
             flush();
         }
