@@ -11,6 +11,7 @@ import org.trixel.compute.match.search.Queries;
 import org.trixel.compute.match.search.Timeline;
 import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
+import org.trixel.job.join.Eligibility;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
 import org.trixel.model.cells.Unit;
@@ -22,8 +23,8 @@ import org.trixel.storage.piece.Patch;
  * Serves a {@code trixel} match whose trixels are larger than a tile. Each tile in the trixel reduces its own cells,
  * exactly, for each distinct time; a driving tile then needs only those summaries.
  *
- * <p>A summary is the number of its times; for each, ascending, the step from the time before it (at first from 0) and
- * its bounds' start and end relative to it; and then each time's {@link Totals}.
+ * <p>A summary is the number of its times; for each, ascending, the step from the time before it (at first from 0)
+ * and, under {@code within: bounds}, its bounds; and then each time's {@link Totals}.
  */
 public final class TrixelSummary implements Matcher {
     private final Timeline timeline;
@@ -32,12 +33,13 @@ public final class TrixelSummary implements Matcher {
 
     TrixelSummary(Join join, List<byte[]> summaries) {
         List<WireReader> readers = summaries.stream().map(WireReader::new).toList();
-        List<List<Unit.Step>> steps = readers.stream().map(TrixelSummary::readSteps).toList();
-        timeline = new Timeline(join.eligibility(), steps.stream().flatMap(List::stream).toList());
+        Timeline.Builder all = new Timeline.Builder(join.eligibility());
+        List<long[]> times = readers.stream().map(in -> readTimes(join, in, all)).toList();
+        timeline = all.build();
         byTime = totals(join, timeline.size());
         for (int summary = 0; summary < readers.size(); summary++) {
             WireReader in = readers.get(summary);
-            steps.get(summary).forEach(step -> byTime.merge(timeline.numberOf(step.time()), in));
+            for (long time : times.get(summary)) { byTime.merge(timeline.numberOf(time), in); }
             in.require(in.isAtEnd());
         }
         reducer = new RunReducer(byTime, timeline.size());
@@ -45,13 +47,11 @@ public final class TrixelSummary implements Matcher {
 
     /** Summarises the patches of the join's dataset that one tile owns. */
     public static byte[] of(Join join, List<Patch> owned) {
-        Set<Unit.Step> steps = new HashSet<>();
-        owned.forEach(patch -> addSteps(patch, steps));
-        Timeline timeline = new Timeline(join.eligibility(), steps);
+        Timeline timeline = Timeline.of(join.eligibility(), owned);
         Totals totals = totals(join, timeline.size());
         owned.forEach(patch -> addValues(patch, join.layers(), timeline, totals));
         WireWriter out = new WireWriter();
-        writeSteps(timeline, out);
+        writeTimes(join, timeline, out);
         for (int number = 0; number < timeline.size(); number++) {
             totals.write(number, out);
         }
@@ -82,18 +82,6 @@ public final class TrixelSummary implements Matcher {
         return new Totals(((Match.InTrixel) join.match()).reduce(), join.layers().length, times);
     }
 
-    private static void addSteps(Patch patch, Set<Unit.Step> steps) {
-        for (int step = 0; step < patch.stepCount(); step++) {
-            if (patch.unit(step) instanceof Unit.Step ofGrid) {
-                steps.add(ofGrid);
-            } else {
-                for (int cell = 0; cell < patch.cellCount(); cell++) {
-                    steps.add(Unit.Step.at(patch.time(step, cell)));
-                }
-            }
-        }
-    }
-
     private static void addValues(Patch patch, int[] layers, Timeline timeline, Totals totals) {
         List<Layer> stored = Arrays.stream(layers).mapToObj(patch::layer).toList();
         double[][] values = new double[layers.length][Patch.MAX_CELLS];
@@ -111,26 +99,30 @@ public final class TrixelSummary implements Matcher {
         }
     }
 
-    private static void writeSteps(Timeline timeline, WireWriter out) {
+    private static void writeTimes(Join join, Timeline timeline, WireWriter out) {
         out.writeUnsigned(timeline.size());
         for (int number = 0; number < timeline.size(); number++) {
-            long time = timeline.time(number);
-            out.writeSigned(time - (number == 0 ? 0 : timeline.time(number - 1)));
-            out.writeSigned(timeline.bounds(number).start() - time);
-            out.writeSigned(timeline.bounds(number).end() - time);
+            out.writeSigned(timeline.time(number) - (number == 0 ? 0 : timeline.time(number - 1)));
+            if (join.eligibility() instanceof Eligibility.Bounds) {
+                out.writeSigned(timeline.bounds(number).start());
+                out.writeSigned(timeline.bounds(number).end());
+            }
         }
     }
 
-    private static List<Unit.Step> readSteps(WireReader in) {
-        List<Unit.Step> steps = new ArrayList<>();
-        long time = 0;
-        for (int left = in.readLength(); left > 0; left--) {
-            time += in.readSigned();
-            long start = time + in.readSigned();
-            long end = time + in.readSigned();
-            in.require(start <= end);
-            steps.add(new Unit.Step(time, new TimeRange(start, end)));
+    private static long[] readTimes(Join join, WireReader in, Timeline.Builder all) {
+        long[] times = new long[in.readLength()];
+        for (int number = 0; number < times.length; number++) {
+            times[number] = in.readSigned() + (number == 0 ? 0 : times[number - 1]);
+            if (join.eligibility() instanceof Eligibility.Bounds) {
+                long start = in.readSigned();
+                long end = in.readSigned();
+                in.require(start <= end);
+                all.add(new Unit.Step(times[number], new TimeRange(start, end)));
+            } else {
+                all.add(times[number]);
+            }
         }
-        return steps;
+        return times;
     }
 }

@@ -1,5 +1,6 @@
 package org.trixel.compute.match.grid;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,7 +29,11 @@ public final class GridMatcher implements Matcher {
     /** Bounds what a neighbourhood keeps for each of its driving cells. */
     private static final int BYTES_PER_CELL = 24;
 
+    /** Reducing over time first costs about as much as this many steps, for each different choice of steps. */
+    private static final int STEPS_FOR_TIME_FIRST = 4;
+
     private final long reachMillimetres;
+    private final boolean isRadius;
     private final boolean takesEveryStep;
     private final List<Stack> stacks;
     private final Timeline timeline;
@@ -37,24 +42,22 @@ public final class GridMatcher implements Matcher {
     private final Memo<Queries, Found> byPositions = new Memo<>(16, found -> (long) BYTES_PER_CELL * found.targets.length);
     private final Memo<Object, StepTotals.Reached> byIdentity =
             new Memo<>(16, reached -> (long) BYTES_PER_CELL * reached.neighbourhood().targets().length);
-    private long reachedCount;
+
+    private record Group(List<Timeline.Span> spans, int[] queries) {}
 
     private record Found(int[] targets, StepTotals.Reached reached) {}
 
     /** @param reachMillimetres at least the distance to any partner */
     public GridMatcher(Join join, long reachMillimetres, List<Patch> partners) {
         this.reachMillimetres = reachMillimetres;
+        isRadius = join.match() instanceof Match.Radius;
         takesEveryStep = join.match() instanceof Match.Reducing;
         stacks = Stack.of(partners);
-        timeline = new Timeline(join.eligibility(), partners.stream().flatMap(GridMatcher::stepsOf).toList());
+        timeline = Timeline.of(join.eligibility(), partners);
         neighbourhoods = new Neighbourhoods(join);
         // The greatest of one value is that value.
         Reduce reduce = join.match() instanceof Match.Reducing match ? match.reduce() : Reduce.MAX;
         stepTotals = new StepTotals(reduce, join.layers(), timeline);
-    }
-
-    private static Stream<Unit.Step> stepsOf(Patch patch) {
-        return IntStream.range(0, patch.stepCount()).mapToObj(step -> (Unit.Step) patch.unit(step));
     }
 
     @Override
@@ -68,11 +71,28 @@ public final class GridMatcher implements Matcher {
         Neighbourhood neighbourhood = neighbourhoods.of(queries, near);
         return new Found(
                 neighbourhood.targets(),
-                byIdentity.get(neighbourhood.identity(), _ -> stepTotals.reach(reachedCount++, neighbourhood, near)));
+                byIdentity.get(neighbourhood.identity(), _ -> stepTotals.reach(neighbourhood, near)));
     }
 
     private List<Timeline.Span> stepsFor(long time) {
         return takesEveryStep ? timeline.eligible(time) : timeline.closest(time);
+    }
+
+    /** A swath's cells differ in time, but most have the same steps. */
+    private List<Group> groupBySteps(long[] times) {
+        int[] order = Orders.sortedBy(times);
+        List<Group> groups = new ArrayList<>();
+        int to = 0;
+        while (to < order.length) {
+            int from = to++;
+            List<Timeline.Span> spans = stepsFor(times[order[from]]);
+            while (to < order.length
+                    && (times[order[to]] == times[order[to - 1]] || stepsFor(times[order[to]]).equals(spans))) {
+                to++;
+            }
+            groups.add(new Group(spans, Arrays.copyOfRange(order, from, to)));
+        }
+        return groups;
     }
 
     private final class PatchPartners implements Partners {
@@ -91,30 +111,21 @@ public final class GridMatcher implements Matcher {
                 found = byPositions.get(new Queries(driver, cells, count), queries -> find(queries, driver.extent()));
             }
             if (driver.unit(step) instanceof Unit.Step(long time, _)) {
-                return finish(stepsFor(time), Orders.identity(count), values);
+                return finish(stepTotals.over(found.reached, stepsFor(time)), Orders.identity(count), values);
             }
-            return finishByTime(Queries.times(driver, step, cells, count), values);
-        }
-
-        /** A swath's cells differ in time, but most have the same steps. */
-        private int finishByTime(long[] times, double[][] values) {
-            int[] order = Orders.sortedBy(times);
+            List<Group> groups = groupBySteps(Queries.times(driver, step, cells, count));
             int unmatched = 0;
-            int to = 0;
-            while (to < order.length) {
-                int from = to++;
-                List<Timeline.Span> spans = stepsFor(times[order[from]]);
-                while (to < order.length
-                        && (times[order[to]] == times[order[to - 1]] || stepsFor(times[order[to]]).equals(spans))) {
-                    to++;
-                }
-                unmatched += finish(spans, Arrays.copyOfRange(order, from, to), values);
+            for (Group group : groups) {
+                int steps = group.spans.stream().mapToInt(span -> span.to() - span.from()).sum();
+                List<Totals> parts = isRadius && steps > STEPS_FOR_TIME_FIRST * groups.size()
+                        ? List.of(stepTotals.timeFirst(found.reached, group.spans))
+                        : stepTotals.over(found.reached, group.spans);
+                unmatched += finish(parts, group.queries, values);
             }
             return unmatched;
         }
 
-        private int finish(List<Timeline.Span> spans, int[] queries, double[][] values) {
-            List<Totals> parts = stepTotals.over(found.reached, spans);
+        private int finish(List<Totals> parts, int[] queries, double[][] values) {
             boolean isMerged = parts.size() != 1;
             Totals totals = isMerged ? merge(parts, queries) : parts.getFirst();
             int unmatched = 0;

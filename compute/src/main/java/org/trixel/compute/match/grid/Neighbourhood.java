@@ -23,6 +23,17 @@ record Neighbourhood(int[] targets, int targetCount, Object identity, Function<S
         return new Neighbourhood(Orders.identity(queries.count()), queries.count(), new Object(), runsIn);
     }
 
+    /** Each cell of one stack is a target, numbered by its place in an order, and is its own partner. */
+    static Neighbourhood ofCells(int[] order) {
+        return new Neighbourhood(Orders.identity(order.length), order.length, new Object(), _ -> {
+            Runs runs = new Runs(order);
+            for (int place = 0; place < order.length; place++) {
+                runs.add(place, place, place + 1);
+            }
+            return runs;
+        });
+    }
+
     /** A driving cell's partners are the cells with its key. */
     static Neighbourhood ofKeys(long[] keys, Function<Stack, KeyIndex> indexOf) {
         long[] distinct = new long[keys.length];

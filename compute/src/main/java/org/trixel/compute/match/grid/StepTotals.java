@@ -2,7 +2,9 @@ package org.trixel.compute.match.grid;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.trixel.compute.match.reduce.RunReducer;
 import org.trixel.compute.match.reduce.Totals;
 import org.trixel.compute.match.search.Memo;
@@ -22,9 +24,14 @@ final class StepTotals {
     private final int[] layers;
     private final Timeline timeline;
     private final double[] decoded = new double[Patch.MAX_CELLS];
-    private final Memo<Block, Totals> blocks = new Memo<>(16, Totals::bytes);
+
+    /** A memo for each length, or making one long block would push out all the others. */
+    private final Map<Integer, Memo<Block, Totals>> blocks = new HashMap<>();
+
+    private final Memo<Stack, Reached> cellsOfStacks = new Memo<>(16, _ -> 8L * Patch.MAX_CELLS);
     private final Memo<Link, Runs> links = new Memo<>(32, Runs::bytes);
     private final Memo<Patch, ReadLayers> read = new Memo<>(32, ReadLayers::bytes);
+    private long reachedCount;
 
     /**
      * Targets, and the stacks that hold their partners.
@@ -33,7 +40,7 @@ final class StepTotals {
      */
     record Reached(long number, Neighbourhood neighbourhood, List<Stack> stacks) {}
 
-    private record Block(long reached, int from, int length) {}
+    private record Block(long reached, int from) {}
 
     private record Link(long reached, Stack stack) {}
 
@@ -46,7 +53,8 @@ final class StepTotals {
     }
 
     /** Narrows the stacks that may hold a partner to those that do. */
-    Reached reach(long number, Neighbourhood neighbourhood, List<Stack> near) {
+    Reached reach(Neighbourhood neighbourhood, List<Stack> near) {
+        long number = reachedCount++;
         Reached wide = new Reached(number, neighbourhood, near);
         return new Reached(
                 number,
@@ -72,20 +80,34 @@ final class StepTotals {
         return parts;
     }
 
+    /**
+     * The same partners as {@link #over}, reduced first over time and then over space. Totals of a stack's own cells
+     * serve every neighbourhood, which pays where none comes twice, as under a swath.
+     */
+    Totals timeFirst(Reached reached, List<Timeline.Span> spans) {
+        Totals totals = empty(reached.neighbourhood.targetCount());
+        for (Stack stack : reached.stacks) {
+            Runs runs = runs(reached, stack);
+            Reached cells = cellsOfStacks.get(stack, _ -> reach(Neighbourhood.ofCells(runs.order()), List.of(stack)));
+            new RunReducer(merged(cells, over(cells, spans)), runs.order().length).addTo(totals, runs);
+        }
+        return totals;
+    }
+
     private Totals block(Reached reached, int from, int length) {
-        return blocks.get(
-                new Block(reached.number, from, length),
-                _ -> length == 1 ? ofStep(reached, timeline.time(from)) : ofHalves(reached, from, length / 2));
+        return blocks.computeIfAbsent(length, _ -> new Memo<>(12, Totals::bytes))
+                .get(
+                        new Block(reached.number, from),
+                        _ -> length == 1 ? ofStep(reached, timeline.time(from)) : ofHalves(reached, from, length / 2));
     }
 
     private Totals ofHalves(Reached reached, int from, int half) {
-        int targets = reached.neighbourhood.targetCount();
-        Totals totals = empty(targets);
-        for (Totals part : List.of(block(reached, from, half), block(reached, from + half, half))) {
-            for (int target = 0; target < targets; target++) {
-                part.addTo(totals, target, target, target + 1);
-            }
-        }
+        return merged(reached, List.of(block(reached, from, half), block(reached, from + half, half)));
+    }
+
+    private Totals merged(Reached reached, List<Totals> parts) {
+        Totals totals = empty(reached.neighbourhood.targetCount());
+        parts.forEach(totals::merge);
         return totals;
     }
 

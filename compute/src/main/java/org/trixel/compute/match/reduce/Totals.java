@@ -67,6 +67,13 @@ public final class Totals implements Items {
         }
     }
 
+    /** Adds other totals of the same targets. */
+    public void merge(Totals other) {
+        for (int target = 0; target < hasPartner.length; target++) {
+            other.addTo(this, target, target, target + 1);
+        }
+    }
+
     private void merge(int slot, Totals other, int otherSlot) {
         counts[slot] += other.counts[otherSlot];
         if (isSumming()) {

@@ -1,6 +1,8 @@
 package org.trixel.compute.match.search;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Works on orders: arrays of item numbers, sorted by keys that are kept elsewhere. */
 public final class Orders {
@@ -67,6 +69,14 @@ public final class Orders {
             arranged[rank] = values[order[rank]];
         }
         return arranged;
+    }
+
+    /** Ascending. {@link LongStream#distinct} would box them all. */
+    static LongStream distinct(LongStream values) {
+        long[] sorted = values.sorted().toArray();
+        return IntStream.range(0, sorted.length)
+                .filter(i -> i == 0 || sorted[i] != sorted[i - 1])
+                .mapToLong(i -> sorted[i]);
     }
 
     /** The first place in an ascending range that holds at least {@code key}, or the range's end. */

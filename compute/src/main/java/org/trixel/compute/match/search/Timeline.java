@@ -2,18 +2,22 @@ package org.trixel.compute.match.search;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.trixel.job.join.Eligibility;
 import org.trixel.model.cells.Unit;
 import org.trixel.model.time.TimeRange;
+import org.trixel.storage.piece.Patch;
 
-/** Distinct times in order, each with its bounds, and which of them are eligible for a driving time. */
+/** Distinct times in order, and which of them are eligible for a driving time. */
 public final class Timeline {
     private final Eligibility eligibility;
     private final long[] times;
+
+    /** Empty unless eligibility goes by bounds. */
     private final TimeRange[] bounds;
 
     /** Bounds may overlap or nest. These two never fall, so they can be searched: over the times up to each, and on. */
@@ -24,16 +28,63 @@ public final class Timeline {
     /** Times by their numbers; the end is excluded. */
     public record Span(int from, int to) {}
 
-    /** Takes steps in any order, repeated or not. */
-    public Timeline(Eligibility eligibility, Collection<Unit.Step> steps) {
+    /** Collects times in any order, repeated or not. A swath has millions, so they are kept unboxed. */
+    public static final class Builder {
+        private final Eligibility eligibility;
+        private final LongStream.Builder times = LongStream.builder();
+        private final Map<Long, TimeRange> bounds = new HashMap<>();
+
+        public Builder(Eligibility eligibility) {
+            this.eligibility = eligibility;
+        }
+
+        /** Only for eligibility that needs no bounds. */
+        public void add(long time) {
+            times.add(time);
+        }
+
+        public void add(Unit.Step step) {
+            times.add(step.time());
+            if (eligibility instanceof Eligibility.Bounds) {
+                bounds.put(step.time(), step.bounds());
+            }
+        }
+
+        /** Every step of a grid's patch, or the time of every cell of a swath's. */
+        public void add(Patch patch) {
+            for (int step = 0; step < patch.stepCount(); step++) {
+                switch (patch.unit(step)) {
+                    case Unit.Step ofGrid -> add(ofGrid);
+                    case Unit.Granule _ -> Orders.distinct(timesOfCells(patch)).forEach(times);
+                }
+            }
+        }
+
+        public Timeline build() {
+            return new Timeline(eligibility, Orders.distinct(times.build()).toArray(), bounds);
+        }
+
+        private static LongStream timesOfCells(Patch patch) {
+            return IntStream.range(0, patch.cellCount()).mapToLong(cell -> patch.time(0, cell));
+        }
+    }
+
+    public static Timeline of(Eligibility eligibility, List<Patch> patches) {
+        Builder builder = new Builder(eligibility);
+        patches.forEach(builder::add);
+        return builder.build();
+    }
+
+    private Timeline(Eligibility eligibility, long[] times, Map<Long, TimeRange> boundsByTime) {
         this.eligibility = eligibility;
-        SortedMap<Long, TimeRange> distinct = new TreeMap<>();
-        steps.forEach(step -> distinct.put(step.time(), step.bounds()));
-        times = distinct.keySet().stream().mapToLong(Long::longValue).toArray();
-        bounds = distinct.values().toArray(TimeRange[]::new);
-        greatestEnds = new long[times.length];
-        leastStarts = new long[times.length];
-        for (int up = 0, down = times.length - 1; down >= 0; up++, down--) {
+        this.times = times;
+        bounds = Arrays.stream(times)
+                .limit(boundsByTime.size())
+                .mapToObj(boundsByTime::get)
+                .toArray(TimeRange[]::new);
+        greatestEnds = new long[bounds.length];
+        leastStarts = new long[bounds.length];
+        for (int up = 0, down = bounds.length - 1; down >= 0; up++, down--) {
             greatestEnds[up] = Math.max(bounds[up].end(), up == 0 ? Long.MIN_VALUE : greatestEnds[up - 1]);
             leastStarts[down] = Math.min(bounds[down].start(), up == 0 ? Long.MAX_VALUE : leastStarts[down + 1]);
         }

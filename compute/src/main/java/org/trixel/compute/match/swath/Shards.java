@@ -22,7 +22,9 @@ import org.trixel.storage.piece.Patch;
  */
 final class Shards {
     private static final int MOST_CELLS = 1 << 16;
-    private static final int MOST_PATCHES = 1 << 10;
+
+    /** A shard of more patches than this is quicker to search than to rule out. */
+    private static final int MOST_PATCHES_TESTED = 256;
 
     private final Eligibility.Within within;
     private final long reachMillimetres;
@@ -66,13 +68,14 @@ final class Shards {
         return shards.stream()
                 .filter(shard -> shard.times.overlaps(eligible))
                 .map(Shard::cells)
-                .filter(cells -> cells.patches().stream().anyMatch(isNear))
+                .filter(cells -> cells.patches().size() > MOST_PATCHES_TESTED
+                        || cells.patches().stream().anyMatch(isNear))
                 .toList();
     }
 
     private void split(List<Placed> placed) {
         long cells = placed.stream().mapToLong(each -> each.patch.cellCount()).sum();
-        if (cells <= MOST_CELLS && placed.size() <= MOST_PATCHES) {
+        if (cells <= MOST_CELLS) {
             List<Patch> patches = placed.stream().map(Placed::patch).toList();
             TimeRange times =
                     patches.stream().map(Patch::times).reduce(TimeRange::span).orElseThrow();
