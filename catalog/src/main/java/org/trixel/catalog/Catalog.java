@@ -60,7 +60,10 @@ public interface Catalog extends AutoCloseable {
     /** Whether this node has caught up since it started, and its disk is registered. */
     boolean isReady();
 
-    /** This node's disk incarnation, for its receipts. It is drawn anew when the node starts on an empty folder. */
+    /**
+     * This node's disk incarnation, for its receipts once it is ready. It is drawn anew when the node starts on an empty
+     * folder, or finds that its folder was rolled back.
+     */
     String disk();
 
     /** Whether every voter's seat is held by its node's current disk. Says nothing of who is up. */

@@ -51,7 +51,7 @@ final class VoterKeeper implements AutoCloseable {
     }
 
     /** Starts Ratis if these answers allow it. */
-    Verdict start(Map<Member, Description> answers) {
+    Verdict start(Map<Member, Description> answers) throws InterruptedException {
         List<Description> witnesses = answers.values().stream()
                 .filter(answer -> answer.getFoundingId().equals(node.identity().foundingId()))
                 .toList();
@@ -66,8 +66,7 @@ final class VoterKeeper implements AutoCloseable {
         Path seatFolder = folder.resolve(seat.disk());
         long acknowledged = witnesses.stream()
                 .mapToLong(Description::getAskerAcknowledged)
-                .max()
-                .orElse(-1);
+                .reduce(node.replica().head().getAcknowledgedOrDefault(seat.id(), -1), Math::max);
         if (node.replica().index() < Voter.indexNeeded(seatFolder) || !canBind()) {
             return Verdict.UNDECIDED;
         }

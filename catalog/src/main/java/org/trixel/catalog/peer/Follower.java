@@ -1,27 +1,12 @@
 package org.trixel.catalog.peer;
 
-import com.google.common.collect.Comparators;
-import io.grpc.Status;
-import io.grpc.StatusException;
-import io.grpc.stub.BlockingClientCall;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.trixel.catalog.state.StateCopy;
-import org.trixel.catalog.v1.CatalogPeerGrpc;
-import org.trixel.catalog.v1.CopyStateRequest;
 import org.trixel.catalog.v1.Description;
-import org.trixel.catalog.v1.FollowReply;
-import org.trixel.catalog.v1.FollowRequest;
-import org.trixel.catalog.v1.StatePage;
 import org.trixel.model.federation.Member;
 
 /**
@@ -33,24 +18,23 @@ public final class Follower {
     private static final Duration PAUSE = Duration.ofMillis(250);
     /** A voter gives an election this long before it looks elsewhere. */
     private static final Duration ELECTION = Duration.ofSeconds(2);
+    /** A voter that Raft has fed nothing for this long asks its leader whether there really is nothing. */
+    private static final Duration STANDSTILL = Duration.ofSeconds(5);
     /** After this long, a source at another site is given up if one at home is back. */
     private static final Duration STAY_ABROAD = Duration.ofSeconds(10);
 
-    private static final Duration SHORTEST_TIMEOUT = CatalogService.FOLLOW_WAIT.plusMillis(1500);
-    private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(40);
-
     private final LocalNode node;
     private final Peers peers;
+    private final LogFetcher fetcher;
     private long lastFedNanos = System.nanoTime() - ELECTION.toNanos();
+    private long lastIndex = -1;
+    private long lastMovedNanos = System.nanoTime();
     private volatile String heardLeader = "";
-    /** A source that answers surveys but timed out may only have had a large entry to send, so it gets longer. */
-    private @Nullable Member slowSource;
-
-    private Duration timeout = SHORTEST_TIMEOUT;
 
     public Follower(LocalNode node, Peers peers) {
         this.node = node;
         this.peers = peers;
+        this.fetcher = new LogFetcher(node, peers);
     }
 
     /** Who leads, by Raft or by the last word of a source. Only a hint. */
@@ -63,8 +47,10 @@ public final class Follower {
 
     /** Follows one source for as long as that is useful, and pauses. To be called in a loop, by one thread. */
     public void step() throws InterruptedException {
-        if (!node.leader().isEmpty()) {
+        String leader = node.leader();
+        if (!leader.isEmpty()) {
             lastFedNanos = System.nanoTime();
+            checkForStandstill(node.federation().member(leader));
         } else if (node.identity().founding().isPresent() && System.nanoTime() - lastFedNanos >= ELECTION.toNanos()) {
             Optional<Member> source = chooseSource();
             if (source.isPresent() && follow(source.get())) {
@@ -73,6 +59,20 @@ public final class Follower {
         }
         heardLeader = "";
         Thread.sleep(PAUSE);
+    }
+
+    /** A voter can hear its leader and yet fail to take entries. Its node must not fall behind for that. */
+    private void checkForStandstill(Member leader) throws InterruptedException {
+        if (node.replica().index() == lastIndex) {
+            if (leader.equals(node.self()) || System.nanoTime() - lastMovedNanos < STANDSTILL.toNanos()) {
+                return;
+            }
+            while (fetcher.fetch(leader).filter(LogFetcher.Fetched::broughtNews).isPresent()) {
+                LOG.debug("Fetched entries from {} that Raft had not brought.", leader);
+            }
+        }
+        lastIndex = node.replica().index();
+        lastMovedNanos = System.nanoTime();
     }
 
     private Optional<Member> chooseSource() throws InterruptedException {
@@ -91,61 +91,15 @@ public final class Follower {
     /** Returns whether the source was still sound when it was left. */
     private boolean follow(Member source) throws InterruptedException {
         long start = System.nanoTime();
-        timeout = source.equals(slowSource)
-                ? Comparators.min(timeout.multipliedBy(2), LONGEST_TIMEOUT)
-                : SHORTEST_TIMEOUT;
-        try {
-            while (node.leader().isEmpty() && (isAtHome(source) || System.nanoTime() - start < STAY_ABROAD.toNanos())) {
-                FollowReply reply = next(source);
-                heardLeader = reply.getLeader();
-                reply.getEntriesList().forEach(node.replica()::apply);
-                if (reply.getTooFarBehind()) {
-                    copyState(source);
-                }
-                if (reply.getLeader().isEmpty() && reply.getEntriesCount() == 0) {
-                    return false;
-                }
+        while (node.leader().isEmpty() && (isAtHome(source) || System.nanoTime() - start < STAY_ABROAD.toNanos())) {
+            Optional<LogFetcher.Fetched> fetched = fetcher.fetch(source);
+            heardLeader = fetched.map(LogFetcher.Fetched::leader).orElse("");
+            if (heardLeader.isEmpty()
+                    && fetched.filter(LogFetcher.Fetched::broughtNews).isEmpty()) {
+                return false;
             }
-            return true;
-        } catch (ExecutionException | StatusException | TimeoutException | IOException e) {
-            LOG.info("Lost {} as the source of the catalog: {}", source, e.getMessage());
-            slowSource = Status.fromThrowable(e).getCode() == Status.Code.DEADLINE_EXCEEDED ? source : null;
-            return false;
         }
-    }
-
-    private FollowReply next(Member source) throws ExecutionException, InterruptedException {
-        FollowRequest request = FollowRequest.newBuilder()
-                .setFoundingId(node.identity().foundingId())
-                .setAfterIndex(node.replica().index())
-                .build();
-        FollowReply reply = peers.<FollowReply>call(source, timeout, (stub, observer) -> stub.follow(request, observer))
-                .get();
-        if (reply.getEntriesCount() == 0) {
-            slowSource = null;
-            timeout = SHORTEST_TIMEOUT;
-        }
-        return reply;
-    }
-
-    private void copyState(Member source) throws IOException, StatusException, TimeoutException, InterruptedException {
-        LOG.info(
-                "Copying the catalog from {}, since entry {} is no longer kept.",
-                source,
-                node.replica().index() + 1);
-        BlockingClientCall<?, StatePage> pages = CatalogPeerGrpc.newBlockingV2Stub(peers.channel(source))
-                .copyState(CopyStateRequest.newBuilder()
-                        .setFoundingId(node.identity().foundingId())
-                        .build());
-        try (StateCopy copy = node.replica().beginCopy()) {
-            for (StatePage page;
-                    (page = pages.read(CatalogService.COPY_STALL.toMillis(), TimeUnit.MILLISECONDS)) != null; ) {
-                copy.add(page);
-            }
-            node.replica().install(copy);
-        } finally {
-            pages.cancel("The copy has ended", null);
-        }
+        return true;
     }
 
     private boolean isAtHome(Member member) {

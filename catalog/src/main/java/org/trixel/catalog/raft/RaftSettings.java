@@ -91,6 +91,8 @@ public record RaftSettings(
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(LARGEST_ENTRY.getSize() + Long.BYTES));
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(retention.segmentBytes()));
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf(Math.min(retention.segmentBytes(), 1 << 20)));
+        // By default a write torn by a crash bars every later start. LogFiles sees to it that no more is cut off.
+        Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
         Log.setSegmentCacheNumMax(properties, 2);
         Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(32 << 20));
     }

@@ -8,17 +8,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
@@ -63,11 +59,7 @@ final class ReplicaFeeder extends BaseStateMachine {
     @Override
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
         super.initialize(server, group, storage);
-        long last = Math.max(checkpoint.index(), lastIndexIn(storage));
-        if (last < acknowledged) {
-            throw new IOException(
-                    "Its log ends at entry %d, but it has acknowledged entry %d".formatted(last, acknowledged));
-        }
+        LogFiles.prepare(storage, checkpoint.index(), acknowledged);
         reinitialize();
     }
 
@@ -170,22 +162,5 @@ final class ReplicaFeeder extends BaseStateMachine {
         } catch (IOException e) {
             return Proposal.getDefaultInstance();
         }
-    }
-
-    private static long lastIndexIn(RaftStorage storage) throws IOException {
-        AtomicLong last = new AtomicLong(-1);
-        for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(storage).reversed()) {
-            LogSegment.readSegmentFile(
-                    segment.getPath().toFile(),
-                    segment.getStartEnd(),
-                    RaftSettings.LARGEST_ENTRY,
-                    CorruptionPolicy.EXCEPTION,
-                    null,
-                    entry -> last.set(entry.getIndex()));
-            if (last.get() >= 0) {
-                break;
-            }
-        }
-        return last.get();
     }
 }

@@ -71,7 +71,7 @@ public final class Voter implements AutoCloseable {
      */
     public static Voter start(
             RaftSettings settings, Founding founding, Seat seat, Path folder, Replica replica, long acknowledged)
-            throws IOException {
+            throws IOException, InterruptedException {
         Files.createDirectories(folder);
         RaftGroupId group = RaftGroupId.valueOf(UUID.fromString(founding.getId()));
         ReplicaFeeder feeder = new ReplicaFeeder(replica, new Checkpoint(folder), acknowledged);
@@ -93,7 +93,12 @@ public final class Voter implements AutoCloseable {
             server.start();
             return new Voter(settings, server, group, feeder);
         } catch (IOException | RuntimeException e) {
+            // Ratis would leave its port and its lock behind if it were closed by an interrupted thread.
+            boolean interrupted = Thread.interrupted();
             server.close();
+            if (interrupted) {
+                throw new InterruptedException();
+            }
             throw new IOException(e.getMessage(), e);
         }
     }

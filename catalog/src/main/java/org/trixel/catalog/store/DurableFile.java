@@ -35,7 +35,7 @@ public record DurableFile(Path path) {
     }
 
     /** Makes the names in a folder survive a loss of power. */
-    public static void syncFolder(Path folder) {
+    private static void syncFolder(Path folder) {
         try (FileChannel names = FileChannel.open(folder)) {
             names.force(true);
         } catch (IOException e) {

@@ -1,0 +1,90 @@
+package org.trixel.catalog.peer;
+
+import com.google.common.collect.Comparators;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.grpc.stub.BlockingClientCall;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.state.StateCopy;
+import org.trixel.catalog.v1.CatalogPeerGrpc;
+import org.trixel.catalog.v1.CopyStateRequest;
+import org.trixel.catalog.v1.FollowReply;
+import org.trixel.catalog.v1.FollowRequest;
+import org.trixel.catalog.v1.StatePage;
+import org.trixel.model.federation.Member;
+
+/** Brings the replica what a source has beyond it: entries, or the whole state if those are gone. For one thread. */
+final class LogFetcher {
+    private static final Logger LOG = LoggerFactory.getLogger(LogFetcher.class);
+    private static final Duration SHORTEST_TIMEOUT = CatalogService.FOLLOW_WAIT.plusMillis(1500);
+    private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(40);
+
+    /** @param leader as the source knows it; empty if it knows none */
+    record Fetched(String leader, boolean broughtNews) {}
+
+    private final LocalNode node;
+    private final Peers peers;
+    /** A source that timed out, and is asked again, may only have had a large entry to send. It gets longer. */
+    private final Map<Member, Duration> longerTimeouts = new HashMap<>();
+
+    LogFetcher(LocalNode node, Peers peers) {
+        this.node = node;
+        this.peers = peers;
+    }
+
+    /** Waits a moment if the source has nothing new yet. Empty if it fails. */
+    Optional<Fetched> fetch(Member source) throws InterruptedException {
+        Duration timeout = longerTimeouts.getOrDefault(source, SHORTEST_TIMEOUT);
+        FollowRequest request = FollowRequest.newBuilder()
+                .setFoundingId(node.identity().foundingId())
+                .setAfterIndex(node.replica().index())
+                .build();
+        try {
+            FollowReply reply = peers.<FollowReply>call(
+                            source, timeout, (stub, observer) -> stub.follow(request, observer))
+                    .get();
+            longerTimeouts.remove(source);
+            long before = node.replica().index();
+            reply.getEntriesList().forEach(node.replica()::apply);
+            if (reply.getTooFarBehind()) {
+                copyState(source);
+            }
+            return Optional.of(new Fetched(reply.getLeader(), node.replica().index() > before));
+        } catch (ExecutionException | StatusException | TimeoutException | IOException e) {
+            LOG.info("Could not fetch the catalog's log from {}: {}", source, e.getMessage());
+            if (Status.fromThrowable(e).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+                longerTimeouts.put(source, Comparators.min(timeout.multipliedBy(2), LONGEST_TIMEOUT));
+            }
+            return Optional.empty();
+        }
+    }
+
+    private void copyState(Member source) throws IOException, StatusException, TimeoutException, InterruptedException {
+        LOG.info(
+                "Copying the catalog from {}, since entry {} is no longer kept.",
+                source,
+                node.replica().index() + 1);
+        BlockingClientCall<?, StatePage> pages = CatalogPeerGrpc.newBlockingV2Stub(peers.channel(source))
+                .copyState(CopyStateRequest.newBuilder()
+                        .setFoundingId(node.identity().foundingId())
+                        .build());
+        try (StateCopy copy = node.replica().beginCopy()) {
+            for (StatePage page;
+                    (page = pages.read(CatalogService.COPY_STALL.toMillis(), TimeUnit.MILLISECONDS)) != null; ) {
+                copy.add(page);
+            }
+            node.replica().install(copy);
+        } finally {
+            pages.cancel("The copy has ended", null);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package org.trixel.catalog.raft;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.storage.RaftStorage;
+
+/** Looks over a seat's log before Ratis opens it. */
+final class LogFiles {
+    private LogFiles() {}
+
+    /**
+     * @param acknowledged the index up to which this seat is remembered to hold the log
+     * @throws IOException if the log is damaged, or has lost entries that were acknowledged
+     */
+    static void prepare(RaftStorage storage, long checkpoint, long acknowledged) throws IOException {
+        List<LogSegmentPath> segments = LogSegmentPath.getLogSegmentPaths(storage);
+        long last = lastIndexIn(segments);
+        if (Math.max(last, checkpoint) < acknowledged) {
+            throw new IOException(
+                    "Its log ends at entry %d, but it has acknowledged entry %d".formatted(last, acknowledged));
+        }
+        // A crash just after copying the state leaves this gap. Ratis would start, and then fail at every append.
+        if (last < checkpoint) {
+            for (LogSegmentPath segment : segments) {
+                Files.delete(segment.getPath());
+            }
+        }
+    }
+
+    /** Only the last segment can end in a write that a crash tore. Damage in any other is thrown. */
+    private static long lastIndexIn(List<LogSegmentPath> segments) throws IOException {
+        AtomicLong last = new AtomicLong(-1);
+        for (LogSegmentPath segment : segments) {
+            LogSegment.readSegmentFile(
+                    segment.getPath().toFile(),
+                    segment.getStartEnd(),
+                    RaftSettings.LARGEST_ENTRY,
+                    segment.equals(segments.getLast()) ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION,
+                    null,
+                    entry -> last.set(entry.getIndex()));
+        }
+        return last.get();
+    }
+}
