@@ -68,7 +68,7 @@ def test_results_open_in_xarray(mirror, suffix):
 
 def test_results_open_in_pandas(mirror):
     report = mirror.check(MAIN_JOB, ".csv")
-    table = pd.read_csv(report["output"], parse_dates=["time"], float_precision="round_trip")
+    table = pd.read_csv(report["output"], parse_dates=["time"])
     assert list(table.columns) == ["time", "lat", "lon", "clear_rain", "samples"]
     assert (table.time.dt.day.min(), table.clear_rain.dtype) == (1, np.float64)
     assert table.samples.sum() == report["expected"].values["samples"].sum()

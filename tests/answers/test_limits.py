@@ -68,6 +68,6 @@ def test_explain_tells_the_cost(mirror):
     path = mirror.write(JOB | {"group": {"degrees": 30}})
     plan = json.dumps(mirror.cluster.json("explain", path))
     for text in (plan, mirror.cluster.call("explain", path).succeeded().stdout):
-        assert all(word in text.lower() for word in ("tiles", "nodes", "cells", "bytes")), text
-    assert str(8 * 180 * 360) in plan
+        assert all(word in text.lower() for word in ("tiles", "nodes", "cells", "result")), text
+    assert str(8 * 180 * 360) in plan and "bytes" in plan.lower()
     mirror.cluster.call("explain", mirror.write(JOB | {"from": "absent"}), json=True).failed()

@@ -11,7 +11,7 @@ from harness.world import World
 SHAPES = [
     {"sites": 1, "nodes_per_site": 1, "tile_level": 0, "bucket": "365d"},
     {"sites": 3, "nodes_per_site": 2, "tile_level": 3, "bucket": "1d", "round_trip_ms": [4, 8, 12]},
-    {"sites": 1, "nodes_per_site": 3, "tile_level": 1, "bucket": "45m"},
+    {"sites": 1, "nodes_per_site": 3, "tile_level": 1, "bucket": "90m"},
 ]
 # Many of these cells are exactly on inner trixel edges. Their owner is the system's choice, but always the same one.
 ON_EDGES = {

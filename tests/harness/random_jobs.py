@@ -62,7 +62,7 @@ class _Drawing:
         return is_small and all(_has_certain_ids(self.archive, *each) for each in by_trixel)
 
     def _job(self):
-        driver = self.pick(sorted(self.world.sources))
+        driver = self.pick(sorted(self.archive.datasets))
         joins = {f"p{n}": self._join(driver) for n in range(self.pick([1, 1, 1, 2, 3]) if self.matches else 0)}
         expressions = Expressions(self.random, [driver, *joins], self.quantiles)
         compute = {f"{alias}_wide": f"sum({alias}.wide)" for alias in [driver, *joins]}
@@ -81,7 +81,7 @@ class _Drawing:
 
     def _join(self, driver):
         match = self.pick(self.matches)
-        partner = driver if match in ("window", "offset") else self.pick(sorted(self.world.sources))
+        partner = driver if match in ("window", "offset") else self.pick(sorted(self.archive.datasets))
         dataset = self.archive.dataset(partner)
         join = {"dataset": partner, "match": match}
         if match in ("nearest", "radius"):

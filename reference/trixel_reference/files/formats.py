@@ -124,13 +124,14 @@ def _grib(path, accumulation):
     since = f"hours since {date[:4]}-{date[4:6]}-{date[6:]} {time[:2]}:{time[2:]}"
     bounds = np.array([[m["startStep"], m["endStep"]] for m in messages])
     values = np.array([np.reshape(m["values"], shape) for m in messages], np.float32)
+    name = first["name"].lower().replace(" ", "_")
     fill = {"_FillValue": first["missingValue"]} if first["bitmapPresent"] else {}
     yield [
         in_memory("lat", ("lat",), np.reshape(first["latitudes"], shape)[:, 0], units="degrees_north"),
         in_memory("lon", ("lon",), np.reshape(first["longitudes"], shape)[0], units="degrees_east"),
         in_memory("time", ("time",), bounds[:, 1], units=since, bounds="bounds"),
         in_memory("bounds", ("time", "end"), bounds),
-        in_memory(first["shortName"], ("time", "lat", "lon"), values, units=first["units"], **fill),
+        in_memory(name, ("time", "lat", "lon"), values, units=first["units"], **fill),
     ]
 
 
