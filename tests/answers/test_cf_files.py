@@ -34,7 +34,7 @@ def test_every_stored_type_and_mark_of_missing(mirror, tmp_path):
         "unsigned": stored("u1", [255, 254, 0]),
         "unsigned_short": stored("i2", [-1, -2, -3, 4], _Unsigned="true", valid_range=np.int16([5, -2])),
         "unsigned_int": stored("i4", [-1, 2**31 - 1], _Unsigned="true", scale_factor=0.1),
-        "long": stored("i8", [2**53 + 1, 2**53, -(2**63), 2**62 + 1], _FillValue=np.int64(2**53)),
+        "signed_long": stored("i8", [2**53 + 1, 2**53, -(2**63), 2**62 + 1], _FillValue=np.int64(2**53)),
         "unsigned_long": stored("u8", [2**64 - 1, 2**64 - 2, 2**63 + 1025], missing_value=np.uint64(2**64 - 2)),
         "several_marks": stored("i4", [1, 2, 3], missing_value=np.int32([1, 3])),
         "double_mark": stored("f4", [-9999.9, 0.1, 0.2], missing_value=-9999.9, valid_max=0.1),

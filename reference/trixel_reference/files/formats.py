@@ -1,5 +1,6 @@
 """Opens each format as the same thing: named arrays of stored numbers, with attributes. Nothing is decoded here."""
 
+import base64
 import threading
 from collections.abc import Callable
 from contextlib import contextmanager
@@ -98,6 +99,8 @@ def _zarr(path):
     def stored(name, array):
         attributes = dict(array.attrs)
         if array.metadata.zarr_format == 3:
+            if isinstance(attributes.get("_FillValue"), str):  # how xarray writes a float
+                attributes["_FillValue"] = np.frombuffer(base64.b64decode(attributes["_FillValue"]), "<f8")
             return Stored(name, tuple(array.metadata.dimension_names or ()), attributes, array.dtype, _loader(array))
         if array.metadata.fill_value is not None:
             attributes.setdefault("_FillValue", array.metadata.fill_value)
