@@ -27,7 +27,9 @@ ensure_build() {
         with_lock build compile
     done
     # A start-up cache is good for one JDK and for jars with the same path and time.
-    jvm_options=$build/$({ cat "$JAVA_HOME/release" && date -r "$build/trixel.jar" +%s && echo "$build"; } | digest).options
+    local fit
+    fit=$({ cat "$JAVA_HOME/release" && date -r "$build/trixel.jar" +%s && echo "$build"; } | digest)
+    jvm_options=$build/$fit.options
     if [[ ! -f $jvm_options && -w $build ]]; then
         with_lock build make_startup_cache
     elif [[ ! -f $jvm_options ]]; then
@@ -56,12 +58,13 @@ compile() {
     remove_old_builds
 }
 
-# Every JVM would check Bouncy Castle's signatures as it starts. They matter only to a JCE provider, and it is not one here.
+# Every JVM would check Bouncy Castle's signatures as it starts. Only a JCE provider needs them, and we use none.
 remove_signatures() {
     local jar
     for jar in "$@"; do
         mkdir "$jar.files"
-        (cd "$jar.files" && "$JAVA_HOME/bin/jar" -xf "$jar" org META-INF/LICENSE.md && "$JAVA_HOME/bin/jar" -c0f "$jar" .) >&2
+        (cd "$jar.files" && "$JAVA_HOME/bin/jar" -xf "$jar" org META-INF/LICENSE.md) >&2
+        "$JAVA_HOME/bin/jar" -c0f "$jar" -C "$jar.files" . >&2
         rm -rf "$jar.files"
     done
 }

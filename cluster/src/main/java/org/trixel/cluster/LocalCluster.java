@@ -108,8 +108,16 @@ public final class LocalCluster {
     public boolean startNode(String name) {
         Map<String, Process> started =
                 processes.start(List.of(folder.roster().node(name).name()));
-        return new Startup(this, folder, started)
-                .awaitReadyIfPossible(folder.roster().node(name));
+        LocalNode node = folder.roster().node(name);
+        try {
+            return new Startup(this, folder, started).awaitReadyIfPossible(node);
+        } catch (TrixelException e) {
+            // It seemed to be running, but had been signalled and was on its way out.
+            if (started.isEmpty() && !isRunning(node)) {
+                return startNode(name);
+            }
+            throw e;
+        }
     }
 
     /** Ends every process, frozen ones too, and keeps the data. Returns how many nodes were running. */

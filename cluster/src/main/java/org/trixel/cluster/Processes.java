@@ -68,11 +68,7 @@ final class Processes {
         int cores = Runtime.getRuntime().availableProcessors();
         // A job may run at one site alone, so each site's nodes together can fill the machine.
         int processors = Math.max(Math.min(cores, FEWEST_PROCESSORS), Math.ceilDiv(cores, spec.nodesPerSite()));
-        return List.of(
-                "-Xmx" + spec.heap(),
-                "-XX:InitialRAMPercentage=0.5",
-                "-XX:+UseSerialGC",
-                "-XX:ActiveProcessorCount=" + processors);
+        return List.of("-Xmx" + spec.heap(), "-Xms64m", "-XX:+UseParallelGC", "-XX:ActiveProcessorCount=" + processors);
     }
 
     /** Returns how many of the nodes were running. The emulator ends with the last node. */
