@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
@@ -23,7 +22,6 @@ import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.MergeRequest;
-import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.ResultFrame;
 import org.trixel.protocol.v1.SubmitRequest;
 
@@ -83,7 +81,7 @@ public final class Coordinator {
                 .build());
         Set<Integer> delivered = Set.copyOf(request.getDoneChunksList());
         Meter meter = new Meter(network);
-        Delivery delivery = new Delivery(replies, meter, limits, plan.chunks().size(), delivered.size());
+        Delivery delivery = new Delivery(replies, meter, limits, plan.chunks().size(), delivered);
         mergeAll(
                 plan,
                 MergeRequest.newBuilder().setTimeoutMillis(timeout.toMillis()).build(),
@@ -94,8 +92,8 @@ public final class Coordinator {
 
     private void mergeAll(
             Plan plan, MergeRequest template, Set<Integer> skipped, Meter meter, BiConsumer<Integer, JobFrame> frames) {
-        List<Member> mergers = mergers(plan);
-        try (Crew crew = new Crew(Math.min(MOST_CHUNKS_AT_ONCE, mergers.size() + 1))) {
+        Mergers mergers = new Mergers(network, mergers(plan), meter);
+        try (Crew crew = new Crew(Math.min(MOST_CHUNKS_AT_ONCE, mergers.count() + 1))) {
             IntStream.range(0, plan.chunks().size())
                     .filter(chunk -> !skipped.contains(chunk))
                     .forEach(chunk -> {
@@ -103,7 +101,7 @@ public final class Coordinator {
                                 .setJob(plan.reference())
                                 .setChunk(chunk)
                                 .build();
-                        crew.start(() -> mergeOne(mergers, request, meter, frame -> frames.accept(chunk, frame)));
+                        crew.start(() -> mergers.merge(request, frame -> frames.accept(chunk, frame)));
                     });
             crew.awaitAll();
         }
@@ -121,38 +119,5 @@ public final class Coordinator {
         List<Member> site = new ArrayList<>(federation.membersAt(first.site()));
         Collections.rotate(site, -site.indexOf(first));
         return site;
-    }
-
-    private void mergeOne(List<Member> mergers, MergeRequest request, Meter meter, Consumer<JobFrame> frames) {
-        for (int turn = 0; turn < mergers.size(); turn++) {
-            Member merger = mergers.get((request.getChunk() + turn) % mergers.size());
-            if (merger.equals(network.self())) {
-                break;
-            }
-            if (!network.isSuspect(merger) && tryMerger(merger, request, meter, frames)) {
-                return;
-            }
-        }
-        meter.ask(network.self(), PeersGrpc.getMergeMethod(), request, frames);
-    }
-
-    /** A merger that fails may have sent some blocks. They are final values, so the next may send them again. */
-    private boolean tryMerger(Member merger, MergeRequest request, Meter meter, Consumer<JobFrame> frames) {
-        try {
-            meter.ask(merger, PeersGrpc.getMergeMethod(), request, frames);
-            return true;
-        } catch (TrixelException e) {
-            if (e.code().isRefusal() || e.code() == ErrorCode.DATA_UNAVAILABLE || e.code() == ErrorCode.CANCELLED) {
-                throw e;
-            }
-            LOG.info(
-                    "Job {}: chunk {} moves on from {}: {}",
-                    request.getJob().getId(),
-                    request.getChunk(),
-                    merger,
-                    e.getMessage());
-            meter.countRetry();
-            return false;
-        }
     }
 }

@@ -1,7 +1,9 @@
 package org.trixel.node.job;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.trixel.node.net.Meter;
 import org.trixel.protocol.v1.JobFrame;
@@ -15,15 +17,15 @@ final class Delivery {
     private final Limits limits;
     private final int chunkCount;
     private final Map<Integer, Double> fractionsUnderWay = new HashMap<>();
-    private int chunksDone;
+    private final Set<Integer> chunksDone;
     private long sparseBytes;
 
-    Delivery(Consumer<ResultFrame> client, Meter meter, Limits limits, int chunkCount, int chunksDone) {
+    Delivery(Consumer<ResultFrame> client, Meter meter, Limits limits, int chunkCount, Set<Integer> chunksDone) {
         this.client = client;
         this.meter = meter;
         this.limits = limits;
         this.chunkCount = chunkCount;
-        this.chunksDone = chunksDone;
+        this.chunksDone = new HashSet<>(chunksDone);
     }
 
     synchronized void accept(int chunk, JobFrame frame) {
@@ -39,8 +41,8 @@ final class Delivery {
             }
             case DONE -> {
                 send(ResultFrame.newBuilder().setDone(frame.getDone()));
-                fractionsUnderWay.remove(chunk);
-                chunksDone++;
+
+                chunksDone.add(chunk);
                 sendProgress();
             }
             case PROGRESS -> {
@@ -53,7 +55,8 @@ final class Delivery {
     }
 
     private void sendProgress() {
-        double chunks = chunksDone
+        fractionsUnderWay.keySet().removeIf(chunksDone::contains);
+        double chunks = chunksDone.size()
                 + fractionsUnderWay.values().stream()
                         .mapToDouble(Double::doubleValue)
                         .sum();

@@ -17,6 +17,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.net.Meter;
 import org.trixel.node.net.Network;
+import org.trixel.node.net.Pace;
 import org.trixel.node.net.Scatter;
 import org.trixel.node.net.TileReplicas;
 import org.trixel.node.plan.Plan;
@@ -37,6 +38,9 @@ import org.trixel.protocol.v1.ScanRequest;
 /** Computes one chunk of a result. It releases a block only when the accepted partials cover its tiles exactly once. */
 public final class Merger {
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
+
+    /** Until some node has finished its part, the others are late only if the whole job runs slower than this. */
+    private static final long SLOWEST_CELLS_A_MILLISECOND = 20_000;
 
     private final Network network;
     private final CatalogView catalog;
@@ -150,8 +154,9 @@ public final class Merger {
             };
             TileReplicas<Tile> replicas = new TileReplicas<>(
                     catalog, tile -> tile, tile -> plan.batches(plan.job().driver(), tile.period()));
-            List<Tile> lacking =
-                    new Scatter<>(network, replicas, task, new Patience(timeout), meter::countRetry).run(tiles);
+            List<Tile> lacking = new Scatter<>(network, replicas, task, new Patience(timeout), meter::countRetry)
+                    .hedgedAt(new Pace(Duration.ofMillis(plan.estimate().cells() / SLOWEST_CELLS_A_MILLISECOND)))
+                    .run(tiles);
             if (!lacking.isEmpty()) {
                 throw Unavailable.tiles(lacking, plan.job(), timeout);
             }

@@ -3,18 +3,18 @@ package org.trixel.node.net;
 import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,25 +23,21 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.rpc.Waits;
 
 /**
  * Gets an answer for each of some items, exactly once, from any node that has it. Nodes at this site are asked first,
- * each for many items at once; what one leaves unanswered, for whatever reason, goes to the next.
+ * each for many items at once. What one leaves unanswered, for whatever reason, goes to the next; and what one is slow
+ * to answer may be asked of the next as well.
  *
  * @param <T> something that lies in one tile
  */
 public final class Scatter<T> {
     private static final Logger LOG = LoggerFactory.getLogger(Scatter.class);
     private static final Duration PAUSE = Duration.ofMillis(300);
-
-    /** Where an item may be found. */
-    public interface Replicas<T> {
-        List<Member> holders(T item);
-
-        /** Asked only when no holder at this site is left. */
-        Collection<Member> standIns(T item);
-    }
+    /** Slowness alone sends work to another site only when it has lasted this many times too long. */
+    private static final int PATIENCE_BEFORE_CROSSING = 5;
 
     /** One call to one node. It may end, or throw, before it has answered for all its items. */
     public interface Task<T> {
@@ -51,36 +47,21 @@ public final class Scatter<T> {
     public interface Answers {
         /**
          * Runs {@code use}, while no other is running, for an answer that covers the task's items at these indices.
-         * An answer that covers an item a second time is rejected whole, and fails its task.
+         * An answer that covers any item a second time is rejected whole.
          */
         void accept(List<Integer> indices, Runnable use);
     }
-
-    private final class Item {
-        final T value;
-        final Set<Member> tried = new HashSet<>();
-        boolean answered;
-        /** A node failed on it in a way that waiting is unlikely to mend. */
-        @Nullable
-        TrixelException bug;
-
-        Item(T value) {
-            this.value = value;
-        }
-    }
-
-    private record Ended<I>(
-            Member node, List<I> items, @Nullable Throwable failure) {}
 
     private final Network network;
     private final Replicas<T> replicas;
     private final Task<T> task;
     private final Patience patience;
     private final Runnable onRetry;
-    private final BlockingQueue<Ended<Item>> endings = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Attempt> endings = new LinkedBlockingQueue<>();
     private final Object accepting = new Object();
+    private final Set<Attempt> running = new LinkedHashSet<>();
     private final List<Item> stranded = new ArrayList<>();
-    private int running;
+    private @Nullable Pace pace;
     /** Why using an answer failed. That ends everything: asking again for it could count a part of it twice. */
     private volatile @Nullable Throwable halfUsed;
 
@@ -93,19 +74,26 @@ public final class Scatter<T> {
         this.onRetry = onRetry;
     }
 
+    /** Has a second node race each one that falls behind. The loser's task is interrupted. */
+    public Scatter<T> hedgedAt(Pace pace) {
+        this.pace = pace;
+        return this;
+    }
+
     /** Returns the items that stayed unanswered. No task runs any more when this returns or throws. */
     public List<T> run(Collection<T> values) {
         try (Crew crew = new Crew(Integer.MAX_VALUE)) {
-            assign(values.stream().map(Item::new).toList(), crew);
-            while (running > 0 || (!stranded.isEmpty() && !patience.isOver())) {
-                Ended<Item> ended = Waits.poll(endings, PAUSE);
+            assignOrStrand(values.stream().map(Item::new).toList(), crew);
+            while (!running.stream().allMatch(Attempt::hasLost) || (!stranded.isEmpty() && !patience.isOver())) {
+                Attempt ended = Waits.poll(endings, PAUSE);
                 if (ended == null) {
                     askAgain(crew);
+                    hedge(crew);
                 } else {
-                    running--;
                     reassign(ended, crew);
                 }
             }
+            running.stream().filter(attempt -> !attempt.isHedge).forEach(_ -> onRetry.run());
             return stranded.stream().map(item -> item.value).toList();
         }
     }
@@ -115,105 +103,159 @@ public final class Scatter<T> {
             List<Item> items = List.copyOf(stranded);
             stranded.clear();
             items.forEach(item -> item.tried.clear());
-            assign(items, crew);
+            assignOrStrand(items, crew);
         }
     }
 
-    private void reassign(Ended<Item> ended, Crew crew) {
+    private void hedge(Crew crew) {
+        for (Attempt attempt : List.copyOf(running)) {
+            Duration quiet = attempt.quiet.elapsed();
+            if (pace != null && pace.isLate(quiet)) {
+                boolean mayCross = pace.isLate(quiet.dividedBy(PATIENCE_BEFORE_CROSSING));
+                List<Item> late = attempt.items.stream()
+                        .filter(item -> !item.answered && item.askedBy.getLast() == attempt)
+                        .toList();
+                assign(late, node -> !network.isSuspect(node) && (mayCross || network.isAtThisSite(node)), crew);
+            }
+        }
+    }
+
+    private void reassign(Attempt ended, Crew crew) {
         if (halfUsed != null) {
             Throwables.throwIfUnchecked(halfUsed);
         }
-        List<Item> left = ended.items().stream().filter(item -> !item.answered).toList();
-        switch (ended.failure()) {
+        running.remove(ended);
+        ended.items.forEach(item -> item.askedBy.remove(ended));
+        List<Item> left = ended.items.stream()
+                .filter(item -> !item.answered && item.askedBy.isEmpty())
+                .toList();
+        switch (ended.failure) {
             case null -> {}
             case TrixelException e
             when !e.code().isRefusal() -> {
-                LOG.debug("Node {} left {} items unanswered: {}", ended.node(), left.size(), e.getMessage());
+                LOG.debug("Node {} left {} items unanswered: {}", ended.node, left.size(), e.getMessage());
                 if (e.code() == ErrorCode.INTERNAL) {
                     left.forEach(item -> item.bug = e);
                 }
             }
             case RuntimeException e -> throw e;
-            default -> throw new IllegalStateException(ended.failure());
+            default -> throw new IllegalStateException(ended.failure);
         }
         if (!left.isEmpty()) {
             onRetry.run();
-            assign(left, crew);
+            assignOrStrand(left, crew);
         }
     }
 
-    private void assign(List<Item> items, Crew crew) {
-        Map<Member, List<Item>> shares = new LinkedHashMap<>();
-        Comparator<Member> byShare = Comparator.comparingInt(
-                node -> shares.getOrDefault(node, List.of()).size());
+    private void assignOrStrand(List<Item> items, Crew crew) {
+        assign(items, node -> !network.isSuspect(node) || !patience.isOver(), crew);
         for (Item item : items) {
-            Optional<Member> choice = bestUntried(item).stream().min(byShare);
-            if (choice.isPresent()) {
-                item.tried.add(choice.get());
-                shares.computeIfAbsent(choice.get(), _ -> new ArrayList<>()).add(item);
-            } else if (item.bug != null) {
+            if (item.askedBy.isEmpty() && item.bug != null) {
                 throw item.bug;
-            } else {
+            } else if (item.askedBy.isEmpty()) {
                 stranded.add(item);
             }
         }
-        running += shares.size();
-        shares.forEach((node, share) -> crew.start(() -> attempt(node, share)));
     }
 
-    /** The nodes to choose from: all those of the best kind that is left. */
-    private List<Member> bestUntried(Item item) {
-        Predicate<Member> live = node -> !network.isSuspect(node);
-        List<Member> holders = replicas.holders(item.value);
-        List<Member> best = untried(item, holders, live.and(network::isAtThisSite));
-        if (!best.isEmpty()) {
-            return best;
+    private void assign(List<Item> items, Predicate<Member> allowed, Crew crew) {
+        Map<Member, List<Item>> shares = new LinkedHashMap<>();
+        for (Item item : items) {
+            replicas.best(item.value, network, allowed.and(node -> !item.tried.contains(node))).stream()
+                    .min(Comparator.comparingInt(
+                            node -> shares.getOrDefault(node, List.of()).size()))
+                    .ifPresent(node ->
+                            shares.computeIfAbsent(node, _ -> new ArrayList<>()).add(item));
         }
-        Collection<Member> standIns = replicas.standIns(item.value);
-        return Stream.of(
-                        untried(item, standIns, live.and(network::isAtThisSite)),
-                        untried(item, holders, live),
-                        untried(item, standIns, live),
-                        untried(item, holders, _ -> !patience.isOver()))
-                .filter(nodes -> !nodes.isEmpty())
-                .findFirst()
-                .orElse(List.of());
+        shares.forEach((node, share) -> {
+            Attempt attempt = new Attempt(node, share);
+            running.add(attempt);
+            crew.start(attempt::run);
+        });
     }
 
-    private List<Member> untried(Item item, Collection<Member> nodes, Predicate<Member> kind) {
-        return nodes.stream()
-                .filter(node -> !item.tried.contains(node) && kind.test(node))
-                .toList();
-    }
+    private final class Item {
+        final T value;
+        final Set<Member> tried = ConcurrentHashMap.newKeySet();
+        /** The attempts that still run, oldest first. */
+        final List<Attempt> askedBy = new ArrayList<>();
 
-    private void attempt(Member node, List<Item> items) {
-        Throwable failure = null;
-        try {
-            task.ask(
-                    node,
-                    items.stream().map(item -> item.value).toList(),
-                    (indices, use) -> accept(node, items, indices, use));
-        } catch (RuntimeException | Error e) {
-            failure = e;
+        volatile boolean answered;
+        /** A node failed on it in a way that waiting is unlikely to mend. */
+        @Nullable
+        TrixelException bug;
+
+        Item(T value) {
+            this.value = value;
         }
-        endings.add(new Ended<>(node, items, failure));
     }
 
-    private void accept(Member node, List<Item> items, List<Integer> indices, Runnable use) {
-        synchronized (accepting) {
-            boolean fresh = indices.stream()
-                    .allMatch(index -> index >= 0 && index < items.size() && !items.get(index).answered);
-            if (!fresh || Set.copyOf(indices).size() < indices.size()) {
-                throw new TrixelException(ErrorCode.INTERNAL, "Node %s answered for a tile twice, or unasked.", node);
+    private final class Attempt {
+        final Member node;
+        final List<Item> items;
+        final boolean isHedge;
+        final Stopwatch quiet = new Stopwatch();
+        final BitSet offered = new BitSet();
+
+        @Nullable
+        Throwable failure;
+
+        volatile int accepted;
+
+        Attempt(Member node, List<Item> items) {
+            this.node = node;
+            this.items = items;
+            isHedge = !items.getFirst().askedBy.isEmpty();
+            for (Item item : items) {
+                item.tried.add(node);
+                item.askedBy.add(this);
             }
+        }
+
+        void run() {
+            Stopwatch whole = new Stopwatch();
             try {
-                use.run();
+                task.ask(node, items.stream().map(item -> item.value).toList(), this::accept);
+                if (pace != null && accepted == items.size()) {
+                    pace.finishedIn(whole.elapsed());
+                }
             } catch (RuntimeException | Error e) {
-                halfUsed = e;
-                throw e;
+                failure = e;
             }
-            indices.forEach(index -> items.get(index).answered = true);
+            endings.add(this);
         }
-        patience.progressed();
+
+        /** Others have answered what it has not, so there is no need to wait for its end. */
+        boolean hasLost() {
+            return items.stream().allMatch(item -> item.answered) && accepted < items.size();
+        }
+
+        private void accept(List<Integer> indices, Runnable use) {
+            quiet.restart();
+            synchronized (accepting) {
+                for (int index : indices) {
+                    if (index < 0 || index >= items.size() || offered.get(index)) {
+                        throw new TrixelException(
+                                ErrorCode.INTERNAL, "Node %s answered for a tile twice, or unasked.", node);
+                    }
+                    offered.set(index);
+                }
+                List<Item> covered = indices.stream().map(items::get).toList();
+                if (covered.stream().anyMatch(item -> item.answered)) {
+                    // A rival was first with some. This node has the rest, so it may be asked for them again.
+                    covered.forEach(item -> item.tried.remove(node));
+                    return;
+                }
+                try {
+                    use.run();
+                } catch (RuntimeException | Error e) {
+                    halfUsed = e;
+                    throw e;
+                }
+                accepted += covered.size();
+                covered.forEach(item -> item.answered = true);
+            }
+            patience.progressed();
+        }
     }
 }

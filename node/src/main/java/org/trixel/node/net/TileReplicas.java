@@ -10,7 +10,7 @@ import org.trixel.model.tile.Tile;
 
 /** Finds an item at its tile's holders, or at the nodes that stood in for them when its batches were ingested. */
 public record TileReplicas<T>(CatalogView catalog, Function<T, Tile> tileOf, Function<T, List<StoredBatch>> batchesOf)
-        implements Scatter.Replicas<T> {
+        implements Replicas<T> {
 
     @Override
     public List<Member> holders(T item) {

@@ -12,14 +12,17 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.Waits;
 
 class ScatterTest {
     private static final List<Integer> ITEMS = IntStream.range(0, 40).boxed().toList();
@@ -29,7 +32,7 @@ class ScatterTest {
     private final Set<Member> asked = ConcurrentHashMap.newKeySet();
 
     private List<Integer> run(Duration patience, Scatter.Task<Integer> task) {
-        Scatter.Replicas<Integer> replicas = new Scatter.Replicas<>() {
+        Replicas<Integer> replicas = new Replicas<>() {
             @Override
             public List<Member> holders(Integer item) {
                 return List.of(B1, A1, A2);
@@ -44,7 +47,9 @@ class ScatterTest {
             asked.add(node);
             task.ask(node, items, answers);
         };
-        return new Scatter<>(network, replicas, recorded, new Patience(patience), () -> {}).run(ITEMS);
+        return new Scatter<>(network, replicas, recorded, new Patience(patience), () -> {})
+                .hedgedAt(new Pace(Duration.ofMinutes(1)))
+                .run(ITEMS);
     }
 
     private void answer(List<Integer> items, int count, Scatter.Answers answers) {
@@ -69,6 +74,37 @@ class ScatterTest {
         assertThat(lacking).isEmpty();
         assertThat(used).containsExactlyInAnyOrderElementsOf(ITEMS);
         assertThat(asked).containsExactlyInAnyOrder(A1, A2);
+    }
+
+    @Test
+    void aStuckNodeIsRacedByItsTwinAndItsLateAnswerIsNotCounted() {
+        CompletableFuture<Boolean> twinAnswered = new CompletableFuture<>();
+        AtomicInteger twinTasks = new AtomicInteger();
+        List<Integer> lacking = run(Duration.ZERO, (node, items, answers) -> {
+            if (node.equals(A1)) {
+                Waits.join(twinAnswered);
+                answers.accept(IntStream.range(0, items.size()).boxed().toList(), () -> used.addAll(items));
+            } else if (twinTasks.incrementAndGet() == 2) {
+                // The hedge answers for a few, so the slow node's answer overlaps and the rest must be asked again.
+                answer(items, 3, answers);
+                twinAnswered.complete(true);
+            } else {
+                answer(items, items.size(), answers);
+            }
+        });
+        assertThat(lacking).isEmpty();
+        assertThat(used).containsExactlyInAnyOrderElementsOf(ITEMS);
+        assertThat(asked).containsExactlyInAnyOrder(A1, A2);
+    }
+
+    @Test
+    void aNodeThatNeverAnswersIsLeftBehind() {
+        assertThat(run(Duration.ZERO, (node, items, answers) -> {
+                    Waits.sleep(node.equals(A1) ? Duration.ofDays(1) : Duration.ZERO);
+                    answer(items, items.size(), answers);
+                }))
+                .isEmpty();
+        assertThat(used).containsExactlyInAnyOrderElementsOf(ITEMS);
     }
 
     @Test

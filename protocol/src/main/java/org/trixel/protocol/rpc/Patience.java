@@ -5,19 +5,19 @@ import java.time.Duration;
 /** How long a request may wait without progress. Thread-safe. */
 public final class Patience {
     private final Duration timeout;
-    private volatile long lastProgressNanos = System.nanoTime();
+    private final Stopwatch sinceProgress = new Stopwatch();
 
     public Patience(Duration timeout) {
         this.timeout = timeout;
     }
 
     public void progressed() {
-        lastProgressNanos = System.nanoTime();
+        sinceProgress.restart();
     }
 
     /** Never negative. */
     public Duration left() {
-        Duration left = timeout.minusNanos(System.nanoTime() - lastProgressNanos);
+        Duration left = timeout.minus(sinceProgress.elapsed());
         return left.isNegative() ? Duration.ZERO : left;
     }
 

@@ -1,0 +1,108 @@
+package org.trixel.node.job;
+
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.node.net.Meter;
+import org.trixel.node.net.Network;
+import org.trixel.node.net.Pace;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.MergeRequest;
+import org.trixel.protocol.v1.PeersGrpc;
+
+/** The nodes that take one job's chunks in turn. A chunk moves on from one that fails, and races one that is slow. */
+final class Mergers {
+    private static final Logger LOG = LoggerFactory.getLogger(Mergers.class);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+    private final Network network;
+    private final List<Member> nodes;
+    private final Meter meter;
+    private final Pace pace = new Pace(ChronoUnit.FOREVER.getDuration());
+
+    Mergers(Network network, List<Member> nodes, Meter meter) {
+        this.network = network;
+        this.nodes = nodes;
+        this.meter = meter;
+    }
+
+    int count() {
+        return nodes.size();
+    }
+
+    /** Frames may come twice. Blocks hold final values, and the client counts a chunk's cells once. */
+    void merge(MergeRequest request, Consumer<JobFrame> frames) {
+        BlockingQueue<Optional<RuntimeException>> endings = new LinkedBlockingQueue<>();
+        Stopwatch taken = new Stopwatch();
+        try (Crew rivals = new Crew(2)) {
+            rivals.start(() -> endings.add(outcomeFrom(0, request, frames)));
+            boolean raced = nodes.size() == 1;
+            Optional<RuntimeException> failure;
+            while ((failure = Waits.poll(endings, CHECK_INTERVAL)) == null) {
+                if (!raced && pace.isLate(taken.elapsed())) {
+                    raced = true;
+                    rivals.start(() -> endings.add(outcomeFrom(1, request, frames)));
+                }
+            }
+            if (failure.isPresent()) {
+                throw failure.get();
+            }
+        }
+        pace.finishedIn(taken.elapsed());
+    }
+
+    private Optional<RuntimeException> outcomeFrom(int firstTurn, MergeRequest request, Consumer<JobFrame> frames) {
+        try {
+            mergeFrom(firstTurn, request, frames);
+            return Optional.empty();
+        } catch (RuntimeException e) {
+            return Optional.of(e);
+        } catch (Error e) {
+            return Optional.of(new IllegalStateException(e));
+        }
+    }
+
+    private void mergeFrom(int firstTurn, MergeRequest request, Consumer<JobFrame> frames) {
+        for (int turn = firstTurn; turn < nodes.size(); turn++) {
+            Member merger = nodes.get((request.getChunk() + turn) % nodes.size());
+            if (merger.equals(network.self())) {
+                break;
+            }
+            if (!network.isSuspect(merger) && tryMerger(merger, request, frames)) {
+                return;
+            }
+        }
+        meter.ask(network.self(), PeersGrpc.getMergeMethod(), request, frames);
+    }
+
+    private boolean tryMerger(Member merger, MergeRequest request, Consumer<JobFrame> frames) {
+        try {
+            meter.ask(merger, PeersGrpc.getMergeMethod(), request, frames);
+            return true;
+        } catch (TrixelException e) {
+            if (e.code().isRefusal() || e.code() == ErrorCode.DATA_UNAVAILABLE || e.code() == ErrorCode.CANCELLED) {
+                throw e;
+            }
+            LOG.info(
+                    "Job {}: chunk {} moves on from {}: {}",
+                    request.getJob().getId(),
+                    request.getChunk(),
+                    merger,
+                    e.getMessage());
+            meter.countRetry();
+            return false;
+        }
+    }
+}

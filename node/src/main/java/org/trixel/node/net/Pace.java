@@ -1,0 +1,33 @@
+package org.trixel.node.net;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Judges whether a piece of work is late, by how long its fellows took. Thread-safe. */
+public final class Pace {
+    /** Above a cold start or a collector's pause, so that a healthy federation does no work twice. */
+    private static final Duration LEAST_WAIT = Duration.ofSeconds(3);
+
+    private static final int TIMES_THE_MEDIAN = 3;
+
+    private final Duration firstWait;
+    private final List<Duration> sorted = new ArrayList<>();
+
+    /** @param firstWait what counts as late while nothing has finished */
+    public Pace(Duration firstWait) {
+        this.firstWait = firstWait;
+    }
+
+    public synchronized void finishedIn(Duration time) {
+        int place = Collections.binarySearch(sorted, time);
+        sorted.add(place < 0 ? -place - 1 : place, time);
+    }
+
+    public synchronized boolean isLate(Duration waited) {
+        Duration limit =
+                sorted.isEmpty() ? firstWait : sorted.get(sorted.size() / 2).multipliedBy(TIMES_THE_MEDIAN);
+        return waited.compareTo(limit) > 0 && waited.compareTo(LEAST_WAIT) > 0;
+    }
+}
