@@ -90,11 +90,19 @@ public final class Scatter<T> {
                     askAgain(crew);
                     hedge(crew);
                 } else {
+                    checkNothingHalfUsed();
                     reassign(ended, crew);
                 }
             }
+            checkNothingHalfUsed();
             running.stream().filter(attempt -> !attempt.isHedge).forEach(_ -> onRetry.run());
             return stranded.stream().map(item -> item.value).toList();
+        }
+    }
+
+    private void checkNothingHalfUsed() {
+        if (halfUsed != null) {
+            Throwables.throwIfUnchecked(halfUsed);
         }
     }
 
@@ -121,9 +129,6 @@ public final class Scatter<T> {
     }
 
     private void reassign(Attempt ended, Crew crew) {
-        if (halfUsed != null) {
-            Throwables.throwIfUnchecked(halfUsed);
-        }
         running.remove(ended);
         ended.items.forEach(item -> item.askedBy.remove(ended));
         List<Item> left = ended.items.stream()
