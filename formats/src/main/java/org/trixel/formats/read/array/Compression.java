@@ -4,6 +4,8 @@ import com.github.luben.zstd.Zstd;
 import com.scalableminds.bloscjava.Blosc;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -14,6 +16,8 @@ import java.util.zip.Inflater;
 /** The compressors that HDF5 and Zarr share. None gives more than {@code limit} bytes, whatever its input claims. */
 public final class Compression {
     private static final int BLOSC_HEADER_BYTES = 16;
+
+    private static final VarHandle PAIRS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Compression() {}
 
@@ -62,6 +66,27 @@ public final class Compression {
             throw Unreadable.damaged("a Blosc chunk has the wrong length");
         }
         return Blosc.decompress(encoded);
+    }
+
+    /** Undoes the shuffle that puts every number's first byte together, then every second byte, and so on. */
+    public static byte[] unshuffle(byte[] shuffled, int numberBytes) {
+        if (numberBytes < 1 || numberBytes > Long.BYTES) {
+            throw Unreadable.damaged("bytes are shuffled in groups of " + numberBytes);
+        }
+        byte[] bytes = new byte[shuffled.length];
+        int count = shuffled.length / numberBytes;
+        int place = 0;
+        // Two bytes at a store, over half as many passes.
+        for (; place + 1 < numberBytes; place += 2) {
+            for (int i = 0, low = place * count, high = low + count; i < count; i++) {
+                PAIRS.set(bytes, i * numberBytes + place, (short) (shuffled[low + i] & 0xff | shuffled[high + i] << 8));
+            }
+        }
+        for (int i = 0; place < numberBytes && i < count; i++) {
+            bytes[i * numberBytes + place] = shuffled[place * count + i];
+        }
+        System.arraycopy(shuffled, count * numberBytes, bytes, count * numberBytes, shuffled.length % numberBytes);
+        return bytes;
     }
 
     private static byte[] trimmed(byte[] bytes, int length) {

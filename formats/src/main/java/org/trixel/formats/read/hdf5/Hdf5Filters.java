@@ -2,7 +2,6 @@ package org.trixel.formats.read.hdf5;
 
 import io.jhdf.ObjectHeader;
 import io.jhdf.filter.BitShuffleFilter;
-import io.jhdf.filter.ByteShuffleFilter;
 import io.jhdf.filter.Lz4Filter;
 import io.jhdf.filter.LzfFilter;
 import io.jhdf.object.message.FilterPipelineMessage;
@@ -47,7 +46,7 @@ final class Hdf5Filters {
         int[] settings = filter.getData();
         return switch (filter.getId()) {
             case 1 -> Compression::zlib;
-            case 2 -> (bytes, _) -> unshuffled(bytes, settings);
+            case 2 -> (bytes, _) -> Compression.unshuffle(bytes, settings[0]);
             case FLETCHER32 -> (bytes, _) -> withoutChecksum(bytes);
             case 32000 -> (bytes, _) -> new LzfFilter().decode(bytes, settings);
             case 32001 -> Compression::blosc;
@@ -59,13 +58,6 @@ final class Hdf5Filters {
                         "it needs HDF5 filter %d (%s), which Trixel lacks. Rewrite the file with `h5repack -f GZIP=1`",
                         filter.getId(), filter.getName());
         };
-    }
-
-    private static byte[] unshuffled(byte[] bytes, int[] settings) {
-        if (settings.length < 1 || settings[0] < 1 || settings[0] > Long.BYTES) {
-            throw Unreadable.damaged("the shuffle filter has the wrong size of number");
-        }
-        return new ByteShuffleFilter().decode(bytes, settings);
     }
 
     /** Fletcher's sums of big-endian 16-bit words, an odd byte being the high half of one. */

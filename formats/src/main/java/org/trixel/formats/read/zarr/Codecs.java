@@ -1,7 +1,6 @@
 package org.trixel.formats.read.zarr;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.jhdf.filter.ByteShuffleFilter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -44,7 +43,9 @@ final class Codecs {
             case "gzip" -> stages.add(Compression::gzip);
             case "zstd" -> stages.add(Compression::zstd);
             case "blosc" -> stages.add(Compression::blosc);
-            case "shuffle" -> addShuffle(settings.path("elementsize").asInt(4));
+            case "shuffle" ->
+                stages.add((bytes, _) -> Compression.unshuffle(
+                        bytes, settings.path("elementsize").asInt(4)));
             case "crc32c" -> {
                 checksums++;
                 stages.add((bytes, _) -> withoutChecksum(bytes));
@@ -98,11 +99,6 @@ final class Codecs {
         Strided.rowMajor(stored, storedShape, numberBytes)
                 .copyTo(new Strided(chunk.bytes(), 0, strides), storedShape, numberBytes);
         return chunk.bytes();
-    }
-
-    private void addShuffle(int elementBytes) {
-        int[] settings = {Math.clamp(elementBytes, 1, chunkBytes)};
-        stages.add((bytes, _) -> new ByteShuffleFilter().decode(bytes, settings));
     }
 
     private static byte[] withoutChecksum(byte[] bytes) {
