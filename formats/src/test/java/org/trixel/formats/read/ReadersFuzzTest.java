@@ -3,16 +3,17 @@ package org.trixel.formats.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
-import com.google.common.primitives.Bytes;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,14 +54,8 @@ class ReadersFuzzTest {
         return seeds;
     }
 
-    /** The first byte says which part of which store the rest replaces. */
-    static List<byte[]> storeParts() throws IOException {
-        var seeds = new ArrayList<byte[]>();
-        for (String part : STORE_PARTS) {
-            byte[] which = {(byte) STORE_PARTS.indexOf(part)};
-            seeds.add(Bytes.concat(which, Files.readAllBytes(Fixtures.FILES.resolve(part))));
-        }
-        return seeds;
+    static Stream<byte[]> edits() {
+        return IntStream.range(0, STORE_PARTS.size()).mapToObj(part -> new byte[] {(byte) part, 0, 40, '7'});
     }
 
     @BeforeAll
@@ -77,15 +72,22 @@ class ReadersFuzzTest {
         }
     }
 
-    @MethodSource("storeParts")
+    /** The first byte picks a part of a store. Each three after it are a place in that part, and a byte to put there. */
+    @MethodSource("edits")
     @FuzzTest(maxDuration = "2m")
     void aStoreIsReadOrRefused(byte[] input) throws IOException {
-        if (input != null && input.length > 0) {
-            Path part = Path.of(STORE_PARTS.get(Math.floorMod(input[0], STORE_PARTS.size())));
-            Files.write(folder.resolve(part), Arrays.copyOfRange(input, 1, input.length));
-            readOrRefuse(folder.resolve(part.getName(0)));
-            Files.write(folder.resolve(part), Files.readAllBytes(Fixtures.FILES.resolve(part)));
+        if (input == null || input.length == 0) {
+            return;
         }
+        Path part = Path.of(STORE_PARTS.get(Math.floorMod(input[0], STORE_PARTS.size())));
+        byte[] original = Files.readAllBytes(Fixtures.FILES.resolve(part));
+        byte[] edited = original.clone();
+        for (ByteBuffer edits = ByteBuffer.wrap(input).position(1); edits.remaining() >= 3; ) {
+            edited[edits.getChar() % edited.length] = edits.get();
+        }
+        Files.write(folder.resolve(part), edited);
+        readOrRefuse(folder.resolve(part.getName(0)));
+        Files.write(folder.resolve(part), original);
     }
 
     @Test
@@ -93,10 +95,11 @@ class ReadersFuzzTest {
     void randomDamageIsSurvived() throws IOException {
         var random = new Random(1);
         List<byte[]> files = files();
-        List<byte[]> parts = storeParts();
         for (int trial = 0; trial < 1000; trial++) {
             aFileIsReadOrRefused(damaged(files.get(trial % files.size()), random));
-            aStoreIsReadOrRefused(damaged(parts.get(trial % parts.size()), random));
+            byte[] edit = new byte[4];
+            random.nextBytes(edit);
+            aStoreIsReadOrRefused(edit);
         }
     }
 

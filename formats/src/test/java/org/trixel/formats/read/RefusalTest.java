@@ -33,6 +33,7 @@ class RefusalTest {
             refused-months.nc        | 'months' has no fixed length
             refused-absolute-time.nc | day as %Y%m%d.%f
             refused-julian.nc        | epoch after 1900
+            refused-track-time.nc    | has the units 'seconds'
             refused-gap.nc           | time is missing for some step
             refused-past-pole.nc     | beyond a pole
             refused-two-grids.nc     | --variables

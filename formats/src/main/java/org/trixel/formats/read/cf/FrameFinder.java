@@ -22,11 +22,13 @@ final class FrameFinder {
     private static final String GHRSST_OFFSETS = "sst_dtime";
 
     private final Directory directory;
+    private final List<FileArray> meantAsTime;
     private final Map<Role, List<FileArray>> hinted = new EnumMap<>(Role.class);
     private final Map<Role, List<FileArray>> candidates = new EnumMap<>(Role.class);
 
     FrameFinder(Directory directory, Hints hints) {
         this.directory = directory;
+        meantAsTime = directory.all().stream().filter(Role::isMeantAsTime).toList();
         hinted.put(
                 Role.LATITUDE, resolve(Role.LATITUDE, hints.latitude().stream().toList()));
         hinted.put(
@@ -54,7 +56,7 @@ final class FrameFinder {
                 || directory.isBounds(array)
                 || Role.LATITUDE.fits(array)
                 || Role.LONGITUDE.fits(array)
-                || (Role.TIME.fits(array) && Role.isMeantAsTime(array))
+                || Role.isMeantAsTime(array)
                 || hinted.values().stream().flatMap(List::stream).anyMatch(given -> given == array);
     }
 
@@ -63,7 +65,7 @@ final class FrameFinder {
         var places = new Frame(position(Role.LATITUDE, variable), position(Role.LONGITUDE, variable), Optional.empty());
         var frame = new Frame(places.latitude(), places.longitude(), clock(variable, places));
         for (Dimension further : frame.furtherDimensionsOf(variable)) {
-            checkFurther(variable, further, frame);
+            checkFurther(further, frame);
         }
         return frame;
     }
@@ -85,12 +87,9 @@ final class FrameFinder {
         if (given.size() > 1) {
             return Optional.of(new Clock.DateFields(given));
         }
-        // A forecast's reference time is the last resort; and a cell's own time beats one for the whole file.
+        // A forecast's reference time is the last resort. A cell's own time beats its step's, except on a plain grid.
         Comparator<FileArray> preference = Comparator.<FileArray, Boolean>comparing(
                         array -> !Role.standardName(array).matches("time|"))
-                .thenComparing(array -> !isNamedBy(variable, array)
-                        && !places.hasAxes()
-                        && array.dimensions().isEmpty())
                 .thenComparing(array -> !isNamedBy(variable, array))
                 .thenComparing(array ->
                         places.hasAxes() != Collections.disjoint(array.dimensions(), places.positionDimensions()))
@@ -137,9 +136,13 @@ final class FrameFinder {
         if (isNamedBy(variable, coordinate)) {
             return spans(variable, coordinate);
         }
+        return liesAlong(variable, coordinate) && role.isDeclaredBy(coordinate);
+    }
+
+    private static boolean liesAlong(FileArray variable, FileArray coordinate) {
         boolean isRelated =
                 !coordinate.dimensions().isEmpty() || variable.group().startsWith(coordinate.group());
-        return isRelated && variable.dimensions().containsAll(coordinate.dimensions()) && role.isDeclaredBy(coordinate);
+        return isRelated && variable.dimensions().containsAll(coordinate.dimensions());
     }
 
     private boolean isNamedBy(FileArray variable, FileArray coordinate) {
@@ -174,16 +177,16 @@ final class FrameFinder {
 
     /** A time that cannot be understood must not pass for none. */
     private void checkTimeless(FileArray variable) {
-        listedCoordinates(variable).filter(Role::isMeantAsTime).findFirst().ifPresent(time -> {
-            throw notUnderstood(time);
-        });
+        for (FileArray time : meantAsTime) {
+            if (time != variable && (isNamedBy(variable, time) || liesAlong(variable, time))) {
+                throw new Unreadable(
+                        "its time, %s, has the units '%s'. Give it numbers with units like 'hours since 2020-01-01'",
+                        time.path(), time.attributes().text("units"));
+            }
+        }
     }
 
-    private void checkFurther(FileArray variable, Dimension further, Frame frame) {
-        Optional<FileArray> axis = directory.axisOf(variable, further);
-        if (frame.clock().isEmpty() && axis.filter(Role::isMeantAsTime).isPresent()) {
-            throw notUnderstood(axis.get());
-        }
+    private static void checkFurther(Dimension further, Frame frame) {
         if (frame.clock().isEmpty() && further.name().equalsIgnoreCase("time")) {
             throw new Unreadable("no variable gives its times. If one does, name it with the option 'time'");
         }
@@ -192,12 +195,6 @@ final class FrameFinder {
         if (further.isUnnamed() && isConfusable) {
             throw new Unreadable("its dimensions have no names, and their lengths do not tell them apart. Name them");
         }
-    }
-
-    private static Unreadable notUnderstood(FileArray time) {
-        return new Unreadable(
-                "its time, %s, has the units '%s'. Give it numbers with units like 'hours since 2020-01-01'",
-                time.path(), time.attributes().text("units"));
     }
 
     /** A bare name is first sought beside the one before it, so that date fields need their group only once. */
