@@ -52,10 +52,16 @@ class MatchersTest {
         check(new RandomJoins(random).draw("offset"), random);
     }
 
-    @Property(tries = 3)
+    /** Too crowded for buckets, so that the tree answers. */
+    @Property(tries = 100)
+    void nearestInACrowd(@ForAll Random random) {
+        check(new RandomJoins(random).drawCrowded("nearest", 1000), random);
+    }
+
+    @Property(tries = 2)
     void aSwathOfSeveralShards(@ForAll Random random) {
         for (String match : List.of("nearest", "radius", "trixel")) {
-            check(new RandomJoins(random).drawCrowded(match), random);
+            check(new RandomJoins(random).drawCrowded(match, 40_000), random);
         }
     }
 

@@ -70,11 +70,11 @@ final class RandomJoins {
         return new Case(job, Map.of("a", a, "b", b));
     }
 
-    /** A partner with more cells in a tile than one index takes. */
-    Case drawCrowded(String match) {
+    /** Six granules on top of each other, often with many cells at each place. */
+    Case drawCrowded(String match, int cellsEach) {
         Archive a = new Archive(dataset("a", new Geometry.Swath(), Schema.Timing.INSTANTS), granules(1, 20, 12));
         Archive b = new Archive(
-                dataset("b", new Geometry.Swath(), Schema.Timing.INSTANTS), granules(6, 40_000, pick(2, 40)));
+                dataset("b", new Geometry.Swath(), Schema.Timing.INSTANTS), granules(6, cellsEach, pick(1, 2, 40)));
         String job = """
                 from: a
                 time: [1970-01-01, 1970-01-03]
@@ -173,10 +173,12 @@ final class RandomJoins {
 
     private List<Archive.Field> granules(int granules, int count, int spread) {
         List<Archive.Field> fields = new ArrayList<>();
+        long first = FIRST_TIME + HOUR + pick(0, 0, 10, 15) * HOUR / 60;
+        int halfHours = pick(1, 3, 18);
         for (int granule = granules; granule > 0; granule--) {
             int[][] places = places(count, spread);
-            long[] times = random.longs(count, 0, pick(3, 18))
-                    .map(half -> FIRST_TIME + (half + 2) * HOUR / 2)
+            long[] times = random.longs(count, 0, halfHours)
+                    .map(half -> first + half * HOUR / 2)
                     .toArray();
             fields.add(
                     new Archive.Field(new Unit.Granule("g" + granule), 1, places[0], places[1], times, layers(count)));
