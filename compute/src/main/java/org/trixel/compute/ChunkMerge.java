@@ -99,7 +99,7 @@ public final class ChunkMerge {
         int bucketLimit = question.bucketLimit(GroupTable.mostGroups(chunk), selections.size());
         long groupCount = chunk.groupCount();
         long key = 0;
-        while (!in.isAtEnd()) {
+        for (int groups = in.readLength(); groups > 0; groups--) {
             key += in.readSigned();
             in.require(key >= 0 && key < groupCount);
             int slot = chunk.isSparse() ? sparseGroups.add(key) : (int) key;
@@ -110,6 +110,7 @@ public final class ChunkMerge {
                 selection.merge(slot, in, bucketLimit);
             }
         }
+        in.require(in.isAtEnd());
     }
 
     /** Ends a pass, and says whether another is needed. */

@@ -19,7 +19,7 @@ public final class CellMatcher implements Matcher {
     public CellMatcher(Job job, Join join, TileInput input) {
         this.join = join;
         layers = join.layers();
-        partner = new PartnerGrid(join, input);
+        partner = new PartnerGrid(job, join, input);
         cellsHaveOwnTimes = job.driver().schema().geometry() instanceof Geometry.Swath;
     }
 

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.compute.TileInput;
 import org.trixel.compute.eval.LayerTest;
 import org.trixel.compute.state.LongIndex;
+import org.trixel.job.Job;
 import org.trixel.job.join.Join;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.error.ErrorCode;
@@ -27,7 +28,9 @@ public final class PartnerGrid {
     /** Marks an offset for which the tile has no cell. No value is infinite. */
     private static final double ABSENT = Double.POSITIVE_INFINITY;
 
-    private static final long CACHE_BYTES = 8 << 20;
+    /** For each kind of work that is kept, shared among the joins. */
+    private static final long CACHE_BYTES = 16 << 20;
+
     private static final long TESTED_BYTES = 640;
     private static final int NEARBY = 64;
 
@@ -56,12 +59,9 @@ public final class PartnerGrid {
     /** By the block's number in {@link #blocks}, and by step. */
     private final List<@Nullable Part[]> parts = new ArrayList<>();
 
-    private final RecentValues<LayerKey, Layer> layers = new RecentValues<>(
-            CACHE_BYTES, (key, _) -> 256 + (long) Float.BYTES * key.patch.cellCount() * key.patch.stepCount());
-    private final RecentValues<BlockKey, double[]> values =
-            new RecentValues<>(CACHE_BYTES, (_, block) -> (long) Double.BYTES * block.length);
-    private final RecentValues<TestKey, TestedBlock> tests =
-            new RecentValues<>(CACHE_BYTES / 2, (_, block) -> TESTED_BYTES * block.byStep.length);
+    private final RecentValues<LayerKey, Layer> layers;
+    private final RecentValues<BlockKey, double[]> values;
+    private final RecentValues<TestKey, TestedBlock> tests;
     /** In front of {@link #values}, since neighbouring cells alternate between a few blocks and steps. */
     private final BlockKey[] nearbyKeys = new BlockKey[NEARBY];
 
@@ -70,7 +70,12 @@ public final class PartnerGrid {
     private final long[] passed = new long[GridPatch.ROWS];
     private final double[] decoded = new double[Patch.MAX_CELLS];
 
-    public PartnerGrid(Join join, TileInput input) {
+    public PartnerGrid(Job job, Join join, TileInput input) {
+        long share = CACHE_BYTES / Math.max(2, job.joins().size());
+        layers = new RecentValues<>(
+                share, (key, _) -> 256 + (long) Float.BYTES * key.patch.cellCount() * key.patch.stepCount());
+        values = new RecentValues<>(share, (_, block) -> (long) Double.BYTES * block.length);
+        tests = new RecentValues<>(share / 2, (_, block) -> TESTED_BYTES * block.byStep.length);
         this.join = join;
         this.tile = input.tile();
         List<Patch> patches = input.partners().getOrDefault(join.alias(), List.of());
@@ -164,16 +169,18 @@ public final class PartnerGrid {
         Arrays.fill(block, ABSENT);
         for (Part part = first; part != null; part = part.next) {
             layerOf(part, key.layer).decode(part.step, decoded);
-            spread(part.patch, block);
+            spread(part.rows, block);
         }
         return block;
     }
 
-    private void spread(GridPatch patch, double[] block) {
-        int cell = 0;
-        for (int row = 0; row < GridPatch.ROWS; row++) {
-            for (long bits = patch.rowMask(row); bits != 0; bits &= bits - 1) {
-                block[row * GridPatch.COLUMNS + Long.numberOfTrailingZeros(bits)] = decoded[cell++];
+    private void spread(long[] rows, double[] block) {
+        for (int row = 0, cell = 0; row < GridPatch.ROWS; row++) {
+            for (long bits = rows[row]; bits != 0; bits &= bits + Long.lowestOneBit(bits)) {
+                int column = Long.numberOfTrailingZeros(bits);
+                int length = Long.numberOfTrailingZeros(~(bits >>> column));
+                System.arraycopy(decoded, cell, block, row * GridPatch.COLUMNS + column, length);
+                cell += length;
             }
         }
     }

@@ -17,6 +17,7 @@ final class PartnerSteps {
     private final Eligibility eligibility;
     private final long[] times;
     private final TimeRange[] bounds;
+    private int lastFound;
 
     PartnerSteps(Eligibility eligibility, List<Patch> patches) {
         this.eligibility = eligibility;
@@ -45,14 +46,25 @@ final class PartnerSteps {
 
     /** The closest eligible step, the earlier of two, or {@link #NONE}. */
     int closestTo(long time) {
-        int found = Arrays.binarySearch(times, time);
-        int next = found >= 0 ? found + 1 : -found - 1;
+        int next = firstAfter(time);
         int before = firstEligible(time, next - 1, -1);
         int after = firstEligible(time, next, 1);
         if (before == NONE || after == NONE) {
             return Math.max(before, after);
         }
         return time - times[before] <= times[after] - time ? before : after;
+    }
+
+    private int firstAfter(long time) {
+        // Steps are mostly asked for one after the other.
+        int guess = lastFound + 1;
+        if (guess < times.length && times[guess - 1] <= time && time < times[guess]) {
+            lastFound = guess;
+        } else {
+            int found = Arrays.binarySearch(times, time);
+            lastFound = found >= 0 ? found + 1 : -found - 1;
+        }
+        return lastFound;
     }
 
     private int firstEligible(long time, int from, int direction) {

@@ -3,6 +3,7 @@ package org.trixel.compute.cell;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.trixel.compute.eval.LayerTest;
 import org.trixel.job.join.Join;
 import org.trixel.model.dataset.GridExtents;
@@ -75,6 +76,17 @@ public final class RowMap {
                 && columnsInBlock[column] >= columnsInBlock[column - 1]);
         long afterLast = columns + Long.lowestOneBit(columns);
         return new Segment(columns, blockColumns[first], used, starts, starts & starts - 1 | afterLast);
+    }
+
+    /** How many rows of the partner's blocks the rectangle meets. */
+    public int blocksDown() {
+        return (int) IntStream.range(0, GridPatch.ROWS)
+                .filter(row -> row == 0 || blockRows[row] != blockRows[row - 1])
+                .count();
+    }
+
+    public int blocksAcross() {
+        return segments.size();
     }
 
     /** How many cells of a row bitmap lie outside the partner's grid. */

@@ -146,10 +146,11 @@ public final class RunAdder {
 
     /** Whether any is not zero. */
     private static boolean hasAny(double[] values, int length) {
-        long any = 0;
         for (int i = 0; i < length; i++) {
-            any |= Double.doubleToRawLongBits(values[i]);
+            if (values[i] != 0) {
+                return true;
+            }
         }
-        return any << 1 != 0;
+        return false;
     }
 }

@@ -1,8 +1,11 @@
 package org.trixel.compute.grid;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 import org.trixel.compute.cell.Footprint;
 import org.trixel.compute.cell.RowMap;
 import org.trixel.compute.eval.LayerTest;
@@ -18,6 +21,8 @@ import org.trixel.storage.piece.GridPatch;
 
 /** All that depends only on where the cells of a grid patch lie. Patches with the same {@link Footprint} share it. */
 final class GridLayout {
+    private static final int BLOCKS_ALONG_A_WINDOW = 4;
+
     private final long[] rows;
     private final int[] rowStarts = new int[GridPatch.ROWS + 1];
     private final long[] inChunk = new long[GridPatch.ROWS];
@@ -26,7 +31,7 @@ final class GridLayout {
     private final Placement placement;
     private final PositionalValues positional;
     private final RowMap[] rowMaps;
-    private final int[] cellsOutside;
+
     private final Map<Expression, long[]> positionalTruths = new IdentityHashMap<>(2);
     private final Map<Runs.Grain, Runs> runs = new java.util.EnumMap<>(Runs.Grain.class);
 
@@ -46,9 +51,6 @@ final class GridLayout {
         rowMaps = job.joins().stream()
                 .map(join -> new RowMap(join, latitudes, longitudes))
                 .toArray(RowMap[]::new);
-        cellsOutside = Arrays.stream(rowMaps)
-                .mapToInt(map -> map.countOutside(inChunk))
-                .toArray();
     }
 
     private Placement placeByRowAndColumn(Chunk chunk, SpaceGroups.Degrees degrees) {
@@ -104,6 +106,32 @@ final class GridLayout {
         return inChunk;
     }
 
+    /**
+     * Row bitmaps, none empty, that share out {@link #inChunk}. There is only one, unless a partner is so much finer that
+     * its blocks under the whole patch could not stay in memory from one step to the next.
+     */
+    List<long[]> windows() {
+        int height = Math.ceilDiv(GridPatch.ROWS, partsFor(RowMap::blocksDown));
+        int width = Math.ceilDiv(GridPatch.COLUMNS, partsFor(RowMap::blocksAcross));
+        List<long[]> windows = new ArrayList<>();
+        for (int top = 0; top < GridPatch.ROWS; top += height) {
+            for (int left = 0; left < GridPatch.COLUMNS; left += width) {
+                long[] window = new long[GridPatch.ROWS];
+                for (int row = top; row < Math.min(top + height, GridPatch.ROWS); row++) {
+                    window[row] = inChunk[row] & (-1L >>> -width) << left;
+                }
+                windows.add(window);
+            }
+        }
+        windows.removeIf(Filter::isEmpty);
+        return windows;
+    }
+
+    private int partsFor(ToIntFunction<RowMap> blocks) {
+        int most = Arrays.stream(rowMaps).mapToInt(blocks).max().orElse(1);
+        return Math.ceilDiv(most, BLOCKS_ALONG_A_WINDOW);
+    }
+
     /** The number of the cell at the lowest bit of a row's word. */
     int cellAt(int row, long bits) {
         return rowStarts[row] + Long.bitCount(rows[row] & ~bits & bits - 1);
@@ -140,11 +168,6 @@ final class GridLayout {
 
     RowMap rowMap(int join) {
         return rowMaps[join];
-    }
-
-    /** How many of the cells in the chunk lie outside a partner's grid. */
-    int cellsOutside(int join) {
-        return cellsOutside[join];
     }
 
     Runs runs(Runs.Grain grain) {

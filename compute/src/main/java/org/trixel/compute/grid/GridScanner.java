@@ -70,7 +70,7 @@ public final class GridScanner implements TileScanner {
         }
         if (!stacks.isEmpty()) {
             List<PartnerGrid> partners = job.joins().stream()
-                    .map(join -> new PartnerGrid(join, tile))
+                    .map(join -> new PartnerGrid(job, join, tile))
                     .toList();
             stacks.forEach((footprint, stack) -> scan(layouts.get(footprint, this::layOut), stack, partners));
         }
@@ -83,18 +83,18 @@ public final class GridScanner implements TileScanner {
 
     /** Patches of one footprint are taken in order of time, so that a period ingested an hour at a time is flushed once. */
     private void scan(GridLayout layout, List<Patch> stack, List<PartnerGrid> partners) {
-        if (layout.placement().cells().length == 0) {
-            return;
-        }
         stack.sort(Comparator.comparingLong(patch -> patch.times().start()));
-        for (Patch patch : stack) {
-            Scope.checkInterrupt();
-            at.enter(layout, patch, partners);
-            for (int step = 0; step < patch.stepCount(); step++) {
-                scan(step, patch.time(step, 0));
+        for (long[] window : layout.windows()) {
+            at.enter(layout, window, partners);
+            for (Patch patch : stack) {
+                Scope.checkInterrupt();
+                at.enter(patch);
+                for (int step = 0; step < patch.stepCount(); step++) {
+                    scan(step, patch.time(step, 0));
+                }
             }
+            changePeriod(PeriodFinder.OUTSIDE);
         }
-        changePeriod(PeriodFinder.OUTSIDE);
     }
 
     private void scan(int step, long time) {
@@ -103,8 +103,7 @@ public final class GridScanner implements TileScanner {
             return;
         }
         at.moveTo(step, time);
-        at.count(state.tally());
-        System.arraycopy(at.layout().inChunk(), 0, kept, 0, kept.length);
+        at.visit(state.tally(), kept);
         filter.narrow(at, kept);
         if (!Filter.isEmpty(kept)) {
             for (Collector collector : collectors) {

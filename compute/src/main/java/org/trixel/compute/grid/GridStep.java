@@ -15,17 +15,28 @@ import org.trixel.storage.piece.Patch;
 final class GridStep {
     private final DriverLayers layers = new DriverLayers();
     private final int[] partnerSteps;
+    private final int[] cellsOutside;
     private List<PartnerGrid> partners = List.of();
     private GridLayout layout;
+    private long[] window;
+    private int cellCount;
     private int step;
 
     GridStep(int joins) {
         partnerSteps = new int[joins];
+        cellsOutside = new int[joins];
     }
 
-    void enter(GridLayout layout, Patch patch, List<PartnerGrid> partners) {
+    /** Turns to some of a layout's cells in the chunk. */
+    void enter(GridLayout layout, long[] window, List<PartnerGrid> partners) {
         this.layout = layout;
         this.partners = partners;
+        this.window = window;
+        cellCount = Arrays.stream(window).mapToInt(Long::bitCount).sum();
+        Arrays.setAll(cellsOutside, join -> layout.rowMap(join).countOutside(window));
+    }
+
+    void enter(Patch patch) {
         layers.enter(patch);
     }
 
@@ -46,12 +57,13 @@ final class GridStep {
         return layers.layer(layer);
     }
 
-    void count(Tally tally) {
-        int cells = layout.placement().cells().length;
-        tally.addScanned(cells);
+    /** Counts the window's cells as scanned at this step, and writes their row bitmap. */
+    void visit(Tally tally, long[] bitmap) {
+        tally.addScanned(cellCount);
         for (int join = 0; join < partnerSteps.length; join++) {
-            tally.addUnmatched(join, partnerSteps[join] == PartnerGrid.NO_STEP ? cells : layout.cellsOutside(join));
+            tally.addUnmatched(join, partnerSteps[join] == PartnerGrid.NO_STEP ? cellCount : cellsOutside[join]);
         }
+        System.arraycopy(window, 0, bitmap, 0, window.length);
     }
 
     /** Clears the cells of a row bitmap that fail a test of the driver's or a partner's value. */

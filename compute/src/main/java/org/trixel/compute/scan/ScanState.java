@@ -2,6 +2,7 @@ package org.trixel.compute.scan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.trixel.compute.Partial;
 import org.trixel.compute.exact.SlotRuns;
 import org.trixel.compute.quantile.Candidates;
@@ -20,7 +21,7 @@ import org.trixel.job.group.Chunk;
 /**
  * All that a scan has gathered since it was last drained.
  *
- * <p>A partial is: the pass; the {@link Tally}; then, to the end, for each group that is not empty, the distance of its
+ * <p>A partial is: the pass; the {@link Tally}; the number of groups that are not empty; then for each the distance of its
  * key from the last one's and each of its states. The states are the {@link Moments}, in the first pass only, and then
  * the quantiles' {@link Candidates}.
  */
@@ -85,15 +86,16 @@ public final class ScanState {
         WireWriter out = new WireWriter();
         out.writeUnsigned(question.pass());
         tally.drain(out);
+        int[] slots =
+                IntStream.range(0, groups.size()).filter(slot -> !isEmpty(slot)).toArray();
+        out.writeUnsigned(slots.length);
         int rawBytes = 0;
         long lastKey = 0;
-        for (int slot = 0; slot < groups.size(); slot++) {
-            if (!isEmpty(slot)) {
-                out.writeSigned(groups.key(slot) - lastKey);
-                lastKey = groups.key(slot);
-                for (Target target : targets) {
-                    rawBytes += target.state().write(slot, out);
-                }
+        for (int slot : slots) {
+            out.writeSigned(groups.key(slot) - lastKey);
+            lastKey = groups.key(slot);
+            for (Target target : targets) {
+                rawBytes += target.state().write(slot, out);
             }
         }
         clearGroups();

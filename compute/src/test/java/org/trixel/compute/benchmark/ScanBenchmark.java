@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +24,7 @@ import org.trixel.job.join.Join;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
+import org.trixel.storage.cut.Batch;
 import org.trixel.storage.cut.Cutter;
 import org.trixel.storage.piece.Patch;
 import org.trixel.storage.piece.Piece;
@@ -38,6 +40,8 @@ public final class ScanBenchmark {
     private static final String CLEAR = "cloud.v == 0";
     private static final String MEAN = "mean(rain.v)";
     private static final int ROUNDS = 7;
+    private static final Tiling TILING =
+            new Tiling(Integer.getInteger("level", Tiling.DEFAULT.level()), Tiling.DEFAULT.bucketMillis());
 
     private static final Map<String, String> JOBS = ImmutableMap.<String, String>builder()
             .put("main", job("rain", CLEAR, DAILY, MEAN, "count(rain.v)"))
@@ -56,6 +60,7 @@ public final class ScanBenchmark {
             .put("dense masked", job("heat", CLEAR, DAILY, "mean(heat.v)"))
             .put("dense", job("heat", "1", DAILY, "mean(heat.v)"))
             .put("dense std", job("heat", "1", DAILY, "std(heat.v)"))
+            .put("finer partner", job("model", "heat.v > 0", DAILY, "mean(model.v - heat.v)"))
             .put("quantile", job("rain", CLEAR, DAILY, "quantile(rain.v, 0.95)"))
             .put("dense quantile", job("heat", CLEAR, DAILY, "quantile(heat.v, 0.5)"))
             .put("far dense quantile", job("heat", CLEAR, DAILY, "quantile(heat.v, 0.5)"))
@@ -68,8 +73,8 @@ public final class ScanBenchmark {
 
     private static String job(String driver, String where, String group, String... entries) {
         String used = where + String.join("", entries);
-        String joins = Stream.of("cloud", "cover", "land")
-                .filter(used::contains)
+        String joins = Stream.of("cloud", "cover", "land", "heat")
+                .filter(name -> used.contains(name) && !name.equals(driver))
                 .map(name -> name + ": {match: cell" + (name.equals("land") ? "}" : ", within: 30m}"))
                 .collect(Collectors.joining(", "));
         String compute = IntStream.range(0, entries.length)
@@ -96,6 +101,7 @@ public final class ScanBenchmark {
                                 (s, n) ->
                                         s < 0.01 ? Double.NaN : s < 0.88 ? 0 : 0.001 * Math.exp(100 * (s - 0.88) + n)),
                         new Weather("heat", 100_000, 50_000, false, (s, n) -> 240 + 60 * s + n),
+                        new Weather("model", 1_000_000, 0, false, (s, n) -> 240 + 60 * s + n),
                         new Weather("cloud", 250_000, 0, false, (s, _) -> Math.floor(s / 0.34)),
                         new Weather("cover", 250_000, 0, false, (s, n) -> s + n / 100),
                         new Weather("land", 50_000, 25_000, true, (s, _) -> Math.floor(2 * s)))
@@ -121,7 +127,7 @@ public final class ScanBenchmark {
                 .sorted()
                 .toArray();
         System.out.printf(
-                "%-24s %5.0f M cells/s (%.0f-%.0f), %d passes, %,d bytes of partials%n",
+                "%-24s %6.4g M cells/s (%.4g-%.4g), %d passes, %,d bytes of partials%n",
                 name,
                 speeds[speeds.length / 2],
                 speeds[0],
@@ -132,15 +138,14 @@ public final class ScanBenchmark {
 
     private void ingest(Weather weather) {
         Map<Tile, List<byte[]>> byTile = new TreeMap<>();
-        Cutter cutter = new Cutter(
-                weather.dataset(),
-                Tiling.DEFAULT,
-                256 << 20,
-                batch -> batch.pieces()
-                        .forEach((tile, bytes) -> byTile.computeIfAbsent(tile, _ -> new ArrayList<>())
-                                .add(bytes)));
-        cutter.add(weather);
-        cutter.finish();
+        Consumer<Batch> sink = batch -> batch.pieces()
+                .forEach((tile, bytes) ->
+                        byTile.computeIfAbsent(tile, _ -> new ArrayList<>()).add(bytes));
+        do {
+            Cutter cutter = new Cutter(weather.dataset(), TILING, 256 << 20, sink);
+            cutter.add(weather);
+            cutter.finish();
+        } while (weather.moveToNextFile());
         datasets.put(weather.name(), weather.dataset());
         pieces.put(weather.name(), byTile);
     }
@@ -151,7 +156,7 @@ public final class ScanBenchmark {
         long cells = 0;
         long bytes = 0;
         int passes = 0;
-        for (Chunk chunk : job.chunks(Tiling.DEFAULT)) {
+        for (Chunk chunk : job.chunks(TILING)) {
             ChunkMerge merge = new ChunkMerge(job, chunk);
             int pass = 0;
             do {

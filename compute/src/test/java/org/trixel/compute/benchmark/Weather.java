@@ -29,12 +29,15 @@ final class Weather implements CellSource {
 
     private static final int WAVELENGTH_MICRODEGREES = 1_500_000;
     private static final int RANKS = 4096;
+    private static final int HOURS = 96;
+    private static final int HOURS_PER_FILE = Integer.getInteger("hoursPerFile", HOURS);
 
     private final String name;
     private final RectilinearGrid grid;
     private final boolean isTimeless;
     private final Recipe recipe;
     private final double[] sample = new double[RANKS];
+    private int firstHour;
 
     Weather(String name, int microdegrees, int shift, boolean isTimeless, Recipe recipe) {
         this.name = name;
@@ -51,6 +54,11 @@ final class Weather implements CellSource {
                 .sorted()
                 .toArray();
         Arrays.setAll(sample, i -> Math.abs(Arrays.binarySearch(sorted, (double) i / RANKS)) / (sorted.length + 2.0));
+    }
+
+    boolean moveToNextFile() {
+        firstHour += HOURS_PER_FILE;
+        return !isTimeless && firstHour < HOURS;
     }
 
     Dataset dataset() {
@@ -72,7 +80,7 @@ final class Weather implements CellSource {
     public List<Unit> units() {
         return isTimeless
                 ? List.of(Unit.Step.TIMELESS)
-                : IntStream.range(0, 96)
+                : IntStream.range(firstHour, Math.min(HOURS, firstHour + HOURS_PER_FILE))
                         .<Unit>mapToObj(hour -> Unit.Step.at(START + hour * Calendar.HOUR_MILLIS))
                         .toList();
     }
@@ -88,7 +96,8 @@ final class Weather implements CellSource {
     }
 
     @Override
-    public Values read(int unit, int layer, int firstRow, int rowCount) {
+    public Values read(int unitInFile, int layer, int firstRow, int rowCount) {
+        int unit = firstHour + unitInFile;
         SplittableRandom random = new SplittableRandom(100_000L * unit + firstRow);
         float[] values = new float[rowCount * columns()];
         for (int cell = 0; cell < values.length; cell++) {
