@@ -1,0 +1,28 @@
+"""Judges a finished run by its history and files alone."""
+
+from pathlib import Path
+
+from ..history import of_type, read
+from . import answers, errors, liveness, order, saved
+from .timeline import Timeline
+
+
+def check(folder, faults_file=None):
+    """Returns the events, and the violations among them. `faults_file` lists faults injected from outside."""
+    folder = Path(folder)
+    events = read(folder / "history.jsonl") + (_outside_faults(faults_file) if faults_file else [])
+    commands = of_type(events, "command")
+    timeline = Timeline(folder, commands)
+    return events, [
+        *timeline.violations,
+        *order.violations(commands),
+        *answers.violations(folder, commands, timeline),
+        *saved.violations(events),
+        *errors.violations(folder, commands),
+        *liveness.violations(events),
+    ]
+
+
+def _outside_faults(path):
+    defaults = {"event": "fault", "id": "outside", "nodes": [], "sites": [], "covered": True}
+    return [defaults | {"injected": each["began"], "healing": each["ended"]} | each for each in read(path)]

@@ -1,0 +1,39 @@
+"""That work goes on through covered faults, and that the federation mends itself."""
+
+from ..history import PATIENT_SECONDS, made_progress, must_succeed, of_type, overlap, succeeded
+from .errors import message
+from .violation import Violation, describe
+
+
+def violations(events):
+    commands, faults = of_type(events, "command"), of_type(events, "fault")
+    for command in commands:
+        if command["status"] != 0 and must_succeed(command, faults):
+            during = [fault["kind"] for fault in faults if overlap(command, fault)] or "no fault"
+            yield Violation("goes-on", f"{describe(command)} failed during {during}: {message(command)}")
+    for fault in faults:
+        yield from _during(fault, commands)
+    yield from _recoveries(events)
+
+
+def _during(fault, commands):
+    start, end, name = fault["injected"], fault["healing"], f"fault #{fault['id']} {fault['kind']}"
+    if fault["covered"] and end - start >= PATIENT_SECONDS and not made_progress(commands, start, end):
+        yield Violation("goes-on", f"jobs or ingests stood still for all {end - start:.0f} s of {name}")
+    if fault["kind"].startswith(("kill", "freeze", "wipe")):
+        for status in succeeded(commands, "status"):
+            down = status["reply"]["nodes_down"]
+            if start < status["began"] and status["ended"] < end and down < len(fault["nodes"]):
+                yield Violation("status", f"{describe(status)} counted only {down} nodes down during {name}")
+
+
+def _recoveries(events):
+    for each in of_type(events, "recovery"):
+        if not each["recovered"]:
+            seconds = each["ended"] - each["began"]
+            yield Violation("recovers", f"not whole after {seconds:.0f} s; the last status is #{each['status']}")
+    for each in of_type(events, "start"):
+        if each["status"] != 0:
+            yield Violation("recovers", f"#{each['id']} {each['node']} did not start: {each['stderr'][-300:]}")
+    for each in of_type(events, "death"):
+        yield Violation("recovers", f"#{each['id']} {each['node']} is dead, though no fault keeps it so")

@@ -1,0 +1,93 @@
+"""Replays the writes in the reference, in the order of their versions.
+
+Acknowledged writes say their version. Each other version must hold one write of unknown outcome, wholly, or change
+nothing; the audit's censuses of that version say which. All answers are then held to this one timeline.
+"""
+
+from copy import copy
+
+from trixel_reference import Archive, Mismatch, compare
+
+from ..history import WRITES, of_unknown_outcome, succeeded, unclaimed_versions, version_of
+from .order import Sightings
+from .violation import Violation, describe
+
+
+class Timeline:
+    def __init__(self, folder, commands):
+        self.folder, self.archive, self.violations = folder, Archive(), []
+        self._sightings, self._unknown = Sightings(commands), of_unknown_outcome(commands)
+        self._censuses = [each for each in succeeded(commands, "run") if "census" in each]
+        self._suspects = {}
+        for each in succeeded(commands, "dataset create"):
+            # No answer depends on a halo, and clients keep within the one that was acknowledged.
+            self.archive.create(each["dataset"], folder / each["like"], halo_km=20_000, halo_time="100d")
+        writes = [(version_of(each), each) for each in succeeded(commands, *WRITES) if not each["bad"]]
+        unclaimed = [(version, None) for version in unclaimed_versions(commands)]
+        for version, write in sorted(writes + unclaimed, key=lambda pair: pair[0]):
+            if write:
+                self._replay(write, version)
+            else:
+                self._explain(version)
+        self._check_each_committed_once()
+
+    def answer(self, job, snapshot):
+        return self.archive.run(self.folder / job, min(snapshot, self.archive.version))
+
+    def _replay(self, write, version):
+        receipt = self._apply(self.archive, write, version)
+        if any(write["reply"].get(key) != value for key, value in receipt.items()):
+            self.violations.append(Violation("receipt", f"{describe(write)} got {write['reply']}, not {receipt}"))
+
+    def _explain(self, version):
+        censuses = [each for each in self._censuses if version_of(each) == version]
+        changed = [each for each in censuses if not self._agrees(self.archive, each)]
+        if not changed:
+            return
+        datasets = {each["census"] for each in changed}
+        possible = [each for each in self._unknown if {each["dataset"]} == datasets]
+        suspects = [each for each in possible if self._explains(each, version, changed)]
+        if suspects:
+            # They all have the same effect here. Deletes can.
+            self._apply(self.archive, suspects[0], version)
+            self._suspects[version] = [each["id"] for each in suspects]
+        else:
+            evidence = f"no one write of unknown outcome makes version {version} what {describe(changed[0])} found"
+            self.violations.append(Violation("atomic", evidence))
+
+    def _explains(self, write, version, censuses):
+        if not self._sightings.allow(write, version):
+            return False
+        trial = copy(self.archive)
+        trial.datasets = {name: copy(dataset) for name, dataset in trial.datasets.items()}
+        self._apply(trial, write, version)
+        return all(self._agrees(trial, each) for each in censuses)
+
+    def _agrees(self, archive, census):
+        try:
+            compare(self.folder / census["output"], archive.run(self.folder / census["job"]))
+        except (Mismatch, OSError):
+            return False
+        return True
+
+    def _apply(self, archive, write, version):
+        if write["kind"] == "delete":
+            return archive.delete(write["dataset"], version=version, **write["what"])
+        return archive.ingest(write["dataset"], *(self.folder / file for file in write["files"]), version=version)
+
+    def _check_each_committed_once(self):
+        """Looks for a different write for each version, by augmenting paths."""
+        versions = {}
+
+        def assign(version, tried):
+            for write in self._suspects[version]:
+                if write not in tried:
+                    tried.add(write)
+                    if write not in versions or assign(versions[write], tried):
+                        versions[write] = version
+                        return True
+            return False
+
+        for version, writes in self._suspects.items():
+            if not assign(version, set()):
+                self.violations.append(Violation("atomic", f"write {writes} committed again as version {version}"))

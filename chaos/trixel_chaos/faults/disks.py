@@ -1,0 +1,62 @@
+"""Damage to a node's files. Of their layout it knows only the folders' names."""
+
+import shutil
+
+PIECES, INDEX, CATALOG = "pieces/segments", "pieces/index", "catalog"
+
+
+def replace(folder, source):
+    shutil.rmtree(folder, ignore_errors=True)
+    shutil.copytree(source, folder)
+
+
+def corrupt(folder, random):
+    """Damages some files in one way, and returns what it did."""
+    files = _files(folder)
+    chosen = random.sample(files, min(len(files), random.choice([1, 3, len(files)])))
+    harm = random.choice([_flip_bits, _flip_bits, _zero_a_block, _cut_short, _remove])
+    for path in chosen:
+        harm(path, random)
+    return [f"{harm.__name__.strip('_')} {path}" for path in chosen]
+
+
+def zero_all(folder):
+    for path in _files(folder):
+        _overwrite(path, 0, bytes(path.stat().st_size))
+
+
+def _files(folder):
+    return sorted(path for path in folder.rglob("*") if path.is_file() and path.stat().st_size)
+
+
+def _used(path):
+    """Logs are padded with zeros, where damage would be of no account."""
+    return path.read_bytes().rstrip(b"\0") or b"\0"
+
+
+def _flip_bits(path, random):
+    content = _used(path)
+    for _ in range(1 + min(200, len(content) // 2000)):
+        place = random.randrange(len(content))
+        _overwrite(path, place, bytes([content[place] ^ 1 << random.randrange(8)]))
+
+
+def _zero_a_block(path, random):
+    size = len(_used(path))
+    place = random.randrange(size) // 4096 * 4096
+    _overwrite(path, place, bytes(min(4096, size - place)))
+
+
+def _cut_short(path, random):
+    with path.open("r+b") as file:
+        file.truncate(random.randrange(len(_used(path))))
+
+
+def _remove(path, _):
+    path.unlink()
+
+
+def _overwrite(path, place, content):
+    with path.open("r+b") as file:
+        file.seek(place)
+        file.write(content)

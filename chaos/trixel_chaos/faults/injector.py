@@ -1,0 +1,142 @@
+"""Plays a schedule against a local cluster, one fault at a time."""
+
+import sys
+import time
+from dataclasses import asdict
+from pathlib import Path
+from random import Random
+
+from harness.cluster import concurrently, trixel
+
+from ..history import PATIENT_SECONDS, made_progress, must_succeed, now
+from . import disks
+
+_LEAST_HOLD_SECONDS = 5
+
+
+class Injector:
+    """`await_full_replication` returns whether the federation got there."""
+
+    def __init__(self, cluster, history, await_full_replication):
+        self.cluster, self.history = cluster, history
+        self.await_full_replication = await_full_replication
+
+    def play(self, schedule):
+        """Stops at a fault that the federation does not recover from, since any further one would go too far."""
+        rolled_back = {name for fault in schedule if fault.kind.startswith("roll-back") for name in fault.nodes}
+        for name in sorted(rolled_back):
+            self._copy_disk(name, "first")
+        return all(self._play(fault) for fault in schedule)
+
+    def destroy_every_copy(self):
+        """Goes beyond all promises but the one of a clear error. The catalog stays."""
+        for name in self.cluster.names():
+            disks.zero_all(self._disk(name) / disks.PIECES)
+
+    def _play(self, fault):
+        print(f"chaos: {fault.kind} {' '.join(fault.nodes) or fault.cuts}", file=sys.stderr, flush=True)
+        event = self.history.begin({"event": "fault", **asdict(fault)})
+        marks = {"damage": self._inject(fault, Random(fault.seed)), "injected": now()}
+        if not fault.brief:
+            self._hold(event)
+        marks["healing"] = now()
+        self._heal(fault)
+        marks["healed"] = now()
+        recovered = self.await_full_replication()
+        self.history.end(event, **marks)
+        self._note_deaths()
+        if recovered:
+            self._await_progress(now(), [])
+        return recovered
+
+    def _inject(self, fault, random):
+        """Returns a description of any damage to files."""
+        match fault.kind.split(":")[0]:
+            case "kill":
+                self.cluster.kill(*fault.nodes)
+            case "freeze":
+                self.cluster.freeze(*fault.nodes)
+            case "wipe":
+                self.cluster.wipe(*fault.nodes)
+            case "roll-back":
+                return self._roll_back(fault.nodes, random.choice(["first", "recent", "recent"]))
+            case "corrupt-pieces":
+                return self._corrupt(fault.nodes, disks.PIECES, random)
+            case "corrupt-index":
+                return self._corrupt_and_restart(fault.nodes, disks.INDEX, random)
+            case "corrupt-catalog":
+                return self._corrupt_and_restart(fault.nodes, disks.CATALOG, random)
+            case "partition":
+                for cut in fault.cuts:
+                    trixel("cluster", "partition", *cut, dir=self.cluster.folder, one_way=True).succeeded()
+        return []
+
+    def _heal(self, fault):
+        match fault.kind.split(":")[0]:
+            case "kill" | "wipe" | "roll-back":
+                self._start(fault.nodes)
+            case "freeze":
+                self.cluster.thaw(*fault.nodes)
+            case "partition":
+                trixel("cluster", "heal", dir=self.cluster.folder).succeeded()
+
+    def _hold(self, event):
+        """Keeps a covered fault until work has got past it, so that no client succeeds just by outwaiting it."""
+        start = now()
+        time.sleep(_LEAST_HOLD_SECONDS)
+        if event["covered"]:
+            owed = [each for each in self.history.commands_in_flight() if must_succeed(each, [event])]
+            self._await_progress(start, owed)
+
+    def _await_progress(self, start, owed):
+        def waiting():
+            in_flight = self.history.commands_in_flight()
+            return any(each in in_flight for each in owed) or not made_progress(self.history.commands(), start, now())
+
+        while waiting() and now() < start + PATIENT_SECONDS + 2 * _LEAST_HOLD_SECONDS:
+            time.sleep(0.2)
+
+    def _roll_back(self, names, age):
+        if age == "recent":
+            for name in names:
+                self._copy_disk(name, age)
+            self._await_progress(now(), [])
+        self.cluster.kill(*names)
+        for name in names:
+            disks.replace(self._disk(name), self._copy(name, age))
+        return [f"back to the {age} copy"]
+
+    def _copy_disk(self, name, age):
+        """Of a frozen node, so the copy is what a crash at that moment would have left."""
+        self.cluster.freeze(name)
+        time.sleep(0.1)
+        disks.replace(self._copy(name, age), self._disk(name))
+        self.cluster.thaw(name)
+
+    def _corrupt(self, names, part, random):
+        return [harm for name in names for harm in disks.corrupt(self._disk(name) / part, random)]
+
+    def _corrupt_and_restart(self, names, part, random):
+        self.cluster.kill(*names)
+        damage = self._corrupt(names, part, random)
+        self._start(names)
+        return damage
+
+    def _start(self, names):
+        def start(name):
+            event = self.history.begin({"event": "start", "node": name})
+            outcome = trixel("cluster", "start-node", name, dir=self.cluster.folder)
+            self.history.end(event, status=outcome.status, stderr=outcome.stderr[-2000:])
+
+        concurrently(start, names, len(names))
+
+    def _note_deaths(self):
+        for name in self.cluster.names():
+            if not self.cluster.is_running(name):
+                self.history.note({"event": "death", "node": name})
+
+    def _disk(self, name):
+        return Path(self.cluster.node(name)["dir"])
+
+    def _copy(self, name, age):
+        return self.history.folder / "disk-copies" / age / name

@@ -1,0 +1,89 @@
+"""Which faults a seed gives. The same seed gives the same faults and victims; the timing is the machine's."""
+
+from dataclasses import dataclass, field
+from random import Random
+
+KINDS = (
+    "kill:nodes",
+    "kill:site+2",
+    "kill:all",
+    "kill:most",
+    "freeze:nodes",
+    "freeze:site+2",
+    "wipe:nodes",
+    "wipe:site+2",
+    "roll-back:nodes",
+    "roll-back:site+2",
+    "corrupt-pieces:nodes",
+    "corrupt-pieces:site+2",
+    "corrupt-index:nodes",
+    "corrupt-catalog:nodes",
+    "partition:pair",
+    "partition:one-way",
+    "partition:site",
+    "partition:site-mute",
+    "partition:site-deaf",
+)
+
+
+@dataclass
+class Fault:
+    """`sites` are those whose own clients may fail. Work must go on through a fault that is `covered`."""
+
+    kind: str
+    seed: int
+    nodes: list[str] = field(default_factory=list)
+    sites: list[str] = field(default_factory=list)
+    cuts: list[tuple[str, str]] = field(default_factory=list)
+    covered: bool = True
+    brief: bool = False
+
+
+def draw_schedule(seed, sites, rounds, kinds=None):
+    """`sites` gives each site's nodes. Kinds that are given come in their order; otherwise all, shuffled."""
+    random = Random(f"{seed}-faults")
+    order = []
+    while len(order) < rounds:
+        order += kinds or random.sample(KINDS, len(KINDS))
+    return [fault for kind in order[:rounds] for fault in _draw(kind, sites, random)]
+
+
+def _draw(kind, sites, random):
+    action, scope = kind.split(":")
+    targets = _cuts(scope, sites, random) if action == "partition" else _victims(scope, sites, random)
+    # A node that is back at once, before the others have missed it, has races of its own.
+    brief = action in ("kill", "wipe", "roll-back") and random.random() < 0.3
+    yield Fault(kind, random.getrandbits(32), brief=brief, **targets)
+    if action.startswith("corrupt"):
+        # Damage that nobody has read yet is unknown to `status`, and would add to the next fault's losses.
+        yield Fault(f"wipe:{scope}", 0, brief=True, **targets)
+
+
+def _victims(scope, sites, random):
+    everyone = [node for nodes in sites.values() for node in nodes]
+    site = random.choice(list(sites))
+    others = [node for node in everyone if node not in sites[site]]
+    match scope:
+        case "nodes":
+            return {"nodes": random.sample(random.choice([everyone, sites[site]]), random.choice([1, 2, 2]))}
+        case "site+2":
+            second = random.choice([nodes for name, nodes in sites.items() if name != site])
+            return {"nodes": sites[site] + random.sample(random.choice([others, second]), 2), "sites": [site]}
+        case "most":
+            return {"nodes": random.sample(everyone, len(everyone) * 2 // 3), "covered": False}
+        case "all":
+            return {"nodes": everyone, "covered": False}
+    raise ValueError(f"no such scope: {scope}")
+
+
+def _cuts(scope, sites, random):
+    """Each cut drops the traffic from its first site to its second."""
+    site, other, *rest = random.sample(list(sites), len(sites))
+    outward, inward = [(site, each) for each in [other, *rest]], [(each, site) for each in [other, *rest]]
+    return {
+        "pair": {"cuts": [outward[0], inward[0]], "sites": [site, other]},
+        "one-way": {"cuts": [outward[0]], "sites": [site, other]},
+        "site": {"cuts": outward + inward, "sites": [site]},
+        "site-mute": {"cuts": outward, "sites": [site]},
+        "site-deaf": {"cuts": inward, "sites": [site]},
+    }[scope]

@@ -1,0 +1,127 @@
+"""What one client can do."""
+
+import itertools
+import uuid
+
+import numpy as np
+import yaml
+
+from ..history import version_of
+from . import jobs
+from .data import UNITS, datasets
+
+EARLIER_FILE = b"an earlier result"
+
+
+class Shared:
+    """What the clients of one run know together."""
+
+    def __init__(self, commands, suffix):
+        self.commands, self.folder = commands, commands.history.folder
+        self.datasets = datasets(suffix)
+        self.numbers = itertools.count(1)
+        self.versions, self.submissions = [], []
+        self.ingest_seconds = 2.0
+        for name in ("inputs", "jobs", "results"):
+            (self.folder / name).mkdir()
+
+
+class Client:
+    """`route` is called for each command."""
+
+    def __init__(self, shared, name, random, route):
+        self.shared, self.name, self.random, self.route = shared, name, random, route
+
+    def create(self, dataset):
+        (like,) = self._files(dataset, [0])
+        options = ["--like", like, "--halo-km", dataset.halo_km]
+        return self._call("dataset create", dataset.name, *options, dataset=dataset.name, like=like)
+
+    def alter(self):
+        dataset = self.random.choice(self.shared.datasets)
+        km, minutes = dataset.halo_km + 15, dataset.halo_minutes + 3
+        if self._call("dataset alter", dataset.name, "--halo-km", km, "--halo-time", f"{minutes}m")["status"] == 0:
+            dataset.halo_km, dataset.halo_minutes = km, minutes
+
+    def ingest(self, dataset=None, units=None, **details):
+        dataset = dataset or self.random.choice(self.shared.datasets)
+        units = units or self.random.sample(UNITS, self.random.choice([1, 1, 2, 3]))
+        files = self._files(dataset, units)
+        if details.get("bad"):
+            last = self.shared.folder / files[-1]
+            last.write_bytes(last.read_bytes()[:-3000])
+        done = self._write("ingest", dataset, units, *files, files=files, **details)
+        if done["status"] == 0:
+            self.shared.ingest_seconds = min(5.0, done["ended"] - done["began"])
+        return done
+
+    def die_in_ingest(self):
+        """Near the end, since a client spends its first half in starting."""
+        self.ingest(kill_after=self.shared.ingest_seconds * self.random.uniform(0.6, 1.0))
+
+    def delete(self):
+        dataset = self.random.choice(self.shared.datasets)
+        units, what = dataset.deletion(self.random.choice(UNITS))
+        options = ["--time", *what["time"]] if "time" in what else ["--granule", what["granule"]]
+        self._write("delete", dataset, units, *options, what=what)
+
+    def run(self, job=None, snapshot=None, **details):
+        path = self._job_file(job)
+        pin = [] if snapshot is None else ["--snapshot", snapshot]
+        return self._fetch("run", path, *pin, job=path, snapshot=snapshot, **details)
+
+    def run_in_the_past(self):
+        self.run(snapshot=self.random.choice(self.shared.versions))
+
+    def submit(self):
+        path = self._job_file()
+        done = self._call("submit", path, job=path, snapshot=None)
+        if done["status"] == 0:
+            self.shared.submissions.append(done)
+
+    def result(self, submission=None):
+        """Of anyone's job, recent or old, fetched already or not."""
+        known = self.shared.submissions
+        if submission or known:
+            submission = submission or self.random.choice(known[-self.random.choice([1, 1, len(known)]) :])
+            self._fetch("result", submission["reply"]["job"], job=submission["job"], snapshot=version_of(submission))
+
+    def status(self):
+        return self._call("status")
+
+    def ask_wrongly(self):
+        match self.random.randrange(3):
+            case 0:
+                self.ingest(bad=True)
+            case 1:
+                self.run(snapshot=self.shared.versions[-1] + 10**6, bad=True)
+            case 2:
+                self._fetch("result", uuid.UUID(int=self.random.getrandbits(128), version=4), bad=True)
+
+    def _write(self, kind, dataset, units, *arguments, **details):
+        done = self._call(kind, dataset.name, *arguments, dataset=dataset.name, units=list(units), **details)
+        if done["status"] == 0:
+            self.shared.versions.append(version_of(done))
+        return done
+
+    def _fetch(self, kind, *arguments, **details):
+        output = f"results/{next(self.shared.numbers)}.nc"
+        existed = self.random.random() < 0.5
+        if existed:
+            (self.shared.folder / output).write_bytes(EARLIER_FILE)
+        before = EARLIER_FILE.decode() if existed else None
+        return self._call(kind, *arguments, "-o", output, output=output, output_before=before, **details)
+
+    def _call(self, kind, *arguments, **details):
+        return self.shared.commands.call(self.route(), kind, *arguments, client=self.name, **details)
+
+    def _files(self, dataset, units):
+        folder = self.shared.folder / "inputs" / str(next(self.shared.numbers))
+        paths = dataset.write(folder, units, np.random.default_rng(self.random.getrandbits(64)))
+        return [str(path.relative_to(self.shared.folder)) for path in paths]
+
+    def _job_file(self, job=None):
+        path = f"jobs/{next(self.shared.numbers)}.yaml"
+        text = yaml.safe_dump(job or jobs.draw(self.shared.datasets, self.random), sort_keys=False)
+        (self.shared.folder / path).write_text(text)
+        return path

@@ -1,0 +1,101 @@
+"""The concurrent clients of a run."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
+from random import Random
+
+from harness.cluster import concurrently
+
+from ..history import now
+from . import audit, jobs
+from .actions import Client, Shared
+from .commands import Commands
+from .data import UNITS
+
+# How long the federation may take to be fully replicated again, once all its nodes are back.
+RECOVERY_SECONDS = 180
+_IMPATIENT_SECONDS = 3
+
+# How often each client does what. Only one alters, since a halo may not be narrowed.
+_WRITER = {Client.ingest: 10, Client.delete: 1, Client.alter: 1}
+_READER = {Client.run: 10, Client.run_in_the_past: 1}
+_RESIDENT = {
+    Client.ingest: 5,
+    Client.delete: 1,
+    Client.run: 5,
+    Client.run_in_the_past: 1,
+    Client.submit: 2,
+    Client.result: 3,
+    Client.status: 1,
+}
+_IMPATIENT = {Client.die_in_ingest: 5, Client.ingest: 2, Client.delete: 1, Client.run: 4, Client.ask_wrongly: 2}
+
+
+class Workload:
+    """`suffix` ends the datasets' names."""
+
+    def __init__(self, federation, history, seed, suffix=""):
+        self.federation, self.history, self.seed = federation, history, seed
+        self.shared = Shared(Commands(federation, history), suffix)
+        self.stopping = threading.Event()
+        self._operator = self.client("operator", federation.any_node)
+
+    def client(self, name, route):
+        random = Random(f"{self.seed}-{name}")
+        return Client(self.shared, name, random, partial(route, random))
+
+    def load(self):
+        """Creates and fills the datasets. Returns whether that worked."""
+
+        def fill(dataset):
+            client = self.client(f"loader-{dataset.name}", self.federation.any_node)
+            return client.create(dataset)["status"] == 0 and client.ingest(dataset, UNITS)["status"] == 0
+
+        return self._operator.status()["status"] == 0 and all(concurrently(fill, self.shared.datasets))
+
+    @contextmanager
+    def running(self):
+        clients = self._clients()
+        with ThreadPoolExecutor(len(clients)) as pool:
+            futures = [pool.submit(self._keep_busy, *each) for each in clients]
+            try:
+                yield
+            finally:
+                self.stopping.set()
+        for future in futures:
+            future.result()
+
+    def await_full_replication(self):
+        """Records and returns whether all nodes are up and `fully_replicated` within the bound."""
+        event = self.history.begin({"event": "recovery"})
+        while True:
+            status = self._operator.status()
+            reply = status["reply"] if status["status"] == 0 else {}
+            recovered = bool(reply.get("fully_replicated")) and reply["nodes_down"] == 0
+            if recovered or now() > event["began"] + RECOVERY_SECONDS:
+                return self.history.end(event, recovered=recovered, status=status["id"])["recovered"]
+
+    def audit(self, every_node_is_up):
+        audit.read_back(self, self.federation.one_node if every_node_is_up else self.federation.any_node)
+
+    def ask_for_lost_data(self):
+        client = self.client("mourner", partial(self.federation.one_node, timeout=5))
+        client.run(jobs.census(self.shared.datasets[0]), without_replicas=True)
+
+    def _clients(self):
+        federation = self.federation
+        routes = {site: partial(federation.one_site, site) for site in federation.sites}
+        routes = routes or dict.fromkeys("abc", federation.any_node)
+        return [
+            (self.client("writer", federation.any_node), _WRITER),
+            (self.client("reader", federation.any_node), _READER),
+            (self.client("impatient", partial(federation.one_node, timeout=_IMPATIENT_SECONDS)), _IMPATIENT),
+            *((self.client(f"resident-{name}", route), _RESIDENT) for name, route in routes.items()),
+        ]
+
+    def _keep_busy(self, client, habits):
+        while not self.stopping.wait(client.random.uniform(0, 0.3)):
+            (action,) = client.random.choices(list(habits), list(habits.values()))
+            action(client)

@@ -1,0 +1,84 @@
+"""Runs one command as a user would, and records it."""
+
+import json
+import os
+import signal
+import subprocess
+from contextlib import suppress
+from dataclasses import dataclass
+
+from harness.cluster import REPOSITORY
+
+from ..history import PATIENT_SECONDS
+
+# A command that is still running this long after its timeout is killed, and recorded as hung.
+GRACE_SECONDS = 120
+
+
+@dataclass(frozen=True)
+class Route:
+    """How a client reaches the federation. `site` is set if all its nodes are at that one."""
+
+    urls: tuple[str, ...]
+    site: str | None = None
+    timeout: int = PATIENT_SECONDS
+
+
+@dataclass
+class Federation:
+    token: str
+    urls: list[str]
+    sites: dict[str, list[str]]
+
+    def any_node(self, random):
+        return Route(tuple(random.sample(self.urls, len(self.urls))))
+
+    def one_site(self, site, random):
+        return Route(tuple(random.sample(self.sites[site], len(self.sites[site]))), site)
+
+    def one_node(self, random, timeout=PATIENT_SECONDS):
+        url = random.choice(self.urls)
+        return Route((url,), next((site for site, urls in self.sites.items() if url in urls), None), timeout)
+
+
+class Commands:
+    def __init__(self, federation, history):
+        self.federation, self.history = federation, history
+
+    def call(self, route, kind, *arguments, **details):
+        """Returns the record. `kind` is the command's name, and paths are relative to the history's folder.
+
+        Details are recorded too. `bad` marks input that must be refused; `kill_after` kills the client.
+        """
+        arguments = [*kind.split(), *map(str, arguments), "--timeout", f"{route.timeout}s", "--json"]
+        sent = {"arguments": arguments, "urls": route.urls, "site": route.site, "timeout": route.timeout}
+        event = self.history.begin({"event": "command", "kind": kind, **sent, "bad": False, **details})
+        return self.history.end(event, **self._execute(route, arguments, details.get("kill_after")))
+
+    def _execute(self, route, arguments, kill_after):
+        process = subprocess.Popen(
+            [REPOSITORY / "trixel", *arguments],
+            env=os.environ | {"TRIXEL_URL": ",".join(route.urls), "TRIXEL_TOKEN": self.federation.token},
+            cwd=self.history.folder,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+            start_new_session=True,
+        )
+        try:
+            stdout, stderr = process.communicate(timeout=kill_after or route.timeout + GRACE_SECONDS)
+            status = process.returncode
+        except subprocess.TimeoutExpired:
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+            stdout, stderr = process.communicate()
+            status = "killed" if kill_after else "hung"
+        return {"status": status, "reply": _parsed(stdout), "stderr": stderr[-2000:]}
+
+
+def _parsed(stdout):
+    try:
+        return json.loads(stdout)
+    except ValueError:
+        return None

@@ -1,0 +1,79 @@
+"""Two global grids and a swath, small, with few units so that they are often replaced.
+
+Every write has random values of its own, so an answer shows which writes it saw.
+"""
+
+from dataclasses import dataclass
+from datetime import datetime, timedelta
+
+import numpy as np
+
+from harness.files import write_grid, write_swath
+
+# In hours since 2016. They straddle two edges of the default buckets, so that halos in time matter.
+HOURS = [edge + half / 2 for edge in (72, 168) for half in range(-6, 6)]
+UNITS = range(len(HOURS))
+
+
+def instant(hours):
+    return (datetime(2016, 1, 1) + timedelta(hours=hours)).isoformat()
+
+
+@dataclass
+class Dataset:
+    """The halo is the widest that has been acknowledged."""
+
+    name: str
+    halo_km: int
+    halo_minutes: int = 60
+
+
+@dataclass
+class Grid(Dataset):
+    degrees: int = 10
+    delay_hours: float = 0
+
+    def write(self, folder, units, random):
+        """Returns the paths of one or two files."""
+        lat, lon = (np.arange(-end + self.degrees / 2, end, self.degrees) for end in (90, 180))
+        paths = []
+        for part in np.array_split(sorted(units), random.integers(1, min(2, len(units)) + 1)):
+            times = [HOURS[unit] + self.delay_hours for unit in part]
+            values = _values(random, (len(part), len(lat), len(lon)))
+            paths.append(write_grid(folder / f"steps-{part[0]}.nc", lat, lon, times, values))
+        return paths
+
+    def deletion(self, first):
+        units = list(UNITS[first : first + 2])
+        return units, {"time": [instant(HOURS[units[0]]), instant(HOURS[units[-1]] + 0.5)]}
+
+
+@dataclass
+class Swath(Dataset):
+    def write(self, folder, units, random):
+        return [self._granule(folder, unit, random) for unit in units]
+
+    def deletion(self, first):
+        return [first], {"granule": f"granule-{first}.nc"}
+
+    def _granule(self, folder, unit, random):
+        """Round the equator and the antimeridian, where four root trixels meet. A replacement lies elsewhere."""
+        shape = (16, 8)
+        lat = random.uniform(-12, 12) + random.uniform(-12, 12, shape)
+        lon = random.uniform(155, 205) + random.uniform(-20, 20, shape)
+        lat[0, : random.integers(3)] = np.nan
+        times = HOURS[unit] + np.linspace(-0.2, 0.2, shape[0])
+        return write_swath(folder / f"granule-{unit}.nc", lat, lon, times, _values(random, shape))
+
+
+def _values(random, shape):
+    values = random.normal(size=shape) * 10.0 ** random.integers(-3, 4, shape)
+    return {"v": np.where(random.random(shape) < 0.05, np.nan, values)}
+
+
+def datasets(suffix):
+    return (
+        Grid(f"rain{suffix}", halo_km=1200),
+        Grid(f"cloud{suffix}", halo_km=0, degrees=12, delay_hours=0.25),
+        Swath(f"orbit{suffix}", halo_km=400),
+    )

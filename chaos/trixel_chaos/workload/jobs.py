@@ -1,0 +1,39 @@
+"""The jobs that clients draw from. Most need halos in space or in time."""
+
+TIME = ["2016-01-01", "2016-01-10"]
+_GROUPS = [{}, {"degrees": 30}, {"degrees": 10, "time": "day"}, {"time": "hour"}, {"trixel": 0, "time": "hour_of_day"}]
+_MANY_GROUPS = {"degrees": 1.5, "time": "day"}
+
+
+def census(dataset):
+    """Reads every cell, so any unit that is lost, stale, partial or doubled changes it."""
+    compute = {"n": f"count({dataset.name}.v)", "total": f"sum({dataset.name}.v)"}
+    return {"from": dataset.name, "time": TIME, "group": {"degrees": 90, "time": "hour"}, "compute": compute}
+
+
+def draw(datasets, random):
+    if random.random() < 0.15:
+        return census(random.choice(datasets))
+    driver, join = random.choice(_joins(*datasets))
+    job = {"from": driver.name, "join": {"other": join}, "time": TIME}
+    job["compute"] = {"n": "count(other.v)", "total": f"sum(other.v + {driver.name}.v)"}
+    if join.get("km", 0) > next(each.halo_km for each in datasets if each.name == join["dataset"]):
+        job["halo"] = "exchange"
+    if random.random() < 0.2:
+        job["compute"]["spread"] = random.choice(["std(other.v)", "quantile(other.v, 0.5)"])
+    group = _MANY_GROUPS if random.random() < 0.05 else random.choice(_GROUPS)
+    return job | ({"group": group} if group else {})
+
+
+def _joins(rain, cloud, orbit):
+    def to_the_edge_of(dataset, **join):
+        return {"dataset": dataset.name, "km": dataset.halo_km, "within": f"{dataset.halo_minutes}m", **join}
+
+    return [
+        (rain, {"dataset": cloud.name, "match": "cell", "within": "1h"}),
+        (orbit, {"dataset": rain.name, "match": "cell", "within": "45m", "direction": "backward"}),
+        (rain, to_the_edge_of(orbit, match="nearest")),
+        (orbit, to_the_edge_of(orbit, match="radius", reduce="sum")),
+        (cloud, to_the_edge_of(rain, match="radius", reduce="max")),
+        (orbit, to_the_edge_of(cloud, match="nearest", km=cloud.halo_km + 900)),
+    ]
