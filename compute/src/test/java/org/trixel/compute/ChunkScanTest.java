@@ -3,12 +3,15 @@ package org.trixel.compute;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 import org.trixel.job.Job;
 import org.trixel.job.group.Chunk;
@@ -34,8 +37,7 @@ class ChunkScanTest {
     private final Random random = new Random(1);
 
     /** One step of a square grid north-east of 10 N, 10 E. */
-    private static Archive square(
-            String name, int side, int microdegrees, java.util.function.IntToDoubleFunction value) {
+    private static Archive square(String name, int side, int microdegrees, IntToDoubleFunction value) {
         int[] axis =
                 IntStream.range(0, side).map(i -> 10_000_000 + i * microdegrees).toArray();
         double[] values = IntStream.range(0, side * side).mapToDouble(value).toArray();
@@ -127,7 +129,7 @@ class ChunkScanTest {
 
     private static TileInput unreadable(TileInput tile) {
         List<Patch> patches = tile.driving().stream()
-                .map(patch -> com.google.common.reflect.Reflection.newProxy(GridPatch.class, (_, method, arguments) -> {
+                .map(patch -> Reflection.newProxy(GridPatch.class, (_, method, arguments) -> {
                     assertThat(method.getName()).isNotEqualTo("layer");
                     return method.invoke(patch, arguments);
                 }))
@@ -167,9 +169,7 @@ class ChunkScanTest {
         Setting setting = setting(TIME + "compute: {median: 'quantile(d.a, 0.5)'}");
         Partial near = setting.scan(new byte[0], true);
         Partial far = setting.scan(new byte[0], false);
-        assertThat(near.rawBytes())
-                .isGreaterThan(10_000 * 6)
-                .isCloseTo(near.bytes().length, org.assertj.core.data.Offset.offset(10));
+        assertThat(near.rawBytes()).isGreaterThan(10_000 * 6).isCloseTo(near.bytes().length, Offset.offset(10));
         assertThat(far.rawBytes()).isZero();
         assertThat(far.bytes().length).as("bytes for 10,000 values").isLessThan(2000);
         assertThat(passes(setting, true)).isEqualTo(1);

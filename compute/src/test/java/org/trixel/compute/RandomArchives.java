@@ -143,7 +143,7 @@ final class RandomArchives {
     }
 
     private DoubleSupplier values() {
-        return switch (random.nextInt(7)) {
+        return switch (random.nextInt(8)) {
             case 0, 1 -> () -> random.nextInt(8) > 0 ? 0 : (float) Math.exp(3 * random.nextGaussian());
             case 2 -> () -> random.nextInt(-1, 3);
             case 3 -> () -> (float) (280 + 10 * random.nextGaussian());
@@ -152,6 +152,7 @@ final class RandomArchives {
                 () -> random.nextInt(4) == 0
                         ? -0.0
                         : (float) Math.scalb(random.nextGaussian(), random.nextInt(-60, 60));
+            case 6 -> () -> (float) (Math.max(0, random.nextInt(-300, 300)) / 100.0);
             default ->
                 () -> random.nextInt(50) > 0
                         ? random.nextGaussian()

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -34,7 +35,7 @@ class RandomJobsTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void anyTilingAndOrderGivesTheNaiveAnswer(int seed) {
-        Random random = new Random(new java.util.SplittableRandom(seed).nextLong());
+        Random random = new Random(new SplittableRandom(seed).nextLong());
         Map<String, Archive> archives = archives(random);
         Tiling tiling = new Tiling(random.nextInt(4), List.of(5, 24, 96).get(random.nextInt(3)) * Calendar.HOUR_MILLIS);
         Store store = new Store(archives, tiling, random);

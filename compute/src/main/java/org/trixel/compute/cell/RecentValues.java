@@ -3,16 +3,17 @@ package org.trixel.compute.cell;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToLongBiFunction;
 
 /** Keeps the most recently used values, up to a total weight. For one thread, so it needs none of a shared cache's locks. */
 public final class RecentValues<K, V> {
     private final LinkedHashMap<K, V> values = new LinkedHashMap<>(16, 0.75f, true);
     private final long limit;
-    private final java.util.function.ToLongBiFunction<K, V> weigher;
+    private final ToLongBiFunction<K, V> weigher;
     private long weight;
 
     /** An entry's weight must not change. */
-    public RecentValues(long limit, java.util.function.ToLongBiFunction<K, V> weigher) {
+    public RecentValues(long limit, ToLongBiFunction<K, V> weigher) {
         this.limit = limit;
         this.weigher = weigher;
     }

@@ -51,6 +51,31 @@ public final class ExactSums {
         }
     }
 
+    /** As {@link #add} for each of a range of values, in registers. Skips NaN, and returns how many it added. */
+    public int addAll(int index, double[] values, int from, int to) {
+        double high = parts[2 * index];
+        double low = parts[2 * index + 1];
+        int count = to - from;
+        for (int i = from; i < to; i++) {
+            double value = values[i];
+            double newHigh = high + value;
+            double error = errorOfSum(high, value, newHigh);
+
+            double newLow = low + error;
+            if (errorOfSum(low, error, newLow) == 0) {
+                high = newHigh;
+                low = newLow;
+            } else if (Double.isNaN(value)) {
+                count--;
+            } else {
+                addWide(index, value, 1);
+            }
+        }
+        parts[2 * index] = high;
+        parts[2 * index + 1] = low;
+        return count;
+    }
+
     /** Adds the product as if it were never rounded, even if it is too large or too small for a float64. */
     public void addProduct(int index, double left, double right) {
         double product = left * right;
@@ -66,7 +91,7 @@ public final class ExactSums {
     }
 
     /** Knuth's two-sum: what {@code sum = a + b} lost by rounding. */
-    static double errorOfSum(double a, double b, double sum) {
+    private static double errorOfSum(double a, double b, double sum) {
         double fromB = sum - a;
         return (a - (sum - fromB)) + (b - fromB);
     }
@@ -134,7 +159,7 @@ public final class ExactSums {
         return spread.roundDividedBy(BigInteger.valueOf(count).pow(2));
     }
 
-    Dyadic value(int index) {
+    private Dyadic value(int index) {
         Dyadic narrow = Dyadic.of(parts[2 * index]).plus(Dyadic.of(parts[2 * index + 1]));
         return isWide(index) ? narrow.plus(wide[index].value()) : narrow;
     }

@@ -2,6 +2,7 @@ package org.trixel.compute.grid;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,7 @@ final class GridLayout {
     private final RowMap[] rowMaps;
 
     private final Map<Expression, long[]> positionalTruths = new IdentityHashMap<>(2);
-    private final Map<Runs.Grain, Runs> runs = new java.util.EnumMap<>(Runs.Grain.class);
+    private final Map<Runs.Grain, Runs> runs = new EnumMap<>(Runs.Grain.class);
 
     GridLayout(Job job, Chunk chunk, Footprint footprint, PositionalValues.Programs programs) {
         RectilinearGrid grid = (RectilinearGrid) job.driver().schema().geometry();

@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import org.trixel.compute.exact.SlotRuns;
 import org.trixel.compute.state.GroupState;
+import org.trixel.compute.state.SlotRuns;
 import org.trixel.compute.wire.WireWriter;
 
 /** A scan's side of one quantile in one pass: for each group, a histogram of its values in the group's window. */

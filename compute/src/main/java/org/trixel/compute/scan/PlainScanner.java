@@ -1,5 +1,6 @@
 package org.trixel.compute.scan;
 
+import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -63,7 +64,7 @@ public final class PlainScanner implements TileScanner {
 
     @Override
     public void scan(TileInput tile) {
-        Supplier<List<Matcher>> matchers = com.google.common.base.Suppliers.memoize(() ->
+        Supplier<List<Matcher>> matchers = Suppliers.memoize(() ->
                 job.joins().stream().map(join -> Matchers.of(job, join, tile)).toList());
         for (Patch patch : scope.patchesOf(tile)) {
             Scope.checkInterrupt();

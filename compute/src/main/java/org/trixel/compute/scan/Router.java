@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.trixel.compute.eval.Program;
-import org.trixel.compute.exact.SlotRuns;
 import org.trixel.compute.state.GroupState;
+import org.trixel.compute.state.SlotRuns;
 import org.trixel.storage.piece.Patch;
 
 /** Takes the values of a patch's cells to the states of their groups. A group gets a slot only when a cell reaches it. */

@@ -1,6 +1,5 @@
 package org.trixel.compute.state;
 
-import org.trixel.compute.exact.SlotRuns;
 import org.trixel.compute.wire.WireWriter;
 
 /**

@@ -2,7 +2,6 @@ package org.trixel.compute.state;
 
 import java.util.function.IntConsumer;
 import org.trixel.compute.TooManyGroups;
-import org.trixel.compute.exact.SlotRuns;
 import org.trixel.job.group.Chunk;
 
 /**

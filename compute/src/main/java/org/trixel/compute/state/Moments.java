@@ -3,7 +3,6 @@ package org.trixel.compute.state;
 import java.util.Arrays;
 import java.util.Set;
 import org.trixel.compute.exact.ExactSums;
-import org.trixel.compute.exact.SlotRuns;
 import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
 
@@ -16,7 +15,6 @@ public final class Moments implements GroupState {
         MAX
     }
 
-    private final Workspace workspace;
     private final boolean hasSum;
     private final boolean hasSquares;
     private final boolean hasMin;
@@ -28,8 +26,7 @@ public final class Moments implements GroupState {
     private double[] minima;
     private double[] maxima;
 
-    Moments(Set<Part> parts, Workspace workspace) {
-        this.workspace = workspace;
+    Moments(Set<Part> parts) {
         hasSum = parts.contains(Part.SUM);
         hasSquares = parts.contains(Part.SQUARES);
         hasMin = parts.contains(Part.MIN);
@@ -75,31 +72,31 @@ public final class Moments implements GroupState {
 
     @Override
     public void add(SlotRuns runs, double[] values) {
-        // Summing finds any NaN at no cost, so most batches are never searched for one.
-        if (hasSum && workspace.adder.tryAdd(sums, runs, values)) {
-            addAllButSums(runs, values);
-            return;
-        }
-        workspace.dropMissing(runs, values);
-        if (hasSum) {
-            workspace.adder.add(sums, workspace.presentRuns, workspace.presentValues);
-        }
-        addAllButSums(workspace.presentRuns, workspace.presentValues);
-    }
-
-    private void addAllButSums(SlotRuns runs, double[] values) {
-        for (int run = 0, start = 0; run < runs.count(); start = runs.end(run++)) {
-            int slot = runs.slot(run);
-            if (slot != SlotRuns.NO_SLOT) {
-                counts[slot] += runs.end(run) - start;
-                for (int i = start; (hasMin || hasMax) && i < runs.end(run); i++) {
-                    addExtremes(slot, values[i], values[i]);
-                }
+        for (int run = 0; run < runs.count(); run++) {
+            if (runs.slot(run) != SlotRuns.NO_SLOT) {
+                add(runs.slot(run), values, runs.start(run), runs.end(run));
             }
         }
-        if (hasSquares) {
-            workspace.adder.addSquares(squares, runs, values);
+    }
+
+    private void add(int slot, double[] values, int from, int to) {
+        counts[slot] += hasSum ? sums.addAll(slot, values, from, to) : countPresent(values, from, to);
+        for (int i = from; hasSquares && i < to; i++) {
+            if (!Double.isNaN(values[i])) {
+                squares.addProduct(slot, values[i], values[i]);
+            }
         }
+        for (int i = from; (hasMin || hasMax) && i < to; i++) {
+            addExtremes(slot, values[i], values[i]);
+        }
+    }
+
+    private static int countPresent(double[] values, int from, int to) {
+        int count = 0;
+        for (int i = from; i < to; i++) {
+            count += Double.isNaN(values[i]) ? 0 : 1;
+        }
+        return count;
     }
 
     @Override
@@ -125,6 +122,7 @@ public final class Moments implements GroupState {
         }
     }
 
+    /** NaN changes neither. */
     private void addExtremes(int slot, double least, double greatest) {
         if (hasMin && least < minima[slot]) {
             minima[slot] = least;

@@ -56,8 +56,8 @@ public final class StatePlan {
     /** Empty states, in the order in which a partial holds them. */
     public Map<Expression, Moments> newMoments() {
         Map<Expression, Moments> moments = new LinkedHashMap<>();
-        Workspace workspace = new Workspace();
-        parts.forEach((argument, needed) -> moments.put(argument, new Moments(needed, workspace)));
+
+        parts.forEach((argument, needed) -> moments.put(argument, new Moments(needed)));
         return moments;
     }
 

@@ -36,7 +36,12 @@ class ExactSumsTest {
             for (int i = 0; i < count; i++) {
                 double value = kind.applyAsDouble(random);
                 int part = random.nextInt(4);
-                sums.add(part, value);
+                if (random.nextBoolean()) {
+                    sums.add(part, value);
+                } else {
+                    assertThat(sums.addAll(part, new double[] {1, Double.NaN, value, 1}, 1, 3))
+                            .isEqualTo(1);
+                }
                 squares.addProduct(part, value, value);
                 sum = sum.add(new BigDecimal(value));
                 sumOfSquares = sumOfSquares.add(new BigDecimal(value).pow(2));

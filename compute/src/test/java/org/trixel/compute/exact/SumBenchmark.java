@@ -33,18 +33,14 @@ public final class SumBenchmark {
     }
 
     private static Map<String, Consumer<double[]>> ways() {
-        SlotRuns runs = new SlotRuns(LENGTH);
         int[] slots = new int[LENGTH];
         Arrays.setAll(slots, i -> i / 10 % SUMS);
-        for (int end = 10; end <= LENGTH; end += 10) {
-            runs.add(slots[end - 1], end);
-        }
         double[] plain = new double[SUMS];
         WideSum[] wide = new WideSum[SUMS];
         Arrays.setAll(wide, _ -> new WideSum());
         BigDecimal[] decimals = new BigDecimal[SUMS];
         Arrays.fill(decimals, BigDecimal.ZERO);
-        RunAdder adder = new RunAdder(LENGTH);
+
         Map<String, Consumer<double[]>> ways = new LinkedHashMap<>();
         ways.put("inexact doubles", values -> {
             for (int i = 0; i < LENGTH; i++) plain[slots[i]] += values[i];
@@ -59,7 +55,10 @@ public final class SumBenchmark {
             ExactSums sums = new ExactSums(SUMS);
             for (int i = 0; i < LENGTH; i++) sums.add(slots[i], values[i]);
         });
-        ways.put("running totals", values -> adder.add(new ExactSums(SUMS), runs, values));
+        ways.put("run by run", values -> {
+            ExactSums sums = new ExactSums(SUMS);
+            for (int i = 0; i < LENGTH; i += 10) sums.addAll(slots[i], values, i, i + 10);
+        });
         return ways;
     }
 

@@ -1,6 +1,6 @@
-package org.trixel.compute.exact;
+package org.trixel.compute.state;
 
-/** Says which sum each of some values belongs to, as runs of neighbouring values. Reused from batch to batch. */
+/** Says which group's slot each of some values belongs to, as runs of neighbouring values. Reused from batch to batch. */
 public final class SlotRuns {
     /** The values of a run with this slot belong nowhere. */
     public static final int NO_SLOT = -1;
@@ -38,10 +38,5 @@ public final class SlotRuns {
 
     public int end(int run) {
         return ends[run];
-    }
-
-    /** Of all runs together. */
-    public int length() {
-        return start(count);
     }
 }

@@ -1,0 +1,2 @@
+/** Evaluates expressions for many cells or groups at a time. */
+package org.trixel.compute.eval;

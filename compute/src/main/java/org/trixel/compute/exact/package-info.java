@@ -1,0 +1,2 @@
+/** Sums that never round, and so are the same in any order. */
+package org.trixel.compute.exact;

@@ -1,0 +1,2 @@
+/** What every scan needs, and the plain scan that serves any job. */
+package org.trixel.compute.scan;
