@@ -39,6 +39,7 @@ class RefusalTest {
             refused-two-grids.nc     | --variables
             refused-filter.h5        | HDF5 filter 6
             refused-index-gap.h5     | h5repack
+            refused-new-type.h5      | libver
             refused-square.h5        | do not tell them apart
             refused-ccsds.grib2      | template 5.42
             refused-edition1.grib    | edition=2

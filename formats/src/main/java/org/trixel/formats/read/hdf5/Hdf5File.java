@@ -1,11 +1,13 @@
 package org.trixel.formats.read.hdf5;
 
+import com.google.common.base.Throwables;
 import io.jhdf.HdfFile;
 import io.jhdf.api.Attribute;
 import io.jhdf.api.Dataset;
 import io.jhdf.api.Group;
 import io.jhdf.api.Node;
 import io.jhdf.dataset.DatasetReader;
+import io.jhdf.exceptions.HdfException;
 import io.jhdf.nio.FileChannelFromSeekableByteChannel;
 import io.jhdf.object.datatype.EnumDataType;
 import io.jhdf.object.datatype.FixedPoint;
@@ -28,6 +30,7 @@ import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.Attributes;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.FileBytes;
+import org.trixel.formats.read.array.Unreadable;
 
 /** HDF5, and NetCDF-4, which is HDF5 with named dimensions. jHDF reads the structure. Links are not followed. */
 public final class Hdf5File {
@@ -48,6 +51,18 @@ public final class Hdf5File {
     }
 
     public static ArrayFile open(FileBytes bytes) {
+        try {
+            return read(bytes);
+        } catch (HdfException e) {
+            if (String.valueOf(Throwables.getRootCause(e).getMessage()).contains("datatype version '5'")) {
+                throw new Unreadable(
+                        "it has types in the format of HDF5 2.0, or is damaged. Write it without libver='latest'");
+            }
+            throw e;
+        }
+    }
+
+    private static ArrayFile read(FileBytes bytes) {
         var file = new HdfFile(new FileChannelFromSeekableByteChannel(new StructureChannel(bytes)));
         bytes.require(0, file.getHdfBackingStorage().getSuperblock().getEndOfFileAddress());
         var datasets = new LinkedHashMap<Dataset, Attributes>();

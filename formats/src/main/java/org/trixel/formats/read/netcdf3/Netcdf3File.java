@@ -30,7 +30,7 @@ import ucar.unidata.io.RandomAccessFile;
 
 /**
  * Classic and 64-bit-offset NetCDF. netCDF-Java reads the header and says where each variable lies. The numbers are
- * read in bulk from there, since the library converts them one at a time, and pads a truncated file with zeros.
+ * read in bulk from there, by the same code as for other formats; the library would pad a truncated file with zeros.
  */
 public final class Netcdf3File {
     private final Locator locator = new Locator();
