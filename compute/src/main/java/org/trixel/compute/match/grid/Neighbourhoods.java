@@ -2,6 +2,7 @@ package org.trixel.compute.match.grid;
 
 import java.util.Arrays;
 import java.util.List;
+import org.trixel.compute.match.search.CellGroup;
 import org.trixel.compute.match.search.KeyIndex;
 import org.trixel.compute.match.search.Memo;
 import org.trixel.compute.match.search.NearestSearch;
@@ -25,7 +26,7 @@ final class Neighbourhoods {
 
     private final Join join;
     private final Memo<Stack, PointTree> trees = new Memo<>(32, PointTree::bytes);
-    private final Memo<Stack, PointBuckets> buckets = new Memo<>(64, PointBuckets::bytes);
+    private final Memo<CellGroup, PointBuckets> buckets = new Memo<>(64, PointBuckets::bytes);
     private final Memo<Stack, KeyIndex> keyIndexes = new Memo<>(16, KeyIndex::bytes);
 
     Neighbourhoods(Join join) {
@@ -52,13 +53,12 @@ final class Neighbourhoods {
         NearestSearch search = new NearestSearch(queries, new long[queries.count()], SAME_TIME, millimetres);
         long[] nearest = new long[queries.count()];
         Arrays.fill(nearest, NO_SITE);
-        for (Stack stack : near) {
-            if (search.searchIn(buckets.get(stack, _ -> new PointBuckets(stack.positions(), 0)))) {
-                long[] sites = stack.sites();
-                for (int query = 0; query < nearest.length; query++) {
-                    if (search.groupOf(query) == stack.positions()) {
-                        nearest[query] = sites[search.cellOf(query)];
-                    }
+        search.searchIn(near.stream().map(Stack::positions).toList(), positions -> buckets.get(positions, _ -> new PointBuckets(positions, 0)));
+        for (int group : search.winningGroups()) {
+            long[] sites = near.get(group).sites();
+            for (int query = 0; query < nearest.length; query++) {
+                if (search.groupOf(query) == group) {
+                    nearest[query] = sites[search.cellOf(query)];
                 }
             }
         }

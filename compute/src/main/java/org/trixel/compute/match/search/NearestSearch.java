@@ -2,13 +2,14 @@ package org.trixel.compute.match.search;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 import org.trixel.job.join.Eligibility;
 import org.trixel.mesh.Distance;
 
 /**
- * Finds the nearest eligible cell for each of some queries, in any number of groups, one group after another. Chords
+ * Finds the nearest eligible cell for each of some queries, in any number of groups. Chords
  * decide wherever they differ by more than a millimetre; the rest is left to exact distances and the rule for ties.
  */
 public final class NearestSearch extends Search {
@@ -27,8 +28,8 @@ public final class NearestSearch extends Search {
     /** For each query, its partner's group as an index into {@link #searched}, or -1. */
     private final int[] groups;
 
-    private final List<CellGroup> searched = new ArrayList<>();
-    private boolean isAnyBetter;
+    private List<CellGroup> searched = List.of();
+    private int group;
 
     public NearestSearch(Queries queries, long[] times, Eligibility.Within within, long radiusMillimetres) {
         super(queries, times, within, radiusMillimetres);
@@ -39,27 +40,44 @@ public final class NearestSearch extends Search {
         Arrays.fill(groups, -1);
     }
 
-    /** Returns whether the group has a better partner for any query. */
-    public boolean searchIn(PointBuckets buckets) {
-        searched.add(buckets.points().cells());
-        isAnyBetter = false;
+    /**
+     * To be called once. Every group is first searched just around each query: most queries find a partner that way,
+     * and then need not look far into the groups that merely lie within the radius.
+     */
+    public void searchIn(List<CellGroup> candidates, Function<CellGroup, PointBuckets> bucketsOf) {
+        searched = candidates;
+        List<BitSet> unsettled = new ArrayList<>();
+        for (group = 0; group < searched.size(); group++) {
+            unsettled.add(searchNearby(bucketsOf.apply(searched.get(group))));
+        }
+        for (group = 0; group < searched.size(); group++) {
+            if (!unsettled.get(group).isEmpty()) {
+                PointBuckets buckets = bucketsOf.apply(searched.get(group));
+                unsettled.get(group).stream().forEach(next -> searchFurther(buckets, next));
+            }
+        }
         for (int next = 0; next < chords.length; next++) {
-            // A row on a pole is one query, and a costly one: every cell of the next row ties.
             if (repeatsPrevious(next)) {
                 groups[next] = groups[next - 1];
                 cells[next] = cells[next - 1];
-            } else if (buckets.leastChord(vectors, next) <= chords[next] + Points.CHORD_DOUBT) {
-                begin(next);
-                setLimit(chords[next]);
-                improve(buckets);
             }
         }
-        return isAnyBetter;
     }
 
-    /** The group of a query's partner, or null while it has none. */
-    public @Nullable CellGroup groupOf(int query) {
-        return groups[query] < 0 ? null : searched.get(groups[query]);
+    /** The groups that hold a partner, as indexes into those searched. */
+    public int[] winningGroups() {
+        BitSet winners = new BitSet();
+        for (int winner : groups) {
+            if (winner >= 0) {
+                winners.set(winner);
+            }
+        }
+        return winners.stream().toArray();
+    }
+
+    /** The group of a query's partner, as an index into those searched, or -1. */
+    public int groupOf(int query) {
+        return groups[query];
     }
 
     /** The number of a query's partner in its group. */
@@ -67,17 +85,47 @@ public final class NearestSearch extends Search {
         return cells[query];
     }
 
-    /** Widens a square until it holds every cell that could beat the best so far. */
-    private void improve(PointBuckets buckets) {
+    /** Returns the queries for which the group may have a better partner further out. */
+    private BitSet searchNearby(PointBuckets buckets) {
+        BitSet unsettled = new BitSet();
         double halfSide = FIRST_HALF_SIDE * buckets.side();
-        while (scanSquare(buckets, halfSide)) {
-            double needed = chords[query] + Points.CHORD_DOUBT;
-            if (needed <= halfSide) {
+        for (int next = 0; next < chords.length; next++) {
+            double gap = buckets.leastChord(vectors, next);
+            // A row on a pole is one query, and a costly one: every cell of the next row ties.
+            if (gap <= needed(next) && !repeatsPrevious(next)) {
+                resume(next);
+                if (gap > halfSide || !scanSquare(buckets, halfSide) || needed(next) > halfSide) {
+                    unsettled.set(next);
+                }
+            }
+        }
+        return unsettled;
+    }
+
+    /** Widens a square until it holds every cell that could beat the best so far. */
+    private void searchFurther(PointBuckets buckets, int next) {
+        if (buckets.leastChord(vectors, next) > needed(next)) {
+            return;
+        }
+        resume(next);
+        double halfSide = FIRST_HALF_SIDE * buckets.side();
+        do {
+            halfSide = Math.min(2 * halfSide, needed(next));
+            if (!scanSquare(buckets, halfSide)) {
+                visit(buckets.tree(), PointTree.ROOT);
                 return;
             }
-            halfSide = Math.min(2 * halfSide, needed);
-        }
-        visit(buckets.tree(), PointTree.ROOT);
+        } while (needed(next) > halfSide);
+    }
+
+    private void resume(int next) {
+        begin(next);
+        setLimit(chords[next]);
+    }
+
+    /** How far off a cell may be that beats a query's best so far. */
+    private double needed(int next) {
+        return chords[next] + Points.CHORD_DOUBT;
     }
 
     /** Returns false if the square is too large. Unless the nearest two cells almost tie, one of them is considered. */
@@ -164,24 +212,22 @@ public final class NearestSearch extends Search {
         if (chordSquared <= surelyFarther
                 && isEligible(points.time(place))
                 && (chordSquared < surelyNearer || winsExactly(points, place))) {
-            groups[query] = searched.size() - 1;
+            groups[query] = group;
             cells[query] = points.order()[place];
             chords[query] = Math.sqrt(chordSquared);
             setLimit(chords[query]);
-            isAnyBetter = true;
         }
     }
 
     private boolean winsExactly(Points points, int place) {
-        CellGroup group = groupOf(query);
-        if (group == points.cells() && cells[query] == points.order()[place]) {
+        if (groups[query] == group && cells[query] == points.order()[place]) {
             return false;
         }
         Candidate candidate = points.candidate(place);
-        if (group == null) {
+        if (groups[query] < 0) {
             return millimetresTo(candidate) <= radiusMillimetres;
         }
-        Candidate best = group.candidate(cells[query]);
+        Candidate best = searched.get(groups[query]).candidate(cells[query]);
         int order = Long.compare(millimetresTo(candidate), millimetresTo(best));
         if (order == 0) {
             order = Long.compare(Math.abs(candidate.time() - time), Math.abs(best.time() - time));

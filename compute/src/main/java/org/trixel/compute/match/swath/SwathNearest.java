@@ -1,6 +1,5 @@
 package org.trixel.compute.match.swath;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.trixel.compute.match.Matcher;
@@ -48,32 +47,23 @@ public final class SwathNearest implements Matcher {
 
     private int gather(Queries queries, long[] times, List<CellGroup> near, double[][] values) {
         NearestSearch search = new NearestSearch(queries, times, within, millimetres);
-        List<CellGroup> winners = new ArrayList<>();
-        for (CellGroup shard : near) {
-            if (search.searchIn(indexes.get(shard, _ -> new PointBuckets(shard, shards.windowMillis())))) {
-                winners.add(shard);
-            }
-        }
+        search.searchIn(near, shard -> indexes.get(shard, _ -> new PointBuckets(shard, shards.windowMillis())));
         int unmatched = times.length;
-        for (CellGroup shard : winners) {
-            unmatched -= copyValues(shard, search, times.length, values);
+        for (int group : search.winningGroups()) {
+            double[][] source = decoded.get(near.get(group), this::decode);
+            for (int query = 0; query < times.length; query++) {
+                if (search.groupOf(query) == group) {
+                    unmatched--;
+                    for (int layer = 0; layer < layers.length; layer++) {
+                        values[layer][query] = source[layer][search.cellOf(query)];
+                    }
+                }
+            }
         }
         return unmatched;
     }
 
-    /** Returns how many queries have their partner in the shard. */
-    private int copyValues(CellGroup shard, NearestSearch search, int count, double[][] values) {
-        double[][] source = decoded.get(
-                shard, _ -> Arrays.stream(layers).mapToObj(shard::values).toArray(double[][]::new));
-        int matched = 0;
-        for (int query = 0; query < count; query++) {
-            if (search.groupOf(query) == shard) {
-                matched++;
-                for (int layer = 0; layer < layers.length; layer++) {
-                    values[layer][query] = source[layer][search.cellOf(query)];
-                }
-            }
-        }
-        return matched;
+    private double[][] decode(CellGroup shard) {
+        return Arrays.stream(layers).mapToObj(shard::values).toArray(double[][]::new);
     }
 }
