@@ -35,6 +35,8 @@ final class Setup {
 
         // Asking for a small cluster is how its nodes are told that they may start.
         boolean allowSmall = !CopyRule.of(federation).isFullSize();
+        double linkMbit = spec.wan().megabitsPerSecond();
+        double repairMbit = linkMbit > 0 ? linkMbit / 2 : NodeConfig.DEFAULT_REPAIR_MBIT;
         List<LocalNode> nodes = new ArrayList<>();
         for (Member member : federation.members()) {
             String name = member.name();
@@ -49,6 +51,7 @@ final class Setup {
                             credentials,
                             token.sha256(),
                             spec.limits(),
+                            repairMbit,
                             allowSmall)
                     .write(folder.config(name));
             String url = "https://" + Routes.LOOPBACK + ":" + member.port();

@@ -5,8 +5,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.trixel.job.expression.FormulaReader;
 import org.trixel.job.expression.Formulas;
 import org.trixel.job.expression.Scope;
@@ -53,9 +55,20 @@ final class Binder {
                         .refusal("the result has a dimension of that name. Rename the entry.");
             }
         }
-        boolean exchangesHalos =
-                spec.get("halo").optional().map(halo -> halo.oneOf("exchange")).isPresent();
-        return new Job(spec.text(), driver, joins, exchangesHalos, formulas, grouping);
+        return new Job(spec.text(), driver, joins, exchangingAliases(), formulas, grouping);
+    }
+
+    /** {@code halo: exchange} may stand in one join, or at the top for all. */
+    private Set<String> exchangingAliases() {
+        boolean all = saysExchange(spec.get("halo"));
+        return spec.get("join").members().entrySet().stream()
+                .filter(join -> saysExchange(join.getValue().get("halo")) || all)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean saysExchange(Field halo) {
+        return halo.optional().map(field -> field.oneOf("exchange")).isPresent();
     }
 
     /** The driver first, then the joins in order. */

@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.trixel.job.expression.Aggregate;
@@ -33,15 +34,21 @@ public final class Job {
     private final String text;
     private final Dataset driver;
     private final List<Join> joins;
-    private final boolean exchangesHalos;
+    private final Set<String> exchangingAliases;
     private final Formulas formulas;
     private final Grouping grouping;
 
-    Job(String text, Dataset driver, List<Join> joins, boolean exchangesHalos, Formulas formulas, Grouping grouping) {
+    Job(
+            String text,
+            Dataset driver,
+            List<Join> joins,
+            Set<String> exchangingAliases,
+            Formulas formulas,
+            Grouping grouping) {
         this.text = text;
         this.driver = driver;
         this.joins = List.copyOf(joins);
-        this.exchangesHalos = exchangesHalos;
+        this.exchangingAliases = exchangingAliases;
         this.formulas = formulas;
         this.grouping = grouping;
     }
@@ -60,7 +67,7 @@ public final class Job {
     public void checkHalos() {
         for (Join join : joins) {
             Halo declared = join.dataset().halo();
-            if (!exchangesHalos && !declared.covers(join.reach())) {
+            if (!exchangingAliases.contains(join.alias()) && !declared.covers(join.reach())) {
                 Halo needed = declared.union(join.reach());
                 throw new TrixelException(
                         ErrorCode.HALO_TOO_NARROW,
@@ -97,10 +104,6 @@ public final class Job {
 
     public List<Join> joins() {
         return joins;
-    }
-
-    public boolean exchangesHalos() {
-        return exchangesHalos;
     }
 
     public Optional<Expression> where() {

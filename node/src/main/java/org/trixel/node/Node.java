@@ -18,6 +18,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.node.job.KeptChunks;
 import org.trixel.node.net.GrpcNetwork;
 import org.trixel.node.net.GrpcServer;
+import org.trixel.node.net.LinkBudget;
 import org.trixel.node.net.Routes;
 import org.trixel.protocol.rpc.Waits;
 import org.trixel.storage.disk.DiskPieceStore;
@@ -64,8 +65,12 @@ public final class Node implements AutoCloseable {
         Member self = config.self();
         Path dir = Files.createDirectories(config.dir());
         Routes routes = new Routes();
+        LinkBudget budget = new LinkBudget(config.repairMbit()
+                * 1e6
+                / Byte.SIZE
+                / federation.membersAt(self.site()).size());
         PieceStore store = own(DiskPieceStore.open(dir.resolve("pieces")));
-        GrpcNetwork network = own(new GrpcNetwork(federation, self, config.credentials(), routes));
+        GrpcNetwork network = own(new GrpcNetwork(federation, self, config.credentials(), routes, budget));
         Catalog catalog = own(RatisCatalog.start(
                 federation,
                 self,

@@ -26,6 +26,7 @@ import org.trixel.protocol.security.Token;
  * @param dir where it keeps its data, and nothing else
  * @param listen the address that it binds
  * @param tokenSha256 see {@link Token#sha256}
+ * @param repairMbit what its whole site may send to one other site for repairs, in Mbit/s
  * @param allowSmall whether it may start in a federation that cannot survive the loss of a site and two more nodes
  */
 public record NodeConfig(
@@ -36,7 +37,10 @@ public record NodeConfig(
         Credentials credentials,
         String tokenSha256,
         Limits limits,
+        double repairMbit,
         boolean allowSmall) {
+
+    public static final double DEFAULT_REPAIR_MBIT = 400;
 
     private static final ObjectMapper YAML = YAMLMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -56,6 +60,7 @@ public record NodeConfig(
             @Nullable String bucket,
             @Nullable Long maxResultBytes,
             @Nullable Long maxCrossSiteBytes,
+            @Nullable Double repairMbit,
             boolean allowSmall,
             List<Member> nodes) {}
 
@@ -75,6 +80,9 @@ public record NodeConfig(
         }
         if (members.stream().map(Member::name).distinct().count() < members.size()) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Two of 'nodes' have the same name. Give each its own.");
+        }
+        if (!(repairMbit > 0)) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "'repair_mbit' must be above 0, not %s.", repairMbit);
         }
         federation.member(name);
     }
@@ -104,6 +112,7 @@ public record NodeConfig(
                 new Limits(
                         Objects.requireNonNullElse(file.maxResultBytes(), Limits.DEFAULT.resultBytes()),
                         Objects.requireNonNullElse(file.maxCrossSiteBytes(), Limits.DEFAULT.crossSiteBytes())),
+                Objects.requireNonNullElse(file.repairMbit(), DEFAULT_REPAIR_MBIT),
                 file.allowSmall());
     }
 
@@ -122,6 +131,7 @@ public record NodeConfig(
                         Durations.format(federation.tiling().bucketMillis()),
                         limits.resultBytes(),
                         limits.crossSiteBytes(),
+                        repairMbit,
                         allowSmall,
                         federation.members()));
     }

@@ -74,13 +74,13 @@ final class Services implements AutoCloseable {
     }
 
     private void routeUpkeep(Refill refill) {
-        Census census = new Census(network, federation, catalog, caretaker, pieces);
+        Census census = new Census(network, federation, catalog, caretaker, refill, pieces);
         routes.unary(
                 ClientsGrpc.getPingMethod(),
                 _ -> Pong.newBuilder().setReady(catalog.isReady()).build());
         routes.unary(ClientsGrpc.getStatusMethod(), _ -> census.status());
         routes.unary(PeersGrpc.getHealthMethod(), census::health);
-        routes.stream(PeersGrpc.getCopyMethod(), (_, request, replies) -> refill.serve(request, replies));
+        routes.stream(PeersGrpc.getCopyMethod(), refill::serve);
     }
 
     private void routeDatasets() {

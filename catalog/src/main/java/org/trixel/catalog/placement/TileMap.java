@@ -19,7 +19,7 @@ import org.trixel.model.tile.Tile;
  * <p>Stored data is found by this map, so a change to the hash or to the table's construction loses it.
  */
 public final class TileMap {
-    static final int SLOTS = 4096;
+    public static final int SLOTS = 4096;
 
     private final Map<String, List<Member>> membersBySite = new LinkedHashMap<>();
     private final List<List<Member>> holdersBySlot = new ArrayList<>(SLOTS);
@@ -49,6 +49,10 @@ public final class TileMap {
         return holdersBySlot.get(slotOf(tile));
     }
 
+    public List<Member> holdersOfSlot(int slot) {
+        return holdersBySlot.get(slot);
+    }
+
     /** Every node of a site: the tile's holders first, then the others in the order in which they should stand in. */
     public List<Member> candidates(Tile tile, String site) {
         List<Member> members = new ArrayList<>(membersBySite.getOrDefault(site, List.of()));
@@ -61,7 +65,7 @@ public final class TileMap {
     }
 
     /** A period's trixels take consecutive slots, which spreads even a single period evenly. */
-    static int slotOf(Tile tile) {
+    public static int slotOf(Tile tile) {
         long first = Hashing.murmur3_32_fixed().hashLong(tile.period().start()).asInt();
         return Math.floorMod(first + tile.trixel().id(), SLOTS);
     }

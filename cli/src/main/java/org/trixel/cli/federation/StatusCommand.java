@@ -6,12 +6,41 @@ import org.trixel.cli.command.ClientCommand;
 import org.trixel.cli.terminal.Human;
 import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.protocol.v1.NodeStatus;
+import org.trixel.protocol.v1.Risk;
 import picocli.CommandLine.Command;
 
 @Command(name = "status", description = "Shows which nodes are up, and whether all data has all its copies.")
 public final class StatusCommand extends ClientCommand {
 
-    record NodeRow(String name, String site, boolean up, boolean caughtUp, long missingPieces, long bytesStored) {
+    /** What a node has copied from others since it started. */
+    record Repaired(long pieces, long bytesWithinSite, long bytesCrossSite) {}
+
+    /** Shares are of all tiles, from 0 to 1. */
+    record AtRisk(int fewestCopies, double belowCopyRule, double withoutCopy) {
+        static AtRisk of(Risk risk) {
+            return new AtRisk(risk.getFewestCopies(), risk.getBelowCopyRule(), risk.getWithoutCopy());
+        }
+
+        String describe() {
+            if (belowCopyRule == 0) {
+                return "nothing: every tile has %d or more whole copies".formatted(fewestCopies);
+            }
+            String unavailable = withoutCopy == 0
+                    ? "the fewest is " + fewestCopies
+                    : "%.0f%% have no whole copy that is up".formatted(Math.ceil(100 * withoutCopy));
+            return "%.0f%% of tiles have too few copies for that; %s"
+                    .formatted(Math.ceil(100 * belowCopyRule), unavailable);
+        }
+    }
+
+    record NodeRow(
+            String name,
+            String site,
+            boolean up,
+            boolean caughtUp,
+            long missingPieces,
+            long bytesStored,
+            Repaired repaired) {
         static NodeRow of(NodeStatus node) {
             return new NodeRow(
                     node.getName(),
@@ -19,7 +48,9 @@ public final class StatusCommand extends ClientCommand {
                     node.getUp(),
                     node.getCaughtUp(),
                     node.getMissingPieces(),
-                    node.getBytesStored());
+                    node.getBytesStored(),
+                    new Repaired(
+                            node.getRepairedPieces(), node.getRepairBytesWithinSite(), node.getRepairBytesCrossSite()));
         }
 
         List<String> cells() {
@@ -31,7 +62,8 @@ public final class StatusCommand extends ClientCommand {
                 return "DOWN";
             }
             if (missingPieces > 0) {
-                return "up, lacks " + Human.count(missingPieces, "piece");
+                return "up, lacks %s (%,d copied so far)"
+                        .formatted(Human.count(missingPieces, "piece"), repaired.pieces());
             }
             return caughtUp ? "up" : "up, catching up";
         }
@@ -44,6 +76,7 @@ public final class StatusCommand extends ClientCommand {
             boolean fullyReplicated,
             boolean catalogAvailable,
             String survives,
+            AtRisk atRisk,
             List<NodeRow> nodes) {
         static Status of(FederationStatus status) {
             List<NodeRow> nodes =
@@ -56,6 +89,7 @@ public final class StatusCommand extends ClientCommand {
                     status.getFullyReplicated(),
                     status.getCatalogAvailable(),
                     status.getSurvives(),
+                    AtRisk.of(status.getRisk()),
                     nodes);
         }
 
@@ -69,7 +103,8 @@ public final class StatusCommand extends ClientCommand {
                                     version + (catalogAvailable ? "" : " or later: the catalog is UNAVAILABLE")),
                             List.of("nodes", nodesUp + " up, " + nodesDown + " down"),
                             List.of("fully replicated", fullyReplicated ? "yes" : "no"),
-                            List.of("data survives", survives)));
+                            List.of("data survives", survives),
+                            List.of("at risk", atRisk.describe())));
         }
     }
 

@@ -68,8 +68,9 @@ public final class JoinReader {
     }
 
     private void allow(String... keysOfMatch) {
-        field.withKeys(Stream.concat(Stream.of("dataset", "match", "within", "direction"), Stream.of(keysOfMatch))
-                .toArray(String[]::new));
+        field.withKeys(
+                Stream.concat(Stream.of("dataset", "match", "within", "direction", "halo"), Stream.of(keysOfMatch))
+                        .toArray(String[]::new));
     }
 
     private long millimetres() {

@@ -128,6 +128,7 @@ public final class Replicator {
         for (Member relay : relays) {
             try {
                 if (!network.isSuspect(relay)) {
+                    network.linkBudget().note(site, request.getSerializedSize());
                     network.call(relay, PeersGrpc.getRelayMethod(), request)
                             .getReceiptsList()
                             .forEach(copies::add);

@@ -38,17 +38,21 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     private final Member self;
     private final ChannelCredentials credentials;
     private final Routes routes;
+    private final LinkBudget linkBudget;
     private final Map<Member, Connection> connections = new ConcurrentHashMap<>();
     private final Set<Member> beingChecked = ConcurrentHashMap.newKeySet();
     private final Set<Member> suspects = ConcurrentHashMap.newKeySet();
     private final Map<Member, Long> lastCheckNanos = new ConcurrentHashMap<>();
     private volatile boolean closed;
 
-    public GrpcNetwork(Federation federation, Member self, Credentials credentials, Routes routes) throws IOException {
+    public GrpcNetwork(
+            Federation federation, Member self, Credentials credentials, Routes routes, LinkBudget linkBudget)
+            throws IOException {
         this.federation = federation;
         this.self = self;
         this.credentials = Tls.forPeer(credentials);
         this.routes = routes;
+        this.linkBudget = linkBudget;
     }
 
     @Override
@@ -81,6 +85,11 @@ public final class GrpcNetwork implements Network, AutoCloseable {
         }
         check(member);
         return true;
+    }
+
+    @Override
+    public LinkBudget linkBudget() {
+        return linkBudget;
     }
 
     public Channel channel(Member member) {

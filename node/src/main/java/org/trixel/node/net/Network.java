@@ -17,6 +17,8 @@ public interface Network {
     /** Whether the node has lately failed to answer. Only a hint: a wrong guess may cost time, never an answer. */
     boolean isSuspect(Member member);
 
+    LinkBudget linkBudget();
+
     default <Q, R> R call(Member to, MethodDescriptor<Q, R> method, Q request) {
         List<R> replies = new ArrayList<>();
         stream(to, method, request, replies::add);

@@ -2,19 +2,21 @@ package org.trixel.node.repair;
 
 import com.google.common.collect.Iterables;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tiling;
@@ -24,7 +26,7 @@ import org.trixel.protocol.rpc.Waits;
 
 /**
  * Keeps this node's disk in step with the catalog, unaided: after it was down, was wiped or found damage. One thread
- * surveys what is missing, and another fetches it. Answers never depend on this; it only restores the copies.
+ * surveys what is missing, one fetches it, and one scrubs. Answers never depend on this; it only restores the copies.
  */
 public final class Caretaker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Caretaker.class);
@@ -40,6 +42,9 @@ public final class Caretaker implements AutoCloseable {
     private final Semaphore surveyDue = new Semaphore(1);
     private final Semaphore fetchDue = new Semaphore(0);
     private final AtomicLong losses = new AtomicLong();
+    /** While pieces keep coming, this node leaves to its twins the pieces that they will fetch from other sites. */
+    private final Patience forTwins = new Patience(Duration.ofSeconds(15));
+
     private final List<Thread> threads;
 
     /** What a survey took for granted. If any but the version changes, the next one starts from the beginning. */
@@ -61,28 +66,34 @@ public final class Caretaker implements AutoCloseable {
             losses.incrementAndGet();
             surveyDue.release();
         });
-        threads = List.of(loop("survey", surveyDue, this::survey), loop("refill", fetchDue, this::fetch));
+        Scrubber scrubber = new Scrubber(duties, pieces, this::noteMissing);
+        threads = List.of(
+                loop("survey", () -> whenDue(surveyDue, this::survey)),
+                loop("refill", () -> whenDue(fetchDue, this::fetch)),
+                loop("scrub", scrubber::restAndScrub));
     }
 
-    /** How many pieces this node lacks at a version; empty if it cannot tell in time. */
-    public OptionalLong missingAt(long version, Duration timeout) {
+    /** The pieces that this node lacks at a version; empty if it cannot tell in time. */
+    Optional<Set<PieceKey>> missingAt(long version, Duration timeout) {
         Patience patience = new Patience(timeout);
         while (surveyed.version() < version || !surveyed.extendsTo(basis())) {
             if (patience.isOver()) {
-                return OptionalLong.empty();
+                return Optional.empty();
             }
             Waits.sleep(POLL);
         }
-        return OptionalLong.of(missing.size());
+        return Optional.of(Collections.unmodifiableSet(missing.keySet()));
     }
 
     /** Stores the rims of a halo that is being widened, as far as their cells can be had now. */
     public void backfill(String name, Halo halo) {
         duties.forEachBatchAfter(0, (dataset, batch) -> {
             if (dataset.name().equals(name)) {
-                refill.fetch(duties.rims(dataset, batch, halo)
-                        .filter(duty -> !pieces.has(duty.key()))
-                        .toList());
+                refill.fetch(
+                        duties.rims(dataset, batch, halo)
+                                .filter(duty -> !pieces.has(duty.key()))
+                                .toList(),
+                        false);
             }
         });
     }
@@ -98,17 +109,27 @@ public final class Caretaker implements AutoCloseable {
         Basis basis = basis();
         duties.forEachBatchAfter(
                 surveyed.extendsTo(basis) ? surveyed.version() : 0,
-                (dataset, batch) -> Stream.concat(
-                                duties.pieces(dataset, batch), duties.rims(dataset, batch, dataset.halo()))
+                (dataset, batch) -> duties.all(dataset, batch)
                         .filter(duty -> !pieces.has(duty.key()))
-                        .forEach(duty -> missing.put(duty.key(), duty)));
+                        .forEach(this::noteMissing));
         surveyed = basis;
+    }
+
+    private void noteMissing(Duties.Duty duty) {
+        if (missing.isEmpty()) {
+            forTwins.progressed();
+        }
+        missing.put(duty.key(), duty);
         fetchDue.release();
     }
 
     private void fetch() {
+        boolean waitsForTwins = !forTwins.isOver();
         for (List<Duties.Duty> some : Iterables.partition(missing.values(), FETCHED_AT_ONCE)) {
-            refill.fetch(some.stream().filter(duty -> !pieces.has(duty.key())).toList());
+            refill.fetch(some.stream().filter(duty -> !pieces.has(duty.key())).toList(), waitsForTwins);
+            if (some.stream().anyMatch(duty -> pieces.has(duty.key()))) {
+                forTwins.progressed();
+            }
             // Atomic for each key, so that a loss which the survey notes meanwhile is not forgotten.
             some.forEach(duty -> missing.computeIfPresent(duty.key(), (key, same) -> pieces.has(key) ? null : same));
         }
@@ -118,24 +139,36 @@ public final class Caretaker implements AutoCloseable {
         }
     }
 
-    private static Thread loop(String name, Semaphore due, Runnable round) {
+    private static void whenDue(Semaphore due, Runnable round) {
+        Waits.acquire(due, 1);
+        due.drainPermits();
+        try {
+            round.run();
+        } catch (RuntimeException e) {
+            due.release();
+            throw e;
+        }
+    }
+
+    private static Thread loop(String name, Runnable round) {
         return Thread.ofPlatform().name(name).daemon().start(() -> {
-            try {
-                while (true) {
-                    due.acquire();
-                    due.drainPermits();
-                    try {
-                        round.run();
-                    } catch (RuntimeException e) {
-                        Thread.sleep(RETRY_PAUSE);
-                        LOG.warn("The {} failed, and will be tried again", name, e);
-                        due.release();
-                    }
+            while (!Thread.currentThread().isInterrupted()) {
+                try {
+                    round.run();
+                } catch (RuntimeException e) {
+                    pauseAfter(name, e);
                 }
-            } catch (InterruptedException _) {
-                // The node is stopping.
             }
         });
+    }
+
+    private static void pauseAfter(String name, RuntimeException failure) {
+        try {
+            Waits.sleep(RETRY_PAUSE);
+            LOG.warn("The {} failed, and will be tried again", name, failure);
+        } catch (TrixelException _) {
+            // The node is stopping, which is also why the round failed.
+        }
     }
 
     @Override

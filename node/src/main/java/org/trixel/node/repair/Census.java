@@ -1,13 +1,19 @@
 package org.trixel.node.repair;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.tile.PieceKey;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.net.Network;
 import org.trixel.protocol.rpc.Crew;
@@ -25,13 +31,21 @@ public final class Census {
     private final Federation federation;
     private final Catalog catalog;
     private final Caretaker caretaker;
+    private final Refill refill;
     private final LocalPieces pieces;
 
-    public Census(Network network, Federation federation, Catalog catalog, Caretaker caretaker, LocalPieces pieces) {
+    public Census(
+            Network network,
+            Federation federation,
+            Catalog catalog,
+            Caretaker caretaker,
+            Refill refill,
+            LocalPieces pieces) {
         this.network = network;
         this.federation = federation;
         this.catalog = catalog;
         this.caretaker = caretaker;
+        this.refill = refill;
         this.pieces = pieces;
     }
 
@@ -47,16 +61,28 @@ public final class Census {
                 .setCatalogAvailable(current)
                 .setFullyReplicated(current && allWhole && catalog.votersHealthy())
                 .setSurvives(catalog.view().copyRule().description())
-                .addAllNodes(federation.members().stream().map(nodes::get).toList())
+                .setRisk(Exposure.of(catalog.view(), nodes))
+                .addAllNodes(federation.members().stream()
+                        .map(node -> nodes.get(node).toBuilder()
+                                .clearIncompleteSlots()
+                                .build())
+                        .toList())
                 .build();
     }
 
     public NodeStatus health(HealthRequest request) {
-        OptionalLong missing = caretaker.missingAt(request.getVersion(), SURVEY_WAIT);
-        return named(network.self())
-                .setUp(true)
+        Optional<Set<PieceKey>> missing = caretaker.missingAt(request.getVersion(), SURVEY_WAIT);
+        BitSet slots = new BitSet();
+        // A rim can be gathered again from any copies of its neighbours, so lacking one puts nothing at risk.
+        missing.orElse(Set.of()).stream()
+                .filter(key -> key.rim().equals(Halo.NONE))
+                .forEach(key -> slots.set(TileMap.slotOf(key.tile())));
+        NodeStatus.Builder status = named(network.self());
+        refill.report(status);
+        return status.setUp(true)
                 .setCaughtUp(catalog.isReady() && missing.isPresent())
-                .setMissingPieces(missing.orElse(0))
+                .setMissingPieces(missing.map(Set::size).orElse(0))
+                .setIncompleteSlots(ByteString.copyFrom(slots.toByteArray()))
                 .setBytesStored(pieces.bytesStored())
                 .build();
     }

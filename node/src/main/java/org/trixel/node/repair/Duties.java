@@ -48,7 +48,11 @@ final class Duties {
         }
     }
 
-    Stream<Duty> pieces(Dataset dataset, StoredBatch batch) {
+    Stream<Duty> all(Dataset dataset, StoredBatch batch) {
+        return Stream.concat(pieces(dataset, batch), rims(dataset, batch, dataset.halo()));
+    }
+
+    private Stream<Duty> pieces(Dataset dataset, StoredBatch batch) {
         return batch.footprint().stream()
                 .filter(this::isMine)
                 .map(tile -> new Duty(dataset, batch, new PieceKey(batch.id(), tile)));

@@ -5,14 +5,17 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.CatalogView;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.RimExchange;
 import org.trixel.node.net.Meter;
@@ -23,8 +26,10 @@ import org.trixel.node.work.Cpu;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.v1.CopiedPiece;
 import org.trixel.protocol.v1.CopyRequest;
+import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.storage.cut.Rims;
 
@@ -40,6 +45,9 @@ public final class Refill {
     private final RimExchange exchange;
     private final Cpu cpu;
     private final Cpu.Share share = Cpu.Share.background();
+    private final AtomicLong copied = new AtomicLong();
+    private final AtomicLong bytesWithinSite = new AtomicLong();
+    private final AtomicLong bytesCrossSite = new AtomicLong();
 
     public Refill(Network network, CatalogView catalog, LocalPieces pieces, RimExchange exchange, Cpu cpu) {
         this.network = network;
@@ -49,11 +57,16 @@ public final class Refill {
         this.cpu = cpu;
     }
 
-    /** Stores those that can be had now, and leaves the rest. */
-    void fetch(List<Duties.Duty> duties) {
+    /**
+     * Stores those that can be had now, and leaves the rest.
+     *
+     * @param waitsForTwins whether to leave it to a tile's first holder at this site to bring a piece across a link
+     */
+    void fetch(List<Duties.Duty> duties, boolean waitsForTwins) {
         TileReplicas<Duties.Duty> replicas =
                 new TileReplicas<>(catalog, duty -> duty.key().tile(), duty -> List.of(duty.batch()));
-        new Scatter<>(network, replicas, this::copyFrom, new Patience(Duration.ZERO), () -> {})
+        Scatter.Task<Duties.Duty> task = (node, some, answers) -> copyFrom(node, some, waitsForTwins, answers);
+        new Scatter<>(network, replicas, task, new Patience(Duration.ZERO), () -> {})
                 .run(duties.stream().filter(duty -> !duty.isRim()).toList());
         try (Crew crew = new Crew(RIMS_AT_ONCE)) {
             duties.stream().filter(Duties.Duty::isRim).forEach(duty -> crew.start(() -> buildRim(duty)));
@@ -61,16 +74,29 @@ public final class Refill {
         }
     }
 
-    private void copyFrom(Member node, List<Duties.Duty> duties, Scatter.Answers answers) {
+    private void copyFrom(Member node, List<Duties.Duty> duties, boolean waitsForTwins, Scatter.Answers answers) {
+        boolean near = network.isAtThisSite(node);
+        List<Integer> asked = IntStream.range(0, duties.size())
+                .filter(index -> near
+                        || !waitsForTwins
+                        || crossesFor(duties.get(index).key().tile()))
+                .boxed()
+                .toList();
+        if (asked.isEmpty() || node.equals(network.self())) {
+            return;
+        }
         CopyRequest.Builder request = CopyRequest.newBuilder();
-        duties.forEach(duty -> request.addKeys(ModelWire.encode(duty.key())));
+        asked.forEach(
+                index -> request.addKeys(ModelWire.encode(duties.get(index).key())));
         Map<PieceKey, byte[]> unsynced = new LinkedHashMap<>();
         AtomicLong bytes = new AtomicLong();
         network.stream(node, PeersGrpc.getCopyMethod(), request.build(), copy -> {
+            int index = asked.get(copy.getItem());
             answers.accept(
-                    List.of(copy.getItem()),
-                    () -> unsynced.put(
-                            duties.get(copy.getItem()).key(), copy.getPiece().toByteArray()));
+                    List.of(index),
+                    () -> unsynced.put(duties.get(index).key(), copy.getPiece().toByteArray()));
+            (near ? bytesWithinSite : bytesCrossSite).addAndGet(copy.getPiece().size());
+            copied.incrementAndGet();
             if (bytes.addAndGet(copy.getPiece().size()) >= BYTES_A_SYNC) {
                 pieces.put(unsynced);
                 unsynced.clear();
@@ -78,6 +104,20 @@ public final class Refill {
             }
         });
         pieces.put(unsynced);
+    }
+
+    /** Whether this node is the one at its site to fetch a tile's pieces from afar, so that they cross only once. */
+    private boolean crossesFor(Tile tile) {
+        return catalog.tileMap().candidates(tile, network.self().site()).stream()
+                .filter(node -> !network.isSuspect(node))
+                .findFirst()
+                .equals(Optional.of(network.self()));
+    }
+
+    void report(NodeStatus.Builder status) {
+        status.setRepairedPieces(copied.get())
+                .setRepairBytesWithinSite(bytesWithinSite.get())
+                .setRepairBytesCrossSite(bytesCrossSite.get());
     }
 
     private void buildRim(Duties.Duty duty) {
@@ -92,13 +132,17 @@ public final class Refill {
         }
     }
 
-    public void serve(CopyRequest request, Consumer<CopiedPiece> replies) {
+    public void serve(Member caller, CopyRequest request, Consumer<CopiedPiece> replies) {
         for (int item = 0; item < request.getKeysCount(); item++) {
             PieceKey key = ModelWire.decode(request.getKeys(item));
             CopiedPiece.Builder copy = CopiedPiece.newBuilder().setItem(item);
-            cpu.compute(share, () -> pieces.readIntact(key))
-                    .ifPresent(piece -> replies.accept(copy.setPiece(UnsafeByteOperations.unsafeWrap(piece))
-                            .build()));
+            cpu.compute(share, () -> pieces.readIntact(key)).ifPresent(piece -> {
+                if (!network.isAtThisSite(caller)) {
+                    Waits.sleep(network.linkBudget().reserve(caller.site(), piece.length));
+                }
+                replies.accept(
+                        copy.setPiece(UnsafeByteOperations.unsafeWrap(piece)).build());
+            });
         }
     }
 }

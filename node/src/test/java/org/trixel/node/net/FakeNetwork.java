@@ -16,6 +16,8 @@ public final class FakeNetwork implements Network {
     public final Routes routes = new Routes();
     public final Set<Member> suspects = ConcurrentHashMap.newKeySet();
 
+    private final LinkBudget linkBudget = new LinkBudget(1e9);
+
     private static Member node(String name) {
         return new Member(name, name.substring(0, 1), "localhost", 1, 2);
     }
@@ -28,6 +30,11 @@ public final class FakeNetwork implements Network {
     @Override
     public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
         routes.handlerOf(method).handle(self(), request, replies);
+    }
+
+    @Override
+    public LinkBudget linkBudget() {
+        return linkBudget;
     }
 
     @Override

@@ -1,0 +1,50 @@
+package org.trixel.node.repair;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.rpc.Waits;
+
+/** Reads every piece now and then, slowly, so that rot is repaired before the other copies have rotted too. */
+final class Scrubber {
+    /** About a percent of a core, and a terabyte in three days. */
+    private static final long BYTES_A_SECOND = 4 << 20;
+    /** A seek is charged as this many bytes. */
+    private static final long SEEK_BYTES = 4 << 10;
+
+    private static final int REST_TO_PASS = 20;
+    private static final Duration SHORTEST_REST = Duration.ofSeconds(20);
+    private static final Duration LONGEST_REST = Duration.ofDays(1);
+
+    private final Duties duties;
+    private final LocalPieces pieces;
+    private final Consumer<Duties.Duty> onAbsent;
+    private Duration rest = SHORTEST_REST;
+
+    Scrubber(Duties duties, LocalPieces pieces, Consumer<Duties.Duty> onAbsent) {
+        this.duties = duties;
+        this.pieces = pieces;
+        this.onAbsent = onAbsent;
+    }
+
+    void restAndScrub() {
+        Waits.sleep(rest);
+        Stopwatch pass = new Stopwatch();
+        duties.forEachBatchAfter(
+                0, (dataset, batch) -> duties.all(dataset, batch).forEach(this::scrub));
+        rest = Comparators.min(
+                LONGEST_REST, pass.elapsed().multipliedBy(REST_TO_PASS).plus(SHORTEST_REST));
+    }
+
+    private void scrub(Duties.Duty duty) {
+        Optional<byte[]> intact = pieces.readIntact(duty.key());
+        if (intact.isEmpty()) {
+            onAbsent.accept(duty);
+        }
+        long bytes = SEEK_BYTES + intact.map(piece -> piece.length).orElse(0);
+        Waits.sleep(Duration.ofSeconds(bytes).dividedBy(BYTES_A_SECOND));
+    }
+}

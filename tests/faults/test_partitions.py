@@ -1,0 +1,53 @@
+"""Sites that are slow to reach, or cut off."""
+
+import json
+
+import pytest
+
+from harness.cluster import Cluster, trixel
+from harness.mirror import Mirror
+from harness.weather import MAIN_JOB
+
+
+@pytest.fixture
+def federation(tmp_path):
+    with Cluster(tmp_path / "cluster", round_trip_ms=[40, 80, 120]) as cluster:
+        yield Mirror(cluster, tmp_path)
+
+
+def test_a_site_that_is_cut_off_never_passes_an_old_version_for_the_newest(federation, weather):
+    cluster = federation.cluster
+    alone, *others = cluster.sites()
+    for other in others:
+        trixel("cluster", "partition", alone, other, dir=cluster.folder).succeeded()
+
+    federation.ingest("rain", weather.rain(day=0), site=others[0])
+    output = federation.folder / "stale.nc"
+    cluster.call("run", federation.write(MAIN_JOB), "-o", output, site=alone, timeout="5s", json=True).failed(3)
+    assert not output.exists()
+    cluster.call("ingest", "rain", weather.rain(day=1), site=alone, timeout="5s", json=True).failed(3)
+    # This client lists the site that is cut off first, and must move on from it.
+    federation.check(MAIN_JOB)
+
+    trixel("cluster", "heal", dir=cluster.folder).succeeded()
+    federation.check(MAIN_JOB, site=alone)
+    cluster.await_full_replication()
+
+
+def test_the_byte_counters_agree_with_the_links(federation, weather):
+    cluster = federation.cluster
+    here, there, _ = cluster.sites()
+    job = MAIN_JOB | {"group": {"degrees": 0.5, "time": "hour"}, "time": ["2016-01-01T00:00", "2016-01-01T12:00"]}
+    submitted = cluster.json("submit", federation.write(job), site=there)
+
+    def on_links():
+        # The emulator reports ten times a second, and `status` takes longer than that.
+        cluster.status()
+        return sum(link["bytes"] for link in json.loads((cluster.folder / "links.json").read_text())["links"])
+
+    before = on_links()
+    report = cluster.json("result", submitted["job"], "-o", federation.folder / "far.nc", site=here)
+    carried, counted = on_links() - before, sum(report["bytes"]["cross_site"].values())
+    assert counted > 12 * 360 * 720 * 2 * 8
+    # The links also carry TLS, handshakes and the catalog's heartbeats.
+    assert counted <= carried <= 1.05 * counted

@@ -1,0 +1,71 @@
+"""Copies come back unaided, from as near as they can, and `status` tells the truth meanwhile."""
+
+import shutil
+from pathlib import Path
+
+from harness.cluster import eventually
+from harness.weather import MAIN_JOB
+
+
+def rows(cluster, names):
+    return [node for node in cluster.status()["nodes"] if node["name"] in names]
+
+
+def repaired(cluster, names, kind):
+    return sum(node["repaired"][kind] for node in rows(cluster, names))
+
+
+def test_a_node_is_refilled_by_its_own_site_and_a_site_by_one_copy_of_each_piece(federation, weather):
+    cluster = federation.cluster
+    first, second, third = cluster.sites()
+    cluster.await_full_replication()
+    assert cluster.status()["at_risk"] == {"fewest_copies": 6, "below_copy_rule": 0, "without_copy": 0}
+
+    node = cluster.names(second)[:1]
+    cluster.wipe(*node)
+    assert cluster.status()["at_risk"] == {"fewest_copies": 5, "below_copy_rule": 0, "without_copy": 0}
+    cluster.start(*node)
+    cluster.await_full_replication()
+    assert repaired(cluster, node, "bytes_within_site") > 0
+    assert repaired(cluster, node, "bytes_cross_site") == 0
+
+    site = cluster.names(third)
+    cluster.wipe(*site)
+    assert cluster.status()["at_risk"] == {"fewest_copies": 4, "below_copy_rule": 1, "without_copy": 0}
+    cluster.start(*site)
+    cluster.await_full_replication()
+    # Twins share a piece that has crossed, though a node does not wait for a twin that has not started yet.
+    assert repaired(cluster, site, "bytes_within_site") > 0
+    assert not any(federation.check(MAIN_JOB, site=third)["bytes"]["cross_site"].values())
+
+
+def test_the_scrub_repairs_rot_that_no_job_has_met(federation, weather):
+    cluster = federation.cluster
+    node = cluster.names()[3:4]
+    cluster.await_full_replication()
+    before = repaired(cluster, node, "pieces")
+    segment = max(Path(cluster.node(*node)["dir"]).glob("pieces/**/*.segment"), key=lambda file: file.stat().st_size)
+    with segment.open("r+b") as file:
+        file.seek(segment.stat().st_size // 2)
+        file.write(b"rot!" * 500)
+    eventually(lambda: repaired(cluster, node, "pieces") > before, "the scrub has found the damage")
+    cluster.await_full_replication()
+
+
+def test_a_node_that_comes_back_with_an_old_disk_gives_no_old_answer(federation, weather):
+    cluster = federation.cluster
+    site = cluster.sites()[0]
+    nodes = cluster.names(site)
+    folders = {name: Path(cluster.node(name)["dir"]) for name in nodes}
+    cluster.freeze(*nodes)
+    for name, folder in folders.items():
+        shutil.copytree(folder, federation.folder / name)
+    cluster.thaw(*nodes)
+    federation.ingest("rain", weather.rain(day=0), weather.rain(day=1))
+
+    cluster.wipe(*nodes)
+    for name, folder in folders.items():
+        shutil.copytree(federation.folder / name, folder, dirs_exist_ok=True)
+    cluster.start(*nodes)
+    federation.check(MAIN_JOB, site=site)
+    cluster.await_full_replication()
