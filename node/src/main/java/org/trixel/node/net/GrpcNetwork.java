@@ -105,6 +105,10 @@ public final class GrpcNetwork implements Network, AutoCloseable {
 
     /** Sites fail as a whole. Finding that out node by node would cost a few seconds for each. */
     private void checkNeighbours(Member doubtful) {
+        if (suspects.contains(doubtful)) {
+            // Its neighbours were checked when it was first in doubt.
+            return;
+        }
         List<Member> site = federation.membersAt(doubtful.site());
         int index = site.indexOf(doubtful);
         for (int step = 0; step <= NEIGHBOURS_CHECKED; step++) {

@@ -4,7 +4,6 @@ import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
-import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -35,9 +34,9 @@ public final class Connection implements AutoCloseable {
     private static final Duration PING_DEADLINE = Duration.ofMillis(2500);
 
     private final String node;
-    private final ManagedChannel calls;
+    private final EagerChannel calls;
     /** Pings have their own socket, so that they do not queue behind megabytes on a slow link. */
-    private final ManagedChannel pings;
+    private final EagerChannel pings;
 
     private final Runnable onDoubt;
 
@@ -56,15 +55,14 @@ public final class Connection implements AutoCloseable {
         pings = open(channels.get());
     }
 
-    private static ManagedChannel open(NettyChannelBuilder channel) {
-        return channel.maxInboundMessageSize(LARGEST_MESSAGE_BYTES)
+    private static EagerChannel open(NettyChannelBuilder channel) {
+        return new EagerChannel(channel.maxInboundMessageSize(LARGEST_MESSAGE_BYTES)
                 .maxInboundMetadataSize(LARGEST_HEADERS_BYTES)
                 .keepAliveTime(15, TimeUnit.SECONDS)
                 .keepAliveTimeout(45, TimeUnit.SECONDS)
                 .idleTimeout(10, TimeUnit.MINUTES)
                 .proxyDetector(address -> null)
-                .disableRetry()
-                .build();
+                .disableRetry());
     }
 
     /** For services that bring their own deadlines. */
@@ -107,8 +105,8 @@ public final class Connection implements AutoCloseable {
 
     @Override
     public void close() {
-        calls.shutdownNow();
-        pings.shutdownNow();
+        calls.close();
+        pings.close();
     }
 
     /** Runs each time a call has been quiet for a while. */
@@ -139,11 +137,7 @@ public final class Connection implements AutoCloseable {
         private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
         private final ClientCall<Q, R> call;
 
-        Exchange(ManagedChannel channel, MethodDescriptor<Q, R> method, CallOptions options, Q request) {
-            // Callers pace their own retries. gRPC's backoff would go on refusing for minutes after a node is back.
-            if (channel.getState(false) == io.grpc.ConnectivityState.TRANSIENT_FAILURE) {
-                channel.enterIdle();
-            }
+        Exchange(EagerChannel channel, MethodDescriptor<Q, R> method, CallOptions options, Q request) {
             call = channel.newCall(method, options);
             call.start(this, new Metadata());
             call.request(2);
