@@ -13,6 +13,7 @@ import org.trixel.cli.dataset.DeleteCommand;
 import org.trixel.cli.dataset.IngestCommand;
 import org.trixel.cli.dataset.InspectCommand;
 import org.trixel.cli.federation.ClusterCommand;
+import org.trixel.cli.federation.ConfigureCommand;
 import org.trixel.cli.federation.NodeCommand;
 import org.trixel.cli.federation.StatusCommand;
 import org.trixel.cli.job.ExplainCommand;
@@ -53,6 +54,7 @@ final class TrixelCommand implements Context {
     /** In the order of the help. */
     private static final List<Class<?>> COMMANDS = List.of(
             ClusterCommand.class,
+            ConfigureCommand.class,
             NodeCommand.class,
             StatusCommand.class,
             InspectCommand.class,

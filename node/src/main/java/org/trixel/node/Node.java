@@ -10,9 +10,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.RatisCatalog;
-import org.trixel.catalog.placement.CopyRule;
-import org.trixel.model.error.ErrorCode;
-import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.node.job.KeptChunks;
@@ -38,13 +35,7 @@ public final class Node implements AutoCloseable {
 
     /** Returns once the node listens; it joins the catalog in the background. */
     public static Node start(NodeConfig config) throws IOException {
-        CopyRule rule = CopyRule.of(config.federation());
-        if (!rule.isFullSize() && !config.allowSmall()) {
-            throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT,
-                    "This federation would survive only %s. Give it three sites of five nodes, or set 'allow_small: true'.",
-                    rule.description());
-        }
+        NodeConfig.checkSize(config.federation(), config.allowSmall());
         System.getProperties()
                 .putIfAbsent(
                         CARRIERS,

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.placement.CopyRule;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -85,6 +86,16 @@ public record NodeConfig(
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "'repair_mbit' must be above 0, not %s.", repairMbit);
         }
         federation.member(name);
+    }
+
+    public static void checkSize(Federation federation, boolean allowSmall) {
+        CopyRule rule = CopyRule.of(federation);
+        if (!rule.isFullSize() && !allowSmall) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "This federation would survive only %s. Give it three sites of five nodes, or say that you accept that with 'allow_small: true' or --allow-small.",
+                    rule.description());
+        }
     }
 
     public Member self() {

@@ -1,0 +1,72 @@
+package org.trixel.cli.federation;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.trixel.cli.command.AnsweringCommand;
+import org.trixel.cli.terminal.Human;
+import org.trixel.cluster.Deployment;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tiling;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "configure",
+        description = "Writes the configurations and certificates of a federation on real machines.")
+public final class ConfigureCommand extends AnsweringCommand {
+    @Parameters(paramLabel = "HOSTS", description = "A file with a line for each node: its site, and its host.")
+    Path hosts;
+
+    @Option(
+            names = {"-o", "--output"},
+            paramLabel = "FOLDER",
+            required = true,
+            description = "A new folder.")
+    Path output;
+
+    @Option(
+            names = "--data",
+            paramLabel = "PATH",
+            description = "Where nodes keep their data (default: /var/lib/trixel).")
+    Path data = Path.of("/var/lib/trixel");
+
+    @Option(names = "--port", paramLabel = "N", description = "Nodes listen on this port and the next (default: 7400).")
+    int port = 7400;
+
+    @Option(names = "--tile-level", paramLabel = "L", description = "The level of the trixels that data is cut into.")
+    int tileLevel = Tiling.DEFAULT.level();
+
+    @Option(names = "--bucket", paramLabel = "T", description = "A tile's length in time, as in 4d.")
+    Duration bucket = Duration.ofMillis(Tiling.DEFAULT.bucketMillis());
+
+    @Option(names = "--allow-small", description = "Accepts fewer than three sites of five nodes.")
+    boolean allowSmall;
+
+    @Override
+    public void run() {
+        List<Member> members = Deployment.members(readHosts(), port);
+        new Deployment(new Federation(members, new Tiling(tileLevel, bucket.toMillis())), data, allowSmall)
+                .writeTo(output);
+        terminal().answer(Map.of("nodes", members), () -> """
+                Wrote a folder for each of %s to %s. Copy each to its host, and run there:
+                  ./trixel node --config NAME/node.yaml
+                Clients use SITE.env, which holds the token.\
+                """.formatted(Human.count(members.size(), "node"), output));
+    }
+
+    private List<String> readHosts() {
+        try {
+            return Files.readAllLines(hosts);
+        } catch (IOException e) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Cannot read the list of hosts: %s", e);
+        }
+    }
+}

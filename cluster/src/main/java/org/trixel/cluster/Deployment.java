@@ -1,0 +1,114 @@
+package org.trixel.cluster;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.node.NodeConfig;
+import org.trixel.node.job.Limits;
+import org.trixel.protocol.security.Authority;
+import org.trixel.protocol.security.Credentials;
+import org.trixel.protocol.security.Token;
+
+/**
+ * Writes what a federation on real machines needs: a folder for each node, to be copied to its machine, and the
+ * clients' environment. The authority's key is never saved.
+ *
+ * @param data where each node is to keep its data, on its own machine
+ */
+public record Deployment(Federation federation, Path data, boolean allowSmall) {
+
+    /** Reads lines of a site and a host. Nodes are named after their site, and numbered in order. */
+    public static List<Member> members(List<String> lines, int port) {
+        List<Member> members = new ArrayList<>();
+        for (String line : lines.stream()
+                .map(line -> line.replaceFirst("#.*", "").strip())
+                .filter(line -> !line.isEmpty())
+                .toList()) {
+            if (!line.matches("[\\w-]+\\s+[\\w.:-]+")) {
+                throw new TrixelException(
+                        ErrorCode.BAD_ARGUMENT,
+                        "Each line must name a site and a host, as in 'oslo 10.1.0.7', not '%s'.",
+                        line);
+            }
+            String site = line.replaceFirst("\\s.*", "");
+            String host = line.substring(site.length()).strip();
+            if (members.stream().anyMatch(member -> member.host().equals(host))) {
+                throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Host %s is listed twice. Each runs one node.", host);
+            }
+            long number = 1
+                    + members.stream()
+                            .filter(member -> member.site().equals(site))
+                            .count();
+            members.add(new Member(site + "-" + number, site, host, port, port + 1));
+        }
+        if (members.isEmpty()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "No host is listed. Give a line for each: its site, and its name or address.");
+        }
+        return members;
+    }
+
+    /** The folder must be new: nodes would not accept the certificates of a second authority. */
+    public void writeTo(Path folder) {
+        NodeConfig.checkSize(federation, allowSmall);
+        if (Files.exists(folder)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "%s exists. Choose a new folder, so that no federation's keys are lost.",
+                    folder);
+        }
+        try {
+            Files.createDirectories(
+                    folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            Authority authority = new Authority();
+            Token token = authority.newToken();
+            for (Member member : federation.members()) {
+                writeNode(member, authority, token, folder.resolve(member.name()));
+            }
+            for (String site : federation.sites()) {
+                Files.writeString(folder.resolve(site + ".env"), environment(site, token));
+            }
+        } catch (IOException e) {
+            throw new TrixelException(ErrorCode.IO_FAILURE, "Cannot write to %s: %s", folder, e).causedBy(e);
+        }
+    }
+
+    private void writeNode(Member member, Authority authority, Token token, Path folder) throws IOException {
+        Credentials issued = authority.issue(member.name(), List.of(member.host()), folder);
+        Credentials beside = new Credentials(
+                issued.authority().getFileName(),
+                issued.certificate().getFileName(),
+                issued.key().getFileName());
+        new NodeConfig(
+                        member.name(),
+                        data,
+                        "0.0.0.0",
+                        federation,
+                        beside,
+                        token.sha256(),
+                        Limits.DEFAULT,
+                        NodeConfig.DEFAULT_REPAIR_MBIT,
+                        allowSmall)
+                .write(folder.resolve("node.yaml"));
+    }
+
+    /** Lists a site's own nodes first. The others are for when it is lost. */
+    private String environment(String site, Token token) {
+        String urls = federation.members().stream()
+                .sorted(Comparator.comparing(member -> !member.site().equals(site)))
+                .map(member -> "https://" + HostAndPort.fromParts(member.host(), member.port()))
+                .collect(Collectors.joining(","));
+        return "export TRIXEL_URL='%s'\nexport TRIXEL_TOKEN=%s\n".formatted(urls, token.text());
+    }
+}

@@ -1,0 +1,51 @@
+"""Nodes started as on real machines: from `configure`, each in the foreground at an address of its own."""
+
+import shlex
+import socket
+import subprocess
+import sys
+
+import pytest
+
+from harness.cluster import REPOSITORY, eventually, trixel
+
+
+def test_a_small_federation_starts_only_when_told_to(tmp_path):
+    hosts = tmp_path / "hosts"
+    hosts.write_text("# One machine\noslo 127.0.0.1\n")
+    assert "--allow-small" in trixel("configure", hosts, "-o", tmp_path / "refused").failed()
+    assert not (tmp_path / "refused").exists()
+
+    trixel("configure", hosts, "-o", tmp_path / "out", data=tmp_path / "data", allow_small=True).succeeded()
+    config = tmp_path / "out/oslo-1/node.yaml"
+    config.write_text(config.read_text().replace("allow_small: true", "allow_small: false"))
+    assert "allow_small" in trixel("node", config=config).failed()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs several loopback addresses")
+def test_configured_nodes_found_a_federation(tmp_path):
+    addresses = {site: f"127.0.77.{number}" for number, site in enumerate(("oslo", "lima", "perth"), 1)}
+    hosts = tmp_path / "hosts"
+    hosts.write_text("".join(f"{site} {address}\n" for site, address in addresses.items()))
+    with socket.create_server(("127.0.77.1", 0)) as free:
+        port = free.getsockname()[1]
+    trixel("configure", hosts, "-o", tmp_path / "out", data="data", port=port, allow_small=True).succeeded()
+    env = dict(word.split("=", 1) for word in shlex.split((tmp_path / "out/lima.env").read_text()) if "=" in word)
+
+    nodes = []
+    try:
+        for site, address in addresses.items():
+            config = tmp_path / f"out/{site}-1/node.yaml"
+            config.write_text(config.read_text().replace("0.0.0.0", address))
+            nodes.append(subprocess.Popen([REPOSITORY / "trixel", "node", "--config", config]))
+
+        def whole():
+            assert all(node.poll() is None for node in nodes), "a node has stopped"
+            return trixel("status", json=True, env=env).json()["fully_replicated"]
+
+        eventually(whole, "the three nodes have founded their federation")
+        assert trixel("status", json=True, env=env).json()["survives"] == "the loss of one whole site"
+    finally:
+        for node in nodes:
+            node.kill()
+            node.wait()
