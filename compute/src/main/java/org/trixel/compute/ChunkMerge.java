@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.trixel.compute.eval.Entries;
+import org.trixel.compute.eval.Program;
 import org.trixel.compute.quantile.Question;
 import org.trixel.compute.quantile.Selection;
 import org.trixel.compute.quantile.Window;
@@ -71,7 +72,9 @@ public final class ChunkMerge {
         long bytesPerGroup = plan.momentBytesPerGroup()
                 + (long) Double.BYTES * job.entries().size()
                 + (chunk.isSparse() ? TABLE_BYTES_PER_GROUP : 0);
-        return groups * bytesPerGroup
+        long programBytes = (long) Double.BYTES * Program.LENGTH * job.distinctSteps();
+        return programBytes
+                + groups * bytesPerGroup
                 + Question.bytesNeeded(groups, plan.quantiles().size());
     }
 

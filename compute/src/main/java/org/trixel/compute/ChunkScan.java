@@ -1,6 +1,7 @@
 package org.trixel.compute;
 
 import java.util.function.BiFunction;
+import org.trixel.compute.eval.Program;
 import org.trixel.compute.grid.GridScanner;
 import org.trixel.compute.scan.PlainScanner;
 import org.trixel.compute.scan.ScanState;
@@ -14,6 +15,9 @@ import org.trixel.model.error.ErrorCode;
  * by one thread at a time.
  */
 public final class ChunkScan {
+    /** A step of a formula needs an array of values, and a condition of its own a few more. */
+    private static final long BYTES_PER_STEP = 2L * Double.BYTES * Program.LENGTH;
+
     private final ScanState state;
     private final TileScanner scanner;
 
@@ -39,6 +43,14 @@ public final class ChunkScan {
      */
     public void add(TileInput tile) {
         scanner.scan(tile);
+    }
+
+    /**
+     * Roughly what a scan holds besides {@link #bytesHeld}, from its start to its end. While {@link #add} runs, its
+     * {@code cell} joins may take up to 40 MB more between them.
+     */
+    public static long bytesNeeded(Job job) {
+        return GridScanner.LAYOUT_BYTES + BYTES_PER_STEP * (job.distinctSteps() + 8);
     }
 
     /** The size of what {@link #drain} would free. */

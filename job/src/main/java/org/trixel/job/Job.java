@@ -119,6 +119,11 @@ public final class Job {
         return formulas.entries();
     }
 
+    /** A measure of the formulas' size, and so of the memory that evaluating them takes. */
+    public int distinctSteps() {
+        return formulas.distinctSteps();
+    }
+
     public TimeGroups timeGroups() {
         return grouping.time();
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.job.Fixtures.rainJob;
 
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,6 +95,14 @@ class RefusalTest {
             """)
     void aVastResultIsRefusedBeforeAnythingIsAllocated(String time, String group) {
         assertThatThrownBy(() -> rainJob(time, group)).hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+    }
+
+    @Test
+    void formulasTooLargeToEvaluateTogetherAreRefused() {
+        String entries = IntStream.range(0, 900)
+                .mapToObj(i -> "e%d: max(lat * %d + lon - 1)".formatted(i, i))
+                .collect(Collectors.joining(", "));
+        assertThatThrownBy(() -> rainJob("compute: {" + entries + "}")).hasMessageContaining("4,000 different steps");
     }
 
     @Test

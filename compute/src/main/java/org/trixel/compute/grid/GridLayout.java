@@ -32,6 +32,7 @@ final class GridLayout {
     private final Placement placement;
     private final PositionalValues positional;
     private final RowMap[] rowMaps;
+    private final long bytesAllowed;
 
     private final Map<Expression, long[]> positionalTruths = new IdentityHashMap<>(2);
     private final Map<Runs.Grain, Runs> runs = new EnumMap<>(Runs.Grain.class);
@@ -52,6 +53,9 @@ final class GridLayout {
         rowMaps = job.joins().stream()
                 .map(join -> new RowMap(join, latitudes, longitudes))
                 .toArray(RowMap[]::new);
+        long bytesPerCell =
+                16 + Integer.BYTES * (long) placement.sheets().size() + Double.BYTES * (long) programs.count();
+        bytesAllowed = 2048L * (1 + rowMaps.length) + cellCount() * bytesPerCell;
     }
 
     private Placement placeByRowAndColumn(Chunk chunk, SpaceGroups.Degrees degrees) {
@@ -177,7 +181,6 @@ final class GridLayout {
 
     /** An allowance for its arrays by cell, those made later included. */
     long bytesAllowed() {
-        return 4096
-                + (long) cellCount() * (32 + Integer.BYTES * placement.sheets().size());
+        return bytesAllowed;
     }
 }

@@ -27,7 +27,8 @@ import org.trixel.storage.piece.Patch;
  * Filter} narrows them, and {@link Collector}s add what is left. {@link PlainScanner} is its twin.
  */
 public final class GridScanner implements TileScanner {
-    private static final long LAYOUT_BYTES = 8 << 20;
+    /** Enough for a trixel of level 2 on a grid of a tenth of a degree. */
+    public static final long LAYOUT_BYTES = 2 << 20;
 
     private final Job job;
     private final ScanState state;
@@ -73,6 +74,7 @@ public final class GridScanner implements TileScanner {
                     .map(join -> new PartnerGrid(job, join, tile))
                     .toList();
             stacks.forEach((footprint, stack) -> scan(layouts.get(footprint, this::layOut), stack, partners));
+            at.leaveTile();
         }
     }
 

@@ -40,6 +40,11 @@ final class GridStep {
         layers.enter(patch);
     }
 
+    /** Lets go of the partners' caches, since a scan may wait long for its next tile. */
+    void leaveTile() {
+        partners = List.of();
+    }
+
     void moveTo(int step, long time) {
         this.step = step;
         Arrays.setAll(partnerSteps, join -> partners.get(join).stepAt(time));

@@ -14,6 +14,10 @@ public final class PositionalValues {
     public static final class Programs {
         private final Map<Expression, Program> programs = new IdentityHashMap<>();
 
+        public int count() {
+            return programs.size();
+        }
+
         private Program of(Expression expression) {
             return programs.computeIfAbsent(expression, _ -> Program.of(List.of(expression)));
         }

@@ -11,6 +11,9 @@ import org.trixel.job.text.Field;
 public final class FormulaReader {
     private static final int MOST_ENTRIES = 1000;
     private static final int MOST_AGGREGATES = 1000;
+    /** A scan keeps an array of 16 kB for each. */
+    private static final int MOST_DISTINCT_STEPS = 4000;
+
     private static final int LONGEST_NAME_BYTES = 128;
     /** What NetCDF, and a folder of a Zarr store, can be called. */
     private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.+@%()-]*");
@@ -30,10 +33,15 @@ public final class FormulaReader {
                 throw compute.refusal("there are more than %d aggregates. Split the job.", MOST_AGGREGATES);
             }
         });
-        return new Formulas(
+        Formulas formulas = new Formulas(
                 where.optional().map(field -> new TreeBuilder(field, scope, aggregates).condition()),
                 List.copyOf(aggregates),
                 List.copyOf(entries));
+        if (formulas.distinctSteps() > MOST_DISTINCT_STEPS) {
+            throw compute.refusal(
+                    "the formulas have more than %,d different steps in all. Split the job.", MOST_DISTINCT_STEPS);
+        }
+        return formulas;
     }
 
     private static void checkName(String name, Field field) {

@@ -1,8 +1,10 @@
 package org.trixel.job.expression;
 
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** All that a job evaluates: {@code where} and the aggregates' arguments for each cell, the entries for each group. */
 public record Formulas(Optional<Expression> where, List<Aggregate> aggregates, List<Entry> entries) {
@@ -17,6 +19,26 @@ public record Formulas(Optional<Expression> where, List<Aggregate> aggregates, L
             }
         }
         return layers.stream().toArray();
+    }
+
+    /** How many different numbers, variables and operations all the formulas have between them. */
+    public int distinctSteps() {
+        Set<Expression> steps = new HashSet<>();
+        where.ifPresent(condition -> collectSteps(condition, steps));
+        entries.forEach(entry -> collectSteps(entry.expression(), steps));
+        for (Aggregate aggregate : aggregates) {
+            collectSteps(aggregate.argument(), steps);
+            if (aggregate instanceof Aggregate.WeightedMean mean) {
+                collectSteps(mean.weight(), steps);
+            }
+        }
+        return steps.size();
+    }
+
+    private static void collectSteps(Expression expression, Set<Expression> steps) {
+        if (steps.add(expression)) {
+            expression.operands().forEach(operand -> collectSteps(operand, steps));
+        }
     }
 
     private static void collectLayers(Expression expression, int join, BitSet layers) {
