@@ -11,7 +11,7 @@ from harness.cluster import concurrently, trixel
 from ..history import PATIENT_SECONDS, made_progress, must_succeed, now
 from . import disks
 
-_LEAST_HOLD_SECONDS = 5
+_LEAST_HOLD_SECONDS = 10
 
 
 class Injector:
@@ -93,7 +93,7 @@ class Injector:
             in_flight = self.history.commands_in_flight()
             return any(each in in_flight for each in owed) or not made_progress(self.history.commands(), start, now())
 
-        while waiting() and now() < start + PATIENT_SECONDS + 2 * _LEAST_HOLD_SECONDS:
+        while waiting() and now() < start + PATIENT_SECONDS + 1.5 * _LEAST_HOLD_SECONDS:
             time.sleep(0.2)
 
     def _roll_back(self, names, age):

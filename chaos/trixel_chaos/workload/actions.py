@@ -2,6 +2,7 @@
 
 import itertools
 import uuid
+from random import Random
 
 import numpy as np
 import yaml
@@ -27,10 +28,13 @@ class Shared:
 
 
 class Client:
-    """`route` is called for each command."""
+    """`route` draws a `Route` for each command."""
 
     def __init__(self, shared, name, random, route):
         self.shared, self.name, self.random, self.route = shared, name, random, route
+
+    def colleague(self):
+        return Client(self.shared, f"{self.name}'s colleague", Random(self.random.getrandbits(64)), self.route)
 
     def create(self, dataset):
         (like,) = self._files(dataset, [0])
@@ -113,7 +117,7 @@ class Client:
         return self._call(kind, *arguments, "-o", output, output=output, output_before=before, **details)
 
     def _call(self, kind, *arguments, **details):
-        return self.shared.commands.call(self.route(), kind, *arguments, client=self.name, **details)
+        return self.shared.commands.call(self.route(self.random), kind, *arguments, client=self.name, **details)
 
     def _files(self, dataset, units):
         folder = self.shared.folder / "inputs" / str(next(self.shared.numbers))

@@ -1,7 +1,7 @@
 """The concurrent clients of a run."""
 
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from functools import partial
 from random import Random
@@ -17,6 +17,7 @@ from .data import UNITS
 # How long the federation may take to be fully replicated again, once all its nodes are back.
 RECOVERY_SECONDS = 180
 _IMPATIENT_SECONDS = 3
+_STUCK_SECONDS, _MOST_COLLEAGUES = 5, 3
 
 # How often each client does what. Only one alters, since a halo may not be narrowed.
 _WRITER = {Client.ingest: 10, Client.delete: 1, Client.alter: 1}
@@ -43,8 +44,7 @@ class Workload:
         self._operator = self.client("operator", federation.any_node)
 
     def client(self, name, route):
-        random = Random(f"{self.seed}-{name}")
-        return Client(self.shared, name, random, partial(route, random))
+        return Client(self.shared, name, Random(f"{self.seed}-{name}"), route)
 
     def load(self):
         """Creates and fills the datasets. Returns whether that worked."""
@@ -98,4 +98,10 @@ class Workload:
     def _keep_busy(self, client, habits):
         while not self.stopping.wait(client.random.uniform(0, 0.3)):
             (action,) = client.random.choices(list(habits), list(habits.values()))
-            action(client)
+            with ThreadPoolExecutor(1 + _MOST_COLLEAGUES) as pool:
+                started = [pool.submit(action, client)]
+                # A client that waits at a cut-off site would otherwise be the only one ever to ask there.
+                while wait(started[:1], _STUCK_SECONDS).not_done and len(started) <= _MOST_COLLEAGUES:
+                    started.append(pool.submit(client.colleague().run))
+            for each in started:
+                each.result()

@@ -53,12 +53,13 @@ class Commands:
         arguments = [*kind.split(), *map(str, arguments), "--timeout", f"{route.timeout}s", "--json"]
         sent = {"arguments": arguments, "urls": route.urls, "site": route.site, "timeout": route.timeout}
         event = self.history.begin({"event": "command", "kind": kind, **sent, "bad": False, **details})
-        return self.history.end(event, **self._execute(route, arguments, details.get("kill_after")))
+        return self.history.end(event, **self.execute(event))
 
-    def _execute(self, route, arguments, kill_after):
+    def execute(self, command):
+        kill_after = command.get("kill_after")
         process = subprocess.Popen(
-            [REPOSITORY / "trixel", *arguments],
-            env=os.environ | {"TRIXEL_URL": ",".join(route.urls), "TRIXEL_TOKEN": self.federation.token},
+            [REPOSITORY / "trixel", *command["arguments"]],
+            env=os.environ | {"TRIXEL_URL": ",".join(command["urls"]), "TRIXEL_TOKEN": self.federation.token},
             cwd=self.history.folder,
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
@@ -67,7 +68,7 @@ class Commands:
             start_new_session=True,
         )
         try:
-            stdout, stderr = process.communicate(timeout=kill_after or route.timeout + GRACE_SECONDS)
+            stdout, stderr = process.communicate(timeout=kill_after or command["timeout"] + GRACE_SECONDS)
             status = process.returncode
         except subprocess.TimeoutExpired:
             with suppress(ProcessLookupError):

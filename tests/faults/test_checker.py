@@ -1,0 +1,230 @@
+"""The checker accepts an honest history, and rejects each doctored copy of it for the right reason."""
+
+import json
+import shutil
+
+import netCDF4
+import pytest
+
+from harness.honest import HonestCommands
+from trixel_chaos.checker import check
+from trixel_chaos.faults import KINDS, draw_schedule
+from trixel_chaos.history import History, read
+from trixel_chaos.workload import Federation, Workload, jobs
+
+
+@pytest.fixture(scope="module")
+def honest(tmp_path_factory):
+    """Commands are found again by their `label`."""
+    history = History(tmp_path_factory.mktemp("honest"))
+    federation = Federation("token", ["a1", "b1"], {"a": ["a1"], "b": ["b1"]})
+    workload = Workload(federation, history, seed=1)
+    workload.shared.commands = HonestCommands(federation, history)
+    assert workload.load() and workload.await_full_replication()
+    client = workload.client("tester", federation.one_node)
+    rain = workload.shared.datasets[0]
+    census = jobs.census(rain)
+    client.run(census, label="early")
+    client.ingest(rain, [1, 2], label="acknowledged")
+    client.run(census, label="late")
+    client.ingest(rain, [3, 14], label="committed unheard", kill_after=1, commits=True)
+    client.run(census, label="after the unheard")
+    client.ingest(rain, [4], label="lost", kill_after=1, commits=False)
+    client.ingest(rain, [2], label="replacement")
+    client.delete()
+    client.run(census, snapshot=4, label="pinned")
+    client.status()
+    workload.audit(every_node_is_up=True)
+    return history.folder
+
+
+class Doctor:
+    def __init__(self, folder):
+        self.folder, self.events = folder, read(folder / "history.jsonl")
+
+    def __getitem__(self, label):
+        return next(event for event in self.events if event.get("label") == label)
+
+    def answer_like(self, label, other):
+        """Gives one job another's values, under its own snapshot."""
+        shutil.copy(self.folder / self[other]["output"], self.folder / self[label]["output"])
+        with self.output(label) as file:
+            file.snapshot = self[label]["reply"]["snapshot"]
+
+    def output(self, label):
+        return netCDF4.Dataset(self.folder / self[label]["output"], "a")
+
+    def fail(self, label, status=3, message="Unreachable."):
+        self[label].update(status=status, reply={"error": {"code": "CODE", "message": message}}, output_before=None)
+        (self.folder / self[label]["output"]).unlink()
+
+    def fault(self, **details):
+        start, end = self.events[0]["began"], self.events[-1]["ended"]
+        times = {"began": start, "injected": start, "healing": end, "ended": end}
+        fault = {"event": "fault", "id": 0, "kind": "partition", "nodes": [], "sites": [], "covered": True}
+        self.events.append(fault | times | details)
+
+    def broken(self):
+        (self.folder / "history.jsonl").write_text("".join(json.dumps(event) + "\n" for event in self.events))
+        return {violation.check for violation in check(self.folder)[1]}
+
+
+@pytest.fixture
+def doctor(honest, tmp_path):
+    return Doctor(shutil.copytree(honest, tmp_path / "copy"))
+
+
+def test_an_honest_history_passes(doctor):
+    assert doctor.broken() == set()
+
+
+def test_one_wrong_bit(doctor):
+    with doctor.output("late") as file:
+        values = file["total"][:].data
+        values.view("u8")[values == values] ^= 1
+        file["total"][:] = values
+    assert doctor.broken() == {"exact"}
+
+
+def test_cells_counted_twice(doctor):
+    doctor["late"]["reply"]["cells_scanned"] *= 2
+    assert doctor.broken() == {"exact"}
+
+
+def test_a_lost_ingest(doctor):
+    doctor.answer_like("late", "early")
+    assert doctor.broken() == {"exact"}
+
+
+def test_a_stale_snapshot_with_its_right_answer(doctor):
+    doctor["late"]["reply"] = doctor["early"]["reply"]
+    doctor.answer_like("late", "early")
+    assert doctor.broken() == {"fresh-snapshot"}
+
+
+def test_a_snapshot_with_an_ingest_that_came_after(doctor):
+    doctor["early"]["reply"] = doctor["late"]["reply"]
+    doctor.answer_like("early", "late")
+    assert doctor.broken() == {"rising-versions"}
+
+
+def test_another_snapshot_than_was_asked_for(doctor):
+    doctor["pinned"]["snapshot"] = 3
+    assert doctor.broken() == {"fixed-snapshot"}
+
+
+def test_a_version_given_twice(doctor):
+    doctor["replacement"]["reply"]["version"] = doctor["acknowledged"]["reply"]["version"]
+    assert "unique-versions" in doctor.broken()
+
+
+def test_a_wrong_receipt(doctor):
+    doctor["acknowledged"]["reply"]["cells"] += 1
+    assert doctor.broken() == {"receipt"}
+
+
+def test_an_ingest_partly_in(doctor):
+    doctor["committed unheard"]["files"] += doctor["lost"]["files"]
+    assert "atomic" in doctor.broken()
+
+
+def test_an_ingest_in_for_one_job_and_out_for_another(doctor):
+    doctor.answer_like("after the unheard", "late")
+    assert doctor.broken() == {"exact"}
+
+
+def test_a_refused_ingest_that_is_visible(doctor):
+    doctor["committed unheard"].update(status=2, bad=True, reply={"error": {"code": "BAD", "message": "No."}})
+    assert "atomic" in doctor.broken()
+
+
+def test_an_ingest_that_is_visible_before_it_began(doctor):
+    doctor["committed unheard"].update(began=doctor["lost"]["began"], ended=doctor["lost"]["ended"])
+    assert "atomic" in doctor.broken()
+
+
+def test_a_replaced_ingest_that_was_never_read_back(doctor):
+    doctor.events = [each for each in doctor.events if not ("census" in each and each["snapshot"] in (1, 2, 3))]
+    assert doctor.broken() == {"saved"}
+
+
+def test_a_run_without_its_audit(doctor):
+    doctor.events = [each for each in doctor.events if each["event"] != "audit"]
+    assert doctor.broken() == {"saved"}
+
+
+def test_raw_bytes_across_sites(doctor):
+    doctor["late"]["reply"]["bytes"]["cross_site"]["raw"] = 1
+    assert doctor.broken() == {"no-raw-across-sites"}
+
+
+@pytest.mark.parametrize(
+    ("status", "fault", "broken"),
+    [
+        (3, {}, {"goes-on"}),
+        (3, {"covered": False}, set()),
+        (3, {"sites": ["a", "b"]}, set()),
+        (3, {"sites": ["c"]}, {"goes-on"}),
+        (3, {"covered": False, "began": 0, "injected": 0, "healing": 1, "ended": 1}, {"goes-on"}),
+        (1, {"covered": False}, {"clear-error"}),
+        (2, {"covered": False}, {"clear-error"}),
+        ("hung", {"covered": False}, {"clear-error"}),
+    ],
+)
+def test_a_failure_needs_an_excuse_and_the_right_status(doctor, status, fault, broken):
+    doctor.fail("late", status)
+    doctor.fault(**fault)
+    assert doctor.broken() == broken
+
+
+def test_a_failure_that_leaves_a_file(doctor):
+    doctor.fail("late")
+    doctor.fault(covered=False)
+    (doctor.folder / doctor["late"]["output"]).write_text("half")
+    assert doctor.broken() == {"no-partial-output"}
+
+
+@pytest.mark.parametrize(
+    ("message", "timeout", "broken"),
+    [
+        ("trixel 130 on 2016-01-04", 0, set()),
+        ("Some data", 0, {"no-replica"}),
+        ("trixel 130 on 2016-01-04", 5, {"no-replica"}),
+    ],
+)
+def test_lost_data_is_waited_for_and_named(doctor, message, timeout, broken):
+    doctor.fail("late", message=message)
+    doctor["late"].update(without_replicas=True, timeout=timeout)
+    assert doctor.broken() == broken
+
+
+def test_a_standstill(doctor):
+    doctor.fault(began=0, injected=0, healing=70, ended=70)
+    assert doctor.broken() == {"goes-on"}
+
+
+def test_a_frozen_node_counted_as_up(doctor):
+    doctor.fault(kind="freeze", nodes=["a1"])
+    assert doctor.broken() == {"status"}
+
+
+@pytest.mark.parametrize(
+    "event",
+    [
+        {"event": "recovery", "recovered": False, "status": 1},
+        {"event": "start", "node": "a1", "status": 1, "stderr": ""},
+        {"event": "death", "node": "a1"},
+    ],
+)
+def test_no_recovery(doctor, event):
+    doctor.events.append({"id": 0, "began": 0, "ended": 1, **event})
+    assert doctor.broken() == {"recovers"}
+
+
+def test_a_seed_fixes_the_schedule_and_covered_faults_keep_to_the_promise():
+    sites = {site: [f"{site}{number}" for number in range(5)] for site in "abc"}
+    schedule = draw_schedule(5, sites, 10 * len(KINDS))
+    assert schedule == draw_schedule(5, sites, 10 * len(KINDS)) != draw_schedule(6, sites, 10 * len(KINDS))
+    assert {fault.kind for fault in schedule} == set(KINDS)
+    for fault in schedule:
+        assert not fault.covered or any(len(set(fault.nodes) - set(nodes)) <= 2 for nodes in sites.values())
