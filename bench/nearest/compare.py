@@ -75,17 +75,22 @@ def time_scipy(drivers, partners, km, repeats):
 
 
 def build():
-    subprocess.run([ROOT / "trixel", "--help"], check=True, stdout=subprocess.DEVNULL)
-    return max(ROOT.glob(".build/*/trixel.jar"), key=lambda jar: jar.stat().st_mtime)
+    """The java command that ./trixel would use, with its class path."""
+    script = """
+        root=$1
+        for part in common jdk build; do source "$root/scripts/$part.sh"; done
+        find_jdk && ensure_build && printf '%s\\n' "$JAVA_HOME/bin/java" -cp "$build/trixel.jar"
+    """
+    done = subprocess.run(["bash", "-c", script, "bash", ROOT], check=True, stdout=subprocess.PIPE, text=True)
+    return done.stdout.splitlines()
 
 
-def time_trixel(drivers, partners, km, repeats, classpath):
+def time_trixel(drivers, partners, km, repeats, java):
     """The seconds of each run, and each driving cell's partner or -1."""
-    java = Path(os.environ["JAVA_HOME"], "bin/java") if "JAVA_HOME" in os.environ else "java"
     with tempfile.TemporaryDirectory() as folder:
         drivers.astype(">i8").tofile(Path(folder, "drivers"))
         partners.astype(">i8").tofile(Path(folder, "partners"))
-        command = [java, f"@{ROOT}/scripts/jvm.options", "-Xms1g", "-Xmx1g", "-XX:+UseG1GC", "-cp", classpath]
+        command = [*java, f"@{ROOT}/scripts/jvm.options", "-Xms1g", "-Xmx1g", "-XX:+UseG1GC"]
         command += ["org.trixel.bench.nearest.NearestBenchmark", folder, str(km), str(WARM_UP_RUNS + repeats)]
         seconds = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
         return seconds, np.fromfile(Path(folder, "found"), ">i4")
@@ -110,14 +115,13 @@ def main():
     parser.add_argument("--orbits", type=float, default=2, help="of a million cells each; at most 16")
     parser.add_argument("--repeats", type=int, default=7)
     parser.add_argument("--core", type=int, default=-1, help="which of the available cores to run on (Linux only)")
-    parser.add_argument("--classpath", help="instead of what ./trixel builds")
     options = parser.parse_args()
-    classpath = options.classpath or build()
+    java = build()
     if hasattr(os, "sched_setaffinity"):
         os.sched_setaffinity(0, {sorted(os.sched_getaffinity(0))[options.core]})
 
     drivers, partners = swath(options.orbits, 0, 0), swath(options.orbits, 1.3, 170)
-    runs, ours = time_trixel(drivers, partners, options.km, options.repeats, classpath)
+    runs, ours = time_trixel(drivers, partners, options.km, options.repeats, java)
     medians, theirs = time_scipy(drivers, partners, options.km, options.repeats)
     ties = check_agreement(drivers, partners, ours, theirs, options.km)
 
