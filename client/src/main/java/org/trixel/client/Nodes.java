@@ -1,6 +1,5 @@
 package org.trixel.client;
 
-import io.grpc.ChannelCredentials;
 import io.grpc.MethodDescriptor;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -19,11 +18,9 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Connection;
+import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.Patience;
-import org.trixel.protocol.rpc.SocketThreads;
 import org.trixel.protocol.rpc.Waits;
-import org.trixel.protocol.security.Tls;
-import org.trixel.protocol.security.Token;
 import org.trixel.protocol.v1.Pong;
 
 /** The nodes that a client knows. It stays with one while that answers, and moves on when it does not. Thread-safe. */
@@ -36,16 +33,15 @@ final class Nodes implements AutoCloseable {
     private static final Duration PAUSE = Duration.ofMillis(200);
 
     private final List<URI> urls;
-    private final ChannelCredentials credentials;
+    private final Dialer dialer;
     private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
-    private final SocketThreads threads = new SocketThreads();
     private final ReentrantLock choosing = new ReentrantLock();
     private int current;
     private boolean currentAnswers;
 
-    Nodes(List<String> urls, Token token) {
+    Nodes(List<String> urls, Dialer dialer) {
         this.urls = urls.stream().map(Nodes::parse).toList();
-        this.credentials = Tls.forClient(token);
+        this.dialer = dialer;
     }
 
     private static URI parse(String text) {
@@ -187,12 +183,12 @@ final class Nodes implements AutoCloseable {
     private Connection connection(int node) {
         URI url = urls.get(node);
         return connections.computeIfAbsent(
-                node, _ -> threads.connect(url.getAuthority(), url.getHost(), url.getPort(), credentials));
+                node, _ -> new Connection(url.getAuthority(), url.getHost(), url.getPort(), dialer, () -> {}));
     }
 
     @Override
     public void close() {
         connections.values().forEach(Connection::close);
-        threads.close();
+        dialer.close();
     }
 }

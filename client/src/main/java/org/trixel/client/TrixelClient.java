@@ -18,8 +18,11 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.SocketThreads;
 import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.security.Tls;
 import org.trixel.protocol.security.Token;
 import org.trixel.protocol.v1.AlterRequest;
 import org.trixel.protocol.v1.ClientsGrpc;
@@ -47,8 +50,12 @@ public final class TrixelClient implements AutoCloseable {
 
     /** @param timeout how long any request may wait without progress */
     public TrixelClient(List<String> urls, Token token, Duration timeout) {
+        this(urls, new SocketThreads(Tls.forClient(token)), timeout);
+    }
+
+    public TrixelClient(List<String> urls, Dialer dialer, Duration timeout) {
         checkArgument(!urls.isEmpty(), "A client needs at least one node");
-        this.nodes = new Nodes(urls, token);
+        this.nodes = new Nodes(urls, dialer);
         this.timeout = timeout;
     }
 

@@ -6,7 +6,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -121,7 +121,7 @@ final class Upload implements AutoCloseable {
     private static final class SentBatch {
         private final BatchManifest description;
         /** One receipt for each node and disk, keyed by itself without tiles. */
-        private final Map<Receipt, TileSetProto> receipts = new HashMap<>();
+        private final Map<Receipt, TileSetProto> receipts = new LinkedHashMap<>();
 
         SentBatch(Batch batch) {
             description = BatchManifest.newBuilder()

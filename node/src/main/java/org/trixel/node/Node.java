@@ -17,7 +17,9 @@ import org.trixel.node.net.GrpcNetwork;
 import org.trixel.node.net.GrpcServer;
 import org.trixel.node.net.LinkBudget;
 import org.trixel.node.net.Routes;
+import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.security.Tls;
 import org.trixel.storage.disk.DiskPieceStore;
 import org.trixel.storage.disk.PieceStore;
 
@@ -61,7 +63,8 @@ public final class Node implements AutoCloseable {
                 / Byte.SIZE
                 / federation.membersAt(self.site()).size());
         PieceStore store = own(DiskPieceStore.open(dir.resolve("pieces")));
-        GrpcNetwork network = own(new GrpcNetwork(federation, self, config.credentials(), routes, budget));
+        GrpcNetwork network =
+                own(new GrpcNetwork(federation, self, Dialer.with(Tls.forPeer(config.credentials())), routes, budget));
         Catalog catalog = own(RatisCatalog.start(
                 federation,
                 self,

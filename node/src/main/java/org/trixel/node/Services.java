@@ -35,7 +35,7 @@ import org.trixel.protocol.v1.Pong;
 import org.trixel.storage.disk.PieceStore;
 
 /** Puts a node's parts together, and routes each call to its part. The network, catalog and disk are handed in. */
-final class Services implements AutoCloseable {
+public final class Services implements AutoCloseable {
     /** Of the heap, what chunks being merged may hold. */
     private static final int MERGE_SHARE = 4;
 
@@ -49,7 +49,7 @@ final class Services implements AutoCloseable {
     private final RimExchange rims;
     private final Caretaker caretaker;
 
-    Services(
+    public Services(
             Network network,
             Federation federation,
             Limits limits,

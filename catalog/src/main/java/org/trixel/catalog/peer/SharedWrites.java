@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.error.TrixelException;
@@ -30,12 +31,13 @@ public final class SharedWrites {
 
     private record Waiter(Optional<Command.Job> job, Deadline deadline, CompletableFuture<Void> written) {}
 
-    private final Writer writer;
+    private final ToLongBiFunction<Command, Duration> writer;
     private final Executor threads;
     private final Deque<Waiter> waiting = new ArrayDeque<>();
     private int writesUnderWay;
 
-    public SharedWrites(Writer writer, Executor threads) {
+    /** @param writer see {@link Writer#write} */
+    public SharedWrites(ToLongBiFunction<Command, Duration> writer, Executor threads) {
         this.writer = writer;
         this.threads = threads;
     }
@@ -43,7 +45,7 @@ public final class SharedWrites {
     /** Returns when the replica has applied a write that was sent after this call began, with the job if there is one. */
     public void write(Optional<Command.Job> job, Duration timeout) {
         if (job.filter(large -> large.getSerializedSize() > SHARED_JOB_BYTES).isPresent()) {
-            writer.write(confirm(job.stream()), timeout);
+            writer.applyAsLong(confirm(job.stream()), timeout);
             return;
         }
         Waiter waiter = new Waiter(job, Deadline.after(timeout), new CompletableFuture<>());
@@ -87,7 +89,7 @@ public final class SharedWrites {
             try {
                 Duration longest = Collections.max(
                         share.stream().map(waiter -> waiter.deadline().left()).toList());
-                writer.write(confirm(share.stream().flatMap(waiter -> waiter.job().stream())), longest);
+                writer.applyAsLong(confirm(share.stream().flatMap(waiter -> waiter.job().stream())), longest);
                 share.forEach(waiter -> waiter.written().complete(null));
             } catch (RuntimeException e) {
                 share.forEach(waiter -> waiter.written().completeExceptionally(e));

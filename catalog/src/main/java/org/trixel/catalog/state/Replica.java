@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.trixel.catalog.CatalogView;
+import org.trixel.catalog.store.RocksStore;
 import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
@@ -48,8 +49,12 @@ public final class Replica implements AutoCloseable {
      * @param onChange called after all but jobs have changed; must not block
      */
     public Replica(Path folder, Federation federation, long entriesKept, Runnable onChange) {
+        this(folder, new RocksStore(folder.resolve("state")), federation, entriesKept, onChange);
+    }
+
+    public Replica(Path folder, Store store, Federation federation, long entriesKept, Runnable onChange) {
         this.folder = folder;
-        this.store = new Store(folder.resolve("state"));
+        this.store = store;
         this.view = new StateView(store, federation);
         this.rules = new Rules(store, federation, view.tileMap(), view.copyRule());
         this.entriesKept = entriesKept;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes that are made together or not at all. They cannot be read before that. */
 public final class Changes {
     /** A null value removes the key. */
-    record Change(Key key, byte @Nullable [] value) {}
+    public record Change(Key key, byte @Nullable [] value) {}
 
     private final List<Change> list = new ArrayList<>();
 
@@ -29,7 +29,7 @@ public final class Changes {
         list.add(new Change(key, null));
     }
 
-    List<Change> list() {
+    public List<Change> list() {
         return list;
     }
 }

@@ -1,9 +1,7 @@
 package org.trixel.node.net;
 
 import io.grpc.Channel;
-import io.grpc.ChannelCredentials;
 import io.grpc.MethodDescriptor;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -18,9 +16,8 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.Connection;
+import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.Waits;
-import org.trixel.protocol.security.Credentials;
-import org.trixel.protocol.security.Tls;
 
 /**
  * The real network. There are no heartbeats: a node becomes suspect when a call to it fails, and is then pinged until
@@ -36,7 +33,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
 
     private final Federation federation;
     private final Member self;
-    private final ChannelCredentials credentials;
+    private final Dialer dialer;
     private final Routes routes;
     private final LinkBudget linkBudget;
     private final Map<Member, Connection> connections = new ConcurrentHashMap<>();
@@ -45,12 +42,10 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     private final Map<Member, Long> lastCheckNanos = new ConcurrentHashMap<>();
     private volatile boolean closed;
 
-    public GrpcNetwork(
-            Federation federation, Member self, Credentials credentials, Routes routes, LinkBudget linkBudget)
-            throws IOException {
+    public GrpcNetwork(Federation federation, Member self, Dialer dialer, Routes routes, LinkBudget linkBudget) {
         this.federation = federation;
         this.self = self;
-        this.credentials = Tls.forPeer(credentials);
+        this.dialer = dialer;
         this.routes = routes;
         this.linkBudget = linkBudget;
     }
@@ -100,7 +95,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
         return connections.computeIfAbsent(
                 member,
                 _ -> new Connection(
-                        member.name(), member.host(), member.port(), credentials, () -> checkNeighbours(member)));
+                        member.name(), member.host(), member.port(), dialer, () -> checkNeighbours(member)));
     }
 
     /** Sites fail as a whole. Finding that out node by node would cost a few seconds for each. */

@@ -56,7 +56,7 @@ public final class GrpcServer implements AutoCloseable {
     private static <Q, R> void route(
             ServerServiceDefinition.Builder definition, MethodDescriptor<Q, R> method, Routes routes) {
         Routes.Handler<Q, R> handler = routes.handlerOf(method);
-        definition.addMethod(method, (call, _) -> new ServedCall<>(call, handler));
+        definition.addMethod(method, (call, _) -> new ServedCall<>(call, Gate.CALLER.get(), handler));
     }
 
     @Override

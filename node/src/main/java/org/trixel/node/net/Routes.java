@@ -30,7 +30,7 @@ public final class Routes {
     }
 
     @SuppressWarnings("unchecked") // Each handler was put under a method of its own types.
-    <Q, R> Handler<Q, R> handlerOf(MethodDescriptor<Q, R> method) {
+    public <Q, R> Handler<Q, R> handlerOf(MethodDescriptor<Q, R> method) {
         return (Handler<Q, R>) Objects.requireNonNull(handlers.get(method), method.getFullMethodName());
     }
 }

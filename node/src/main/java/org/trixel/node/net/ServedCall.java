@@ -15,16 +15,17 @@ import org.trixel.protocol.rpc.Failures;
 import org.trixel.protocol.rpc.Waits;
 
 /** Runs a blocking handler for one incoming call, on a virtual thread, at the pace that the caller reads. */
-final class ServedCall<Q, R> extends ServerCall.Listener<Q> {
+public final class ServedCall<Q, R> extends ServerCall.Listener<Q> {
     private static final Logger LOG = LoggerFactory.getLogger(ServedCall.class);
 
     private final ServerCall<Q, R> call;
     private final Routes.Handler<Q, R> handler;
-    private final Member caller = Gate.CALLER.get();
+    private final Member caller;
     private final Semaphore becameReady = new Semaphore(0);
     private @Nullable Thread thread;
 
-    ServedCall(ServerCall<Q, R> call, Routes.Handler<Q, R> handler) {
+    public ServedCall(ServerCall<Q, R> call, Member caller, Routes.Handler<Q, R> handler) {
+        this.caller = caller;
         this.call = call;
         this.handler = handler;
         call.sendHeaders(new Metadata());

@@ -25,6 +25,7 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
 import org.trixel.protocol.rpc.Connection;
+import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.security.Authority;
 import org.trixel.protocol.security.Credentials;
 import org.trixel.protocol.security.Tls;
@@ -82,7 +83,7 @@ class GateTest {
 
     private <Q, R> R call(ChannelCredentials who, MethodDescriptor<Q, R> method, Q request) {
         List<R> replies = new ArrayList<>();
-        try (Connection connection = new Connection("self", HOST, self.port(), who, () -> {})) {
+        try (Connection connection = new Connection("self", HOST, self.port(), Dialer.with(who), () -> {})) {
             connection.stream(method, request, replies::add);
         }
         return replies.getFirst();

@@ -2,19 +2,16 @@ package org.trixel.protocol.rpc;
 
 import io.grpc.CallOptions;
 import io.grpc.Channel;
-import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -34,9 +31,9 @@ public final class Connection implements AutoCloseable {
     private static final Duration PING_DEADLINE = Duration.ofMillis(2500);
 
     private final String node;
-    private final EagerChannel calls;
+    private final Dialer.Line calls;
     /** Pings have their own socket, so that they do not queue behind megabytes on a slow link. */
-    private final EagerChannel pings;
+    private final Dialer.Line pings;
 
     private final Runnable onDoubt;
 
@@ -44,25 +41,11 @@ public final class Connection implements AutoCloseable {
     private @Nullable CompletableFuture<Pong> ping;
 
     /** @param onDoubt told when the node is slow to answer a ping, before it is given up on */
-    public Connection(String node, String host, int port, ChannelCredentials credentials, Runnable onDoubt) {
-        this(node, () -> NettyChannelBuilder.forAddress(host, port, credentials), onDoubt);
-    }
-
-    Connection(String node, Supplier<NettyChannelBuilder> channels, Runnable onDoubt) {
+    public Connection(String node, String host, int port, Dialer dialer, Runnable onDoubt) {
         this.node = node;
         this.onDoubt = onDoubt;
-        calls = open(channels.get());
-        pings = open(channels.get());
-    }
-
-    private static EagerChannel open(NettyChannelBuilder channel) {
-        return new EagerChannel(channel.maxInboundMessageSize(LARGEST_MESSAGE_BYTES)
-                .maxInboundMetadataSize(LARGEST_HEADERS_BYTES)
-                .keepAliveTime(15, TimeUnit.SECONDS)
-                .keepAliveTimeout(45, TimeUnit.SECONDS)
-                .idleTimeout(10, TimeUnit.MINUTES)
-                .proxyDetector(address -> null)
-                .disableRetry());
+        calls = dialer.dial(host, port);
+        pings = dialer.dial(host, port);
     }
 
     /** For services that bring their own deadlines. */
@@ -137,7 +120,7 @@ public final class Connection implements AutoCloseable {
         private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
         private final ClientCall<Q, R> call;
 
-        Exchange(EagerChannel channel, MethodDescriptor<Q, R> method, CallOptions options, Q request) {
+        Exchange(Channel channel, MethodDescriptor<Q, R> method, CallOptions options, Q request) {
             call = channel.newCall(method, options);
             call.start(this, new Metadata());
             call.request(2);

@@ -13,20 +13,24 @@ import java.util.concurrent.TimeUnit;
  * A client's own threads for its sockets. gRPC's shared ones linger after the last channel has closed, and a JVM that
  * is asked to exit waits 300 ms for any thread that sits in a system call.
  */
-public final class SocketThreads implements AutoCloseable {
+public final class SocketThreads implements Dialer {
     /** One for calls and one for pings. */
     private static final int THREADS = 2;
 
     private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
             THREADS, new DefaultThreadFactory("trixel-client", /* daemon= */ true), NioIoHandler.newFactory());
 
-    public Connection connect(String node, String host, int port, ChannelCredentials credentials) {
-        return new Connection(
-                node,
-                () -> NettyChannelBuilder.forAddress(host, port, credentials)
-                        .eventLoopGroup(threads)
-                        .channelType(NioSocketChannel.class),
-                () -> {});
+    private final ChannelCredentials credentials;
+
+    public SocketThreads(ChannelCredentials credentials) {
+        this.credentials = credentials;
+    }
+
+    @Override
+    public Line dial(String host, int port) {
+        return new EagerChannel(NettyChannelBuilder.forAddress(host, port, credentials)
+                .eventLoopGroup(threads)
+                .channelType(NioSocketChannel.class));
     }
 
     /** Close the connections first. */

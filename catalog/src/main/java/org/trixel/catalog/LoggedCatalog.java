@@ -1,0 +1,101 @@
+package org.trixel.catalog;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import org.trixel.catalog.peer.SharedWrites;
+import org.trixel.catalog.peer.Writer;
+import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.v1.Command;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.DeleteRequest;
+import org.trixel.protocol.v1.IngestManifest;
+import org.trixel.protocol.v1.JobRecord;
+
+/** What a catalog does whoever orders its log: each write is a command, and each read is of this node's replica. */
+public abstract class LoggedCatalog implements Catalog {
+    private final SharedWrites sharedWrites;
+
+    protected LoggedCatalog(Executor threads) {
+        sharedWrites = new SharedWrites(this::write, threads);
+    }
+
+    protected abstract Replica replica();
+
+    /** Returns the command's value once the replica has applied it, or throws its refusal. */
+    protected abstract long write(Command command, Duration timeout);
+
+    @Override
+    public void create(UUID request, Dataset dataset, Duration timeout) {
+        Command.Create.Builder create =
+                Command.Create.newBuilder().setRequest(request.toString()).setDataset(DatasetWire.encode(dataset));
+        write(Command.newBuilder().setCreate(create).build(), timeout);
+    }
+
+    @Override
+    public long beginWidening(String dataset, Halo halo, Duration timeout) {
+        return write(Command.newBuilder().setBeginWidening(widen(dataset, halo)).build(), timeout);
+    }
+
+    @Override
+    public void finishWidening(String dataset, Halo halo, Duration timeout) {
+        write(Command.newBuilder().setFinishWidening(widen(dataset, halo)).build(), timeout);
+    }
+
+    @Override
+    public long commit(IngestManifest manifest, Duration timeout) {
+        return write(Command.newBuilder().setCommit(manifest).build(), timeout);
+    }
+
+    @Override
+    public long delete(DeleteRequest request, Duration timeout) {
+        return write(Command.newBuilder().setDelete(request).build(), timeout);
+    }
+
+    @Override
+    public JobRecord confirm(JobRecord job, OptionalLong snapshot, Duration timeout) {
+        Command.Job entry = Command.Job.newBuilder()
+                .setRecord(job.toBuilder().setSnapshot(snapshot.orElse(0)))
+                .setPinned(snapshot.isPresent())
+                .build();
+        sharedWrites.write(Optional.of(entry), timeout);
+        return view().job(job.getId())
+                .orElseThrow(() -> new TrixelException(
+                        ErrorCode.UNKNOWN_SNAPSHOT,
+                        "There is no version %d; the newest is %d. Leave out --snapshot to read that.",
+                        snapshot.orElse(0),
+                        view().version()));
+    }
+
+    @Override
+    public void sync(Duration timeout) {
+        sharedWrites.write(Optional.empty(), timeout);
+    }
+
+    @Override
+    public void awaitVersion(long version, Duration timeout) {
+        try {
+            if (!replica().await(head -> head.getVersion() >= version, timeout)) {
+                throw Writer.unavailable(timeout);
+            }
+        } catch (InterruptedException e) {
+            throw TrixelException.interrupted();
+        }
+    }
+
+    @Override
+    public CatalogView view() {
+        return replica().view();
+    }
+
+    private static Command.Widen.Builder widen(String dataset, Halo halo) {
+        return Command.Widen.newBuilder().setDataset(dataset).setHalo(ModelWire.encode(halo));
+    }
+}

@@ -1,0 +1,212 @@
+package org.trixel.catalog.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.SstFileWriter;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.v1.StatePage;
+
+/** A store in RocksDB. */
+public final class RocksStore implements Store {
+    private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
+    private static final int WRITE_BUFFER_BYTES = 16 << 20;
+
+    private interface Action<T> {
+        T run() throws RocksDBException, IOException;
+    }
+
+    private final Path folder;
+    private final Options options;
+    private final RocksDB database;
+    /** Closing takes the write lock, since a native call on a closed database would crash the process. */
+    private final ReadWriteLock use = new ReentrantReadWriteLock();
+
+    public RocksStore(Path folder) {
+        RocksDB.loadLibrary();
+        this.folder = folder;
+        this.options = new Options()
+                .setCreateIfMissing(true)
+                .setWriteBufferSize(WRITE_BUFFER_BYTES)
+                .setAllowFAllocate(false)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(new BloomFilter(10)))
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setKeepLogFileNum(2);
+        try {
+            Files.createDirectories(folder);
+            this.database = openOrStartAgain();
+        } catch (RocksDBException | IOException e) {
+            throw new StoreFailure(e);
+        }
+    }
+
+    /** The log or a peer can refill a damaged store. It is kept aside in case neither does. */
+    private RocksDB openOrStartAgain() throws RocksDBException, IOException {
+        try {
+            return RocksDB.open(options, folder.toString());
+        } catch (RocksDBException e) {
+            if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Corruption) {
+                throw e;
+            }
+            Path aside = folder.resolveSibling(folder.getFileName() + "-damaged-" + System.currentTimeMillis());
+            LOG.error("The catalog's state is damaged ({}). Moving it to {}.", e.getMessage(), aside);
+            Files.move(folder, aside);
+            return RocksDB.open(options, folder.toString());
+        }
+    }
+
+    @Override
+    public Optional<byte[]> get(Key key) {
+        return Optional.ofNullable(whileOpen(() -> database.get(key.bytes())));
+    }
+
+    @Override
+    public void scan(Key from, Key to, Visitor visitor) {
+        iterate(from, to, rows -> {
+            rows.seekToFirst();
+            while (rows.isValid() && visitor.visit(Key.of(rows.key()), rows.value())) {
+                rows.next();
+            }
+            return Optional.empty();
+        });
+    }
+
+    @Override
+    public Optional<Key> firstKey(Key prefix) {
+        return iterate(prefix, prefix.end(), rows -> {
+            rows.seekToFirst();
+            return rows.isValid() ? Optional.of(Key.of(rows.key())) : Optional.empty();
+        });
+    }
+
+    @Override
+    public Optional<Key> lastKey(Key prefix) {
+        return iterate(prefix, prefix.end(), rows -> {
+            rows.seekToLast();
+            return rows.isValid() ? Optional.of(Key.of(rows.key())) : Optional.empty();
+        });
+    }
+
+    @Override
+    public void write(Changes changes) {
+        whileOpen(() -> {
+            try (WriteBatch batch = new WriteBatch();
+                    WriteOptions unsynced = new WriteOptions()) {
+                for (Changes.Change change : changes.list()) {
+                    if (change.value() == null) {
+                        batch.delete(change.key().bytes());
+                    } else {
+                        batch.put(change.key().bytes(), change.value());
+                    }
+                }
+                database.write(unsynced, batch);
+            }
+            return null;
+        });
+    }
+
+    @Override
+    public void sync() {
+        whileOpen(() -> {
+            database.syncWal();
+            return null;
+        });
+    }
+
+    @Override
+    public void replaceWith(Iterator<StatePage.Row> rows) {
+        whileOpen(() -> {
+            String table = folder.resolveSibling("replacement.sst").toString();
+            try (EnvOptions environment = new EnvOptions();
+                    SstFileWriter writer = new SstFileWriter(environment, options);
+                    RocksIterator old = database.newIterator();
+                    IngestExternalFileOptions move = new IngestExternalFileOptions().setMoveFiles(true)) {
+                writer.open(table);
+                old.seekToFirst();
+                while (rows.hasNext()) {
+                    StatePage.Row row = rows.next();
+                    byte[] key = row.getKey().toByteArray();
+                    for (int order;
+                            old.isValid() && (order = Arrays.compareUnsigned(old.key(), key)) <= 0;
+                            old.next()) {
+                        if (order < 0) {
+                            writer.delete(old.key());
+                        }
+                    }
+                    writer.put(key, row.getValue().toByteArray());
+                }
+                for (; old.isValid(); old.next()) {
+                    writer.delete(old.key());
+                }
+                old.status();
+                writer.finish();
+                database.ingestExternalFile(List.of(table), move);
+            }
+            return null;
+        });
+    }
+
+    @Override
+    public void close() {
+        use.writeLock().lock();
+        try {
+            database.close();
+            options.close();
+        } finally {
+            use.writeLock().unlock();
+        }
+    }
+
+    private <T> T iterate(Key from, Key to, Function<RocksIterator, T> walk) {
+        return whileOpen(() -> {
+            try (Slice lower = new Slice(from.bytes());
+                    Slice upper = new Slice(to.bytes());
+                    ReadOptions bounds =
+                            new ReadOptions().setIterateLowerBound(lower).setIterateUpperBound(upper);
+                    RocksIterator rows = database.newIterator(bounds)) {
+                T result = walk.apply(rows);
+                // An iterator that fails looks like one that has ended.
+                rows.status();
+                return result;
+            }
+        });
+    }
+
+    private <T> T whileOpen(Action<T> action) {
+        use.readLock().lock();
+        try {
+            if (database.isClosed()) {
+                throw new IOException("The catalog is closed");
+            }
+            return action.run();
+        } catch (RocksDBException | IOException e) {
+            throw new StoreFailure(e);
+        } finally {
+            use.readLock().unlock();
+        }
+    }
+}
