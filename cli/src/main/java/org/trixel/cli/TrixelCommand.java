@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import org.slf4j.LoggerFactory;
+import org.trixel.cli.bench.BenchCommand;
+import org.trixel.cli.bench.DemoCommand;
 import org.trixel.cli.command.Context;
 import org.trixel.cli.dataset.DatasetCommand;
 import org.trixel.cli.dataset.DeleteCommand;
@@ -53,6 +55,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 final class TrixelCommand implements Context {
     /** In the order of the help. */
     private static final List<Class<?>> COMMANDS = List.of(
+            DemoCommand.class,
             ClusterCommand.class,
             ConfigureCommand.class,
             NodeCommand.class,
@@ -64,7 +67,8 @@ final class TrixelCommand implements Context {
             ExplainCommand.class,
             RunCommand.class,
             SubmitCommand.class,
-            ResultCommand.class);
+            ResultCommand.class,
+            BenchCommand.class);
 
     @Option(
             names = {"-h", "--help"},

@@ -47,7 +47,10 @@ public final class NearestBenchmark {
     private NearestBenchmark(Path folder, String kilometres) throws IOException {
         Halo halo = new Halo(Distance.ofKilometres(Double.parseDouble(kilometres)), 0);
         partners = new Dataset("partners", PointFile.SCHEMA, halo, Map.of());
-        job = Job.bind(JobSpec.parse(JOB.formatted(kilometres)), "", name -> Optional.of(name.equals("drivers") ? drivers : partners));
+        job = Job.bind(
+                JobSpec.parse(JOB.formatted(kilometres)),
+                "",
+                name -> Optional.of(name.equals("drivers") ? drivers : partners));
         PointFile driving = PointFile.read(folder.resolve("drivers"));
         driverPieces = cut(drivers, driving);
         partnerPieces = cut(partners, PointFile.read(folder.resolve("partners")));
@@ -76,8 +79,10 @@ public final class NearestBenchmark {
     }
 
     private void join(Tile tile) {
-        List<Patch> driving = open(drivers, driverPieces.get(tile)).filter(Patch::isOwned).toList();
-        List<Patch> near = open(partners, partnerPieces.getOrDefault(tile, List.of())).toList();
+        List<Patch> driving =
+                open(drivers, driverPieces.get(tile)).filter(Patch::isOwned).toList();
+        List<Patch> near =
+                open(partners, partnerPieces.getOrDefault(tile, List.of())).toList();
         TileInput input = new TileInput(tile, driving, Map.of("partners", near), Map.of());
         Matcher matcher = Matchers.of(job, job.joins().getFirst(), input);
         int[] cells = IntStream.range(0, Patch.MAX_CELLS).toArray();
@@ -85,7 +90,8 @@ public final class NearestBenchmark {
         for (Patch patch : driving) {
             matcher.partnersOf(patch).gather(0, cells, patch.cellCount(), values);
             for (int cell = 0; cell < patch.cellCount(); cell++) {
-                found[(int) ((PointPatch) patch).indexInFile(cell)] = Double.isNaN(values[0][cell]) ? -1 : (int) values[0][cell];
+                found[(int) ((PointPatch) patch).indexInFile(cell)] =
+                        Double.isNaN(values[0][cell]) ? -1 : (int) values[0][cell];
             }
         }
     }
@@ -96,8 +102,13 @@ public final class NearestBenchmark {
 
     private static Map<Tile, List<byte[]>> cut(Dataset dataset, CellSource source) {
         Map<Tile, List<byte[]>> pieces = new TreeMap<>();
-        Cutter cutter = new Cutter(dataset, Tiling.DEFAULT, 256 << 20, batch -> batch.pieces()
-                .forEach((tile, bytes) -> pieces.computeIfAbsent(tile, _ -> new ArrayList<>()).add(bytes)));
+        Cutter cutter = new Cutter(
+                dataset,
+                Tiling.DEFAULT,
+                256 << 20,
+                batch -> batch.pieces()
+                        .forEach((tile, bytes) -> pieces.computeIfAbsent(tile, _ -> new ArrayList<>())
+                                .add(bytes)));
         cutter.add(source);
         cutter.finish();
         return pieces;

@@ -21,10 +21,15 @@ import org.trixel.model.time.Calendar;
 /** A granule whose one variable is each cell's own index, as a float32. The file has all latitudes, longitudes and times, as longs. */
 record PointFile(String name, LongBuffer numbers) implements CellSource {
     static final Schema SCHEMA = new Schema(
-            new Geometry.Swath(), Schema.Timing.INSTANTS, Calendar.STANDARD, List.of(new Variable("index", "", List.of())));
+            new Geometry.Swath(),
+            Schema.Timing.INSTANTS,
+            Calendar.STANDARD,
+            List.of(new Variable("index", "", List.of())));
 
     static PointFile read(Path file) throws IOException {
-        return new PointFile(file.getFileName().toString(), ByteBuffer.wrap(Files.readAllBytes(file)).asLongBuffer());
+        return new PointFile(
+                file.getFileName().toString(),
+                ByteBuffer.wrap(Files.readAllBytes(file)).asLongBuffer());
     }
 
     @Override
@@ -50,8 +55,10 @@ record PointFile(String name, LongBuffer numbers) implements CellSource {
     @Override
     public Values read(int unit, int layer, int firstRow, int rowCount) {
         float[] indexes = new float[rowCount];
- for (int row = 0; row < rowCount; row++) { indexes[row] = (float) (firstRow + row); }
- return new Values.Floats(indexes, Packing.NONE);
+        for (int row = 0; row < rowCount; row++) {
+            indexes[row] = (float) (firstRow + row);
+        }
+        return new Values.Floats(indexes, Packing.NONE);
     }
 
     @Override

@@ -10,7 +10,7 @@ import org.trixel.node.job.Limits;
 import picocli.CommandLine.Option;
 
 /** The shape of a cluster. What is left out stays as it is in an existing one. */
-final class ClusterOptions {
+public final class ClusterOptions {
     @Option(names = "--sites", paramLabel = "N", description = "Default: 3.")
     Optional<Integer> sites = Optional.empty();
 
@@ -48,7 +48,7 @@ final class ClusterOptions {
             description = "Refuses jobs that would send more between sites.")
     Optional<Long> maxCrossSiteBytes = Optional.empty();
 
-    ClusterSpec applyTo(ClusterSpec base) {
+    public ClusterSpec applyTo(ClusterSpec base) {
         return new ClusterSpec(
                 sites.orElse(base.sites()),
                 nodesPerSite.orElse(base.nodesPerSite()),

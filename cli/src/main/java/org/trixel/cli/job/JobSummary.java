@@ -12,7 +12,7 @@ import org.trixel.client.JobReport;
 import org.trixel.protocol.v1.Traffic;
 
 /** What {@code run} and {@code result} report. */
-record JobSummary(
+public record JobSummary(
         String job,
         long snapshot,
         double seconds,
@@ -41,7 +41,7 @@ record JobSummary(
         }
     }
 
-    static JobSummary of(JobReport report, Duration took) {
+    public static JobSummary of(JobReport report, Duration took) {
         return new JobSummary(
                 report.job(),
                 report.snapshot(),
@@ -54,7 +54,7 @@ record JobSummary(
                         ByKind.of(report.usage().getWithinSite())));
     }
 
-    String describe(Path output) {
+    public String describe(Path output) {
         List<String> lines = new ArrayList<>();
         lines.add("Wrote %s in %s s: job %s, at snapshot %d.".formatted(output, seconds, job, snapshot));
         lines.add("Scanned %s; retried %s."

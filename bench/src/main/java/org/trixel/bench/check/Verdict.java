@@ -1,0 +1,12 @@
+package org.trixel.bench.check;
+
+import java.util.List;
+
+/**
+ * What checking found.
+ *
+ * @param jobsCounted had their {@code cells_scanned} checked
+ * @param jobsCompared had {@code groupsCompared} groups in all compared with the reference
+ * @param wrong a line for each wrong answer
+ */
+public record Verdict(int jobsCounted, int jobsCompared, int groupsCompared, List<String> wrong) {}

@@ -1,0 +1,19 @@
+package org.trixel.bench.query;
+
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+
+/** Ranks from 0, each as likely as the inverse of its place: Zipf's law with exponent 1. */
+final class Zipf {
+    private final double[] cumulative;
+
+    Zipf(int ranks) {
+        cumulative = new double[ranks];
+        Arrays.setAll(cumulative, rank -> (rank == 0 ? 0 : cumulative[rank - 1]) + 1.0 / (rank + 1));
+    }
+
+    int next(RandomGenerator random) {
+        int found = Arrays.binarySearch(cumulative, random.nextDouble(cumulative[cumulative.length - 1]));
+        return found < 0 ? -found - 1 : found;
+    }
+}

@@ -1,0 +1,98 @@
+package org.trixel.bench.run;
+
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.trixel.bench.query.Kind;
+import org.trixel.bench.query.Query;
+import org.trixel.bench.synthetic.Archive;
+
+/**
+ * What one driver measured in the mix's timed part.
+ *
+ * @param start and {@code end} of the timed part, in seconds since 1970
+ * @param small waits from when each job was due
+ * @param largeJobsPerHour those that ended in the timed part
+ * @param largeJobsPerHourByWork cells scanned, over the mean size: what the count tends to in a long run
+ * @param cellsPerSecondPerCore of large jobs, over this part's share of the cores
+ * @param crossSiteBytes of the jobs that ended in the timed part
+ * @param driverCores how busy this process was, its ingests included
+ * @param failures of the whole run, warm-up included
+ */
+public record MixReport(
+        double start,
+        double end,
+        Percentiles small,
+        Map<String, Percentiles> byKind,
+        int largeJobs,
+        double largeJobsPerHour,
+        double largeJobsPerHourByWork,
+        double cellsPerSecondPerCore,
+        long crossSiteBytes,
+        double driverCores,
+        List<String> shortfalls,
+        List<String> failures) {
+    private static final Set<String> SMALL_KINDS = Arrays.stream(Kind.values())
+            .filter(Kind::isSmall)
+            .map(Kind::toString)
+            .collect(Collectors.toSet());
+
+    record Timed(Instant start, Instant end, long largeCells, double cpuSeconds) {
+        boolean holds(Instant time) {
+            return !time.isBefore(start) && time.isBefore(end);
+        }
+
+        /** Large jobs count where they end. The others count where they were due, so that no slow one is missed. */
+        boolean counts(Attempt attempt) {
+            return holds(isLarge(attempt) ? attempt.end() : attempt.start());
+        }
+    }
+
+    static MixReport of(List<Attempt> attempts, Timed timed, MixSpec spec, Archive archive) {
+        double seconds = spec.duration().toMillis() / 1e3;
+        List<Attempt> counted = attempts.stream().filter(timed::counts).toList();
+        int large = (int) counted.stream()
+                .filter(attempt -> isLarge(attempt) && !attempt.failed())
+                .count();
+        double cellsASecond = timed.largeCells() / seconds;
+        return new MixReport(
+                timed.start().toEpochMilli() / 1e3,
+                timed.end().toEpochMilli() / 1e3,
+                waits(counted.stream()
+                        .filter(attempt -> SMALL_KINDS.contains(attempt.kind()))
+                        .toList()),
+                counted.stream()
+                        .collect(Collectors.groupingBy(
+                                Attempt::kind,
+                                TreeMap::new,
+                                Collectors.collectingAndThen(Collectors.toList(), MixReport::waits))),
+                large,
+                large * 3600 / seconds,
+                cellsASecond
+                        * 3600
+                        / spec.largeSizes().meanUpTo(Query.main(archive).drivingCells()),
+                cellsASecond * spec.part().count() / spec.cores(),
+                attempts.stream()
+                        .filter(attempt -> timed.holds(attempt.end()))
+                        .mapToLong(Attempt::crossSiteBytes)
+                        .sum(),
+                timed.cpuSeconds() / seconds,
+                spec.shortfalls(archive),
+                attempts.stream()
+                        .filter(Attempt::failed)
+                        .map(attempt -> attempt.kind() + ": " + attempt.error())
+                        .toList());
+    }
+
+    private static boolean isLarge(Attempt attempt) {
+        return !SMALL_KINDS.contains(attempt.kind()) && !attempt.kind().equals(Attempt.INGEST);
+    }
+
+    private static Percentiles waits(List<Attempt> attempts) {
+        return Percentiles.of(attempts.stream().map(Attempt::seconds).toList());
+    }
+}

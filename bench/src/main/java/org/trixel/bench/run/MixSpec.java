@@ -1,0 +1,75 @@
+package org.trixel.bench.run;
+
+import com.google.errorprone.annotations.FormatMethod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.trixel.bench.query.Sizes;
+import org.trixel.bench.setup.Part;
+import org.trixel.bench.synthetic.Archive;
+
+/**
+ * The mix, scaled from its full size on 180 cores.
+ *
+ * @param largeJobs in flight at all times, over all parts
+ */
+public record MixSpec(int cores, int largeJobs, Duration warmUp, Duration duration, Part part) {
+    private static final double FULL_CORES = 180;
+
+    public Sizes largeSizes() {
+        return new Sizes(1e9 * scale(), 1e11 * scale());
+    }
+
+    /** For this part. */
+    public double smallJobsASecond() {
+        return 20 * scale() / part.count();
+    }
+
+    /** Between two hours of new data, over all parts. */
+    public Duration ingestInterval() {
+        return Duration.ofMillis(Math.round(5000 / scale()));
+    }
+
+    /** Says where an archive is too small for the mix, and what is run instead. */
+    public List<String> shortfalls(Archive archive) {
+        List<String> lines = new ArrayList<>();
+        double days = archive.spec().days();
+        double rainADay = 24 * archive.rain().cellsAnHour();
+        if (days * rainADay < largeSizes().most()) {
+            lines.add(format(
+                    "Large jobs should have %.1e to %.1e cells, which takes --days %.0f. They were cut to the archive's"
+                            + " %.1e, so their mean size is %.1e instead of %.1e.",
+                    largeSizes().least(),
+                    largeSizes().most(),
+                    Math.ceil(largeSizes().most() / rainADay),
+                    days * rainADay,
+                    largeSizes().meanUpTo(days * rainADay),
+                    largeSizes().meanUpTo(largeSizes().most())));
+        }
+        double swathADay = 24 * archive.imager().cellsAnHour();
+        if (archive.spec().swathDays() * swathADay < Sizes.SMALL.most()) {
+            lines.add(format(
+                    "Swath jobs should have up to %.0e cells, which takes --swath-days %.0f. They were cut to %.1e.",
+                    Sizes.SMALL.most(),
+                    Math.ceil(Sizes.SMALL.most() / swathADay),
+                    archive.spec().swathDays() * swathADay));
+        }
+        if (days * rainADay < Sizes.SMALL.most()) {
+            lines.add(format("Regional maps and series were cut to the archive's %.1e cells.", days * rainADay));
+        }
+        if (days < 365) {
+            lines.add(format("Series span only %.0f days, so they are wide rather than long and thin.", days));
+        }
+        return lines;
+    }
+
+    private double scale() {
+        return cores / FULL_CORES;
+    }
+
+    @FormatMethod
+    private static String format(String format, Object... arguments) {
+        return String.format(Locale.ROOT, format, arguments);
+    }
+}

@@ -1,0 +1,47 @@
+package org.trixel.bench.setup;
+
+import com.google.common.math.IntMath;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.trixel.client.TrixelClient;
+import org.trixel.protocol.security.Token;
+
+/**
+ * Clients spread evenly over a federation's nodes, and so over its sites. Each starts at its own node, and fails over
+ * to those listed after it.
+ */
+public final class Clients implements AutoCloseable {
+    /** Each has a thread and a connection of its own. */
+    private static final int MOST = 60;
+
+    private final List<TrixelClient> clients = new ArrayList<>();
+
+    /** @param environment with TRIXEL_URL and TRIXEL_TOKEN */
+    public Clients(Map<String, String> environment, Duration timeout) {
+        List<String> urls = List.of(environment.get("TRIXEL_URL").strip().split("\\s*,\\s*"));
+        Token token = Token.parse(environment.getOrDefault("TRIXEL_TOKEN", ""));
+        int count = Math.min(MOST, urls.size());
+        for (int client = 0; client < count; client++) {
+            List<String> rotated = new ArrayList<>(urls);
+            Collections.rotate(rotated, -client * urls.size() / count);
+            clients.add(new TrixelClient(rotated, token, timeout));
+        }
+    }
+
+    /** Consecutive users are far apart in the list, which usually goes site by site. */
+    public TrixelClient of(int user) {
+        int stride = clients.size() / 3 + 1;
+        while (IntMath.gcd(stride, clients.size()) != 1) {
+            stride++;
+        }
+        return clients.get(Math.floorMod((long) user * stride, clients.size()));
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(TrixelClient::close);
+    }
+}

@@ -1,0 +1,59 @@
+package org.trixel.bench.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.trixel.bench.query.Kind;
+import org.trixel.bench.query.Sizes;
+import org.trixel.bench.setup.Part;
+import org.trixel.bench.synthetic.Archive;
+import org.trixel.bench.synthetic.ArchiveSpec;
+
+class MixReportTest {
+    private static final Archive ARCHIVE = new Archive(new ArchiveSpec(1, 1, 1, 1, 100, 0), "");
+    private static final MixSpec SPEC =
+            new MixSpec(18, 150, Duration.ofSeconds(10), Duration.ofSeconds(60), Part.WHOLE);
+
+    @Test
+    void smallJobsCountWhereTheyWereDueAndLargeOnesWhereTheyEnd() {
+        MixReport report = report(
+                attempt(Kind.SERIES, 5, 50, ""),
+                attempt(Kind.SERIES, 20, 21, ""),
+                attempt(Kind.SWATH_CELL, 69, 99, ""),
+                attempt(Kind.DAILY_MAP, 0, 9, ""),
+                attempt(Kind.DAILY_MAP, 0, 30, ""),
+                attempt(Kind.PERIOD_MAP, 30, 75, ""));
+
+        assertThat(report.small()).isEqualTo(new Percentiles(2, 1, 30, 30));
+        assertThat(report.largeJobsPerHour()).isEqualTo(60);
+    }
+
+    @Test
+    void everyFailureIsReportedAndIsNoFinishedJob() {
+        MixReport report = report(attempt(Kind.SERIES, 1, 2, "early"), attempt(Kind.DAILY_MAP, 0, 30, "lost"));
+
+        assertThat(report.failures()).containsExactly("series: early", "daily_map: lost");
+        assertThat(report.largeJobs()).isZero();
+    }
+
+    @Test
+    void theMixScalesWithTheCores() {
+        assertThat(SPEC.largeSizes()).isEqualTo(new Sizes(1e8, 1e10));
+        assertThat(SPEC.smallJobsASecond()).isEqualTo(2);
+        assertThat(SPEC.ingestInterval()).hasSeconds(50);
+    }
+
+    private static MixReport report(Attempt... attempts) {
+        var timed = new MixReport.Timed(Instant.ofEpochSecond(10), Instant.ofEpochSecond(70), 0, 0);
+        return MixReport.of(List.of(attempts), timed, SPEC, ARCHIVE);
+    }
+
+    private static Attempt attempt(Kind kind, int start, int end, String error) {
+        return new Attempt(
+                kind.toString(), Instant.ofEpochSecond(start), Instant.ofEpochSecond(end), 0, Optional.empty(), error);
+    }
+}

@@ -1,0 +1,185 @@
+package org.trixel.cli.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.bench.check.Answer;
+import org.trixel.bench.check.Checker;
+import org.trixel.bench.check.Verdict;
+import org.trixel.bench.load.Loader;
+import org.trixel.bench.run.Attempt;
+import org.trixel.bench.run.MainJob;
+import org.trixel.bench.run.Mix;
+import org.trixel.bench.run.MixReport;
+import org.trixel.bench.run.MixSpec;
+import org.trixel.bench.setup.Clients;
+import org.trixel.bench.setup.Part;
+import org.trixel.bench.setup.ScratchCluster;
+import org.trixel.bench.synthetic.Archive;
+import org.trixel.bench.synthetic.ArchiveSpec;
+import org.trixel.bench.synthetic.Product;
+import org.trixel.cli.federation.ClusterOptions;
+import org.trixel.cli.terminal.Human;
+import org.trixel.client.TrixelClient;
+import org.trixel.cluster.ClusterSpec;
+import org.trixel.cluster.link.Wan;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "bench",
+        sortOptions = false,
+        description = {
+            "Loads synthetic data, times the main job and the mix, and checks the answers.",
+            "It uses the federation in TRIXEL_URL, or else starts and stops a local one."
+        })
+public final class BenchCommand extends StagedCommand {
+    private static final List<String> STEPS = List.of("load", "main", "mix");
+    private static final Wan LINKS = new Wan(List.of(40.0, 80.0, 120.0), 1000);
+
+    @Parameters(paramLabel = "STEP", description = "Any of load, main and mix (default: all).")
+    List<String> steps = STEPS;
+
+    @Option(names = "--cores", paramLabel = "N", description = "The federation's (default: this machine's).")
+    int cores = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--part", paramLabel = "I/N", description = "Does the I-th of N drivers' share of load and mix.")
+    String part = "1/1";
+
+    @Option(names = "--repeats", paramLabel = "N", description = "Timed runs of the main job (default: 5).")
+    int repeats = 5;
+
+    @Option(names = "--warm-up", paramLabel = "T", description = "Of the mix, untimed (default: 30s).")
+    Duration warmUp = Duration.ofSeconds(30);
+
+    @Option(names = "--duration", paramLabel = "T", description = "Of the mix, timed (default: 120s).")
+    Duration duration = Duration.ofSeconds(120);
+
+    @Option(names = "--large-jobs", paramLabel = "N", description = "In flight in the mix (default: 150).")
+    int largeJobs = 150;
+
+    @Option(names = "--checks", paramLabel = "N", description = "Jobs to compare with the reference (default: 35).")
+    int checks = 35;
+
+    @Option(names = "--timeout", paramLabel = "T", description = "How long to wait without progress (default: 60s).")
+    Duration timeout = Duration.ofSeconds(60);
+
+    @Option(names = "--output", paramLabel = "DIR", description = "For the log of jobs (default: bench-output).")
+    Path output = Path.of("bench-output");
+
+    @Mixin
+    ArchiveOptions data;
+
+    @Mixin
+    ClusterOptions shape;
+
+    /** What was not run is null. */
+    record Figures(
+            int cores,
+            ArchiveSpec archive,
+            List<Loader.Report> load,
+            MainJob.@Nullable Report main,
+            @Nullable MixReport mix,
+            @Nullable Verdict check) {
+        boolean wentWell() {
+            return (mix == null || mix.failures().isEmpty())
+                    && (check == null || check.wrong().isEmpty());
+        }
+
+        String describe() {
+            return Stream.of(
+                            Stream.of("On %s, with %s of data:"
+                                    .formatted(Human.count(cores, "core"), Human.count(archive.days(), "day"))),
+                            load.stream().map(Wording::of),
+                            Stream.ofNullable(main).map(Wording::of),
+                            Stream.ofNullable(mix).map(Wording::of),
+                            Stream.ofNullable(check).map(Wording::of))
+                    .flatMap(Function.identity())
+                    .collect(Collectors.joining("\n"));
+        }
+    }
+
+    @Override
+    boolean perform() throws IOException {
+        checkOptions();
+        Archive archive = data.archive();
+        Part share = Part.parse(part);
+        Files.createDirectories(output);
+        if (!System.getenv().getOrDefault("TRIXEL_URL", "").isBlank()) {
+            terminal().note("Using the federation in TRIXEL_URL, taken to have %d cores (--cores).".formatted(cores));
+            return measure(System.getenv(), archive, share, steps);
+        }
+        ClusterSpec spec = shape.applyTo(ClusterSpec.DEFAULT.withWan(LINKS));
+        try (ScratchCluster scratch = stage("Starting a local federation", () -> new ScratchCluster(output, spec))) {
+            List<String> withLoad =
+                    Stream.concat(Stream.of("load"), steps.stream()).toList();
+            return measure(scratch.cluster().environment(scratch.cluster().nodes()), archive, share, withLoad);
+        }
+    }
+
+    private void checkOptions() {
+        if (!STEPS.containsAll(steps)) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "The steps are %s, not %s.", STEPS, steps);
+        }
+        if (cores < 1 || repeats < 1 || checks < 1 || largeJobs < 0 || duration.isZero() || timeout.isZero()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "--cores, --repeats, --checks, --duration and --timeout must be above 0, and --large-jobs 0 or more.");
+        }
+    }
+
+    private boolean measure(Map<String, String> environment, Archive archive, Part share, List<String> wanted)
+            throws IOException {
+        try (Clients clients = new Clients(environment, timeout)) {
+            List<Answer> answers = new ArrayList<>();
+            List<Loader.Report> load = wanted.contains("load") ? load(archive, share, clients) : List.of();
+            MainJob.Report main = wanted.contains("main") ? main(archive, clients, answers) : null;
+            MixReport mix = wanted.contains("mix") ? mix(archive, share, clients, answers) : null;
+            Verdict verdict =
+                    answers.isEmpty() ? null : stage("Checking", () -> new Checker(output).check(answers, checks));
+            Figures figures = new Figures(cores, archive.spec(), load, main, mix, verdict);
+            terminal().answer(figures, figures::describe);
+            return figures.wentWell();
+        }
+    }
+
+    private List<Loader.Report> load(Archive archive, Part share, Clients clients) throws IOException {
+        Loader loader = new Loader(share);
+        List<Loader.Report> reports = new ArrayList<>();
+        for (Product product : archive.products()) {
+            TrixelClient client = clients.of(share.number() + reports.size());
+            reports.add(stage("Loading " + product.name(), () -> loader.load(product, client)));
+        }
+        return reports;
+    }
+
+    private MainJob.Report main(Archive archive, Clients clients, List<Answer> answers) throws IOException {
+        List.of(archive.rain(), archive.cloud()).forEach(product -> Loader.checkLoaded(product, clients.of(0)));
+        MainJob job = new MainJob(archive);
+        MainJob.Report report = stage("Running the main job", () -> job.run(clients.of(0), repeats, cores));
+        answers.addAll(job.answers());
+        return report;
+    }
+
+    private MixReport mix(Archive archive, Part share, Clients clients, List<Answer> answers) throws IOException {
+        archive.products().forEach(product -> Loader.checkLoaded(product, clients.of(0)));
+        Mix mix = new Mix(archive, new MixSpec(cores, largeJobs, warmUp, duration, share), clients);
+        MixReport report =
+                stage("Running the mix for %d s".formatted(warmUp.plus(duration).toSeconds()), mix::run);
+        Attempt.writeLog(mix.attempts(), output.resolve("jobs-" + share.number() + ".csv"));
+        mix.attempts().forEach(attempt -> attempt.answer().ifPresent(answers::add));
+        return report;
+    }
+}
