@@ -20,7 +20,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.Retention;
+import org.trixel.catalog.raft.Seat;
+import org.trixel.catalog.raft.Voter;
+import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.v1.Founding;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.time.TimeRange;
 
@@ -134,20 +139,32 @@ class LostDisksTest {
         }
     }
 
-    /** The leader goes on sending to the old seat's address, where the new seat now listens. */
+    /** Leaders go on sending to the old seat's address, where a new disk listens that has not been seated yet. */
     @Test
     void aNewDiskDoesNotAnswerForItsOldSeat() throws Exception {
-        try (TestFederation nodes = new TestFederation(root, 1, 1)) {
+        try (TestFederation nodes = new TestFederation(root, 3);
+                Replica empty = new Replica(root.resolve("new"), nodes.federation, 100, () -> {})) {
             nodes.found();
-            String leader = nodes.leaderKnownTo("a1");
-            String other = nodes.allBut(leader).getFirst();
-            nodes.stop(other);
-            nodes.wipe(other);
-            nodes.start(other);
-            await("the new disk runs Ratis", () -> nodes.describe(other).getRunsRaft());
-            assertRefused(
-                    ErrorCode.CATALOG_UNAVAILABLE, () -> nodes.catalog(leader).sync(ELECTIONS));
-            assertThat(nodes.describe(other).getLeader()).isEmpty();
+            Founding founding = nodes.describe("a1").getFounding();
+            each(nodes.names(), nodes::stop);
+            RaftSettings settings = new RaftSettings(
+                    nodes.federation,
+                    nodes.federation.member("a3"),
+                    TestNode.credentials(root),
+                    TestNode.LOOPBACK,
+                    Retention.DEFAULT);
+
+            try (Voter _ =
+                    Voter.start(settings, founding, new Seat("a3", "new"), root.resolve("new/raft"), empty, -1)) {
+                each(nodes.allBut("a3"), nodes::start);
+                nodes.awaitReady(nodes.allBut("a3"));
+                String leader = nodes.leaderKnownTo("a1");
+                each(nodes.allBut("a3", leader), nodes::stop);
+                assertRefused(
+                        ErrorCode.CATALOG_UNAVAILABLE,
+                        () -> nodes.catalog(leader).sync(ELECTIONS));
+                assertThat(empty.index()).as("entries taken for the old seat").isEqualTo(-1);
+            }
         }
     }
 

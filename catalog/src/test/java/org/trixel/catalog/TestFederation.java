@@ -208,7 +208,9 @@ final class TestFederation implements AutoCloseable {
             try {
                 return CatalogPeerGrpc.newBlockingStub(channel)
                         .withDeadlineAfter(Duration.ofSeconds(5))
-                        .describe(DescribeRequest.getDefaultInstance());
+                        .describe(DescribeRequest.newBuilder()
+                                .setWantsFounding(true)
+                                .build());
             } finally {
                 channel.shutdownNow();
             }

@@ -2,6 +2,9 @@ package org.trixel.catalog.state;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -58,13 +61,13 @@ final class StateView implements CatalogView {
             .maximumWeight(CACHED_BATCH_BYTES)
             .weigher((Place _, LoadedBatch batch) -> batch.heapBytes())
             .build();
-    /** Every tile of a job asks the same question. */
-    private final Cache<Search, List<LoadedBatch>> answers = Caffeine.newBuilder()
-            .executor(Runnable::run)
+    /** Many scans of a job ask the same, at once. Caffeine would turn a large new answer away; Guava keeps the latest. */
+    private final LoadingCache<Search, List<LoadedBatch>> answers = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
             .maximumWeight(CACHED_ANSWER_BYTES)
             .weigher((Search _, List<LoadedBatch> answer) -> Ints.saturatedCast(FIXED_ANSWER_BYTES
                     + answer.stream().mapToLong(LoadedBatch::heapBytes).sum()))
-            .build();
+            .build(CacheLoader.from(this::search));
 
     private volatile Published published;
 
@@ -150,7 +153,7 @@ final class StateView implements CatalogView {
     @Override
     public List<StoredBatch> batches(String dataset, TimeRange times, long snapshot) {
         headAt(snapshot);
-        return Collections.unmodifiableList(answers.get(new Search(dataset, times, snapshot), this::search));
+        return Collections.unmodifiableList(answers.getUnchecked(new Search(dataset, times, snapshot)));
     }
 
     @Override
