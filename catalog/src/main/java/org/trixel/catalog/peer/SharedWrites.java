@@ -45,7 +45,7 @@ public final class SharedWrites {
     /** Returns when the replica has applied a write that was sent after this call began, with the job if there is one. */
     public void write(Optional<Command.Job> job, Duration timeout) {
         if (job.filter(large -> large.getSerializedSize() > SHARED_JOB_BYTES).isPresent()) {
-            writer.applyAsLong(confirm(job.stream()), timeout);
+            var _ = writer.applyAsLong(confirm(job.stream()), timeout);
             return;
         }
         Waiter waiter = new Waiter(job, Deadline.after(timeout), new CompletableFuture<>());
@@ -89,7 +89,7 @@ public final class SharedWrites {
             try {
                 Duration longest = Collections.max(
                         share.stream().map(waiter -> waiter.deadline().left()).toList());
-                writer.applyAsLong(confirm(share.stream().flatMap(waiter -> waiter.job().stream())), longest);
+                var _ = writer.applyAsLong(confirm(share.stream().flatMap(waiter -> waiter.job().stream())), longest);
                 share.forEach(waiter -> waiter.written().complete(null));
             } catch (RuntimeException e) {
                 share.forEach(waiter -> waiter.written().completeExceptionally(e));
