@@ -36,7 +36,7 @@ showed three other things:
   repacks them unsigned.
 - **0.05 s** in which Netty registered Flight Recorder events. They are switched off.
 
-C1 alone nearly halved the CPU time but not the wall time, and would slow ingests, so it is not used. Picocli's classes
+C1 alone nearly halved the CPU time but not the wall time, and would slow ingests, so only the short commands use it. Picocli's classes
 were not cached, and cost about 0.13 s; only the command that was named is given to it.
 
 The cache is recorded from a rehearsal with three nodes and the common commands, and serves clients and nodes alike. It
