@@ -20,8 +20,10 @@ public enum ErrorCode {
     CATALOG_UNAVAILABLE(3),
     /** Too few nodes are up to make the copies that an acknowledgement promises. */
     TOO_FEW_COPIES(3),
+    /** A node has no room for more pieces. Others may. */
+    DISK_FULL(3),
     NODE_UNREACHABLE(3),
-    /** The catalog refused a commit since its halo or its receipts are out of date. A new attempt may succeed. */
+    /** The catalog refused a commit since its halo, receipts or lease are out of date. A new attempt may succeed. */
     STALE_INGEST(1),
     CORRUPT_DATA(1),
     IO_FAILURE(1),

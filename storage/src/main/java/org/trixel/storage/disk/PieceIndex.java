@@ -5,9 +5,11 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
@@ -15,10 +17,9 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
-import org.trixel.model.error.ErrorCode;
-import org.trixel.model.error.TrixelException;
 
 /**
  * Where each piece lies, in RocksDB. It is only a cache of the segments, which are its write-ahead log: each write also
@@ -97,10 +98,36 @@ final class PieceIndex implements AutoCloseable {
         });
     }
 
-    /** Begins to save it, which shortens the next recovery. */
-    void checkpoint() {
+    /** Visits the pieces in the order of their keys, from a bound on, until the visitor returns false. */
+    void scan(byte[] bound, BiPredicate<byte[], Location> visitor) {
         call(() -> {
-            try (FlushOptions flush = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
+            try (RocksIterator rows = database.newIterator()) {
+                rows.seek(bound);
+                while (rows.isValid()
+                        && (Arrays.equals(rows.key(), LAST_INDEXED)
+                                || visitor.test(rows.key(), decode(rows.value())))) {
+                    rows.next();
+                }
+                // An iterator that fails looks like one that has ended.
+                rows.status();
+                return null;
+            }
+        });
+    }
+
+    /** Shortens the next recovery. */
+    void beginSaving() {
+        flush(false);
+    }
+
+    /** Returns once all changes so far would survive a power loss. */
+    void save() {
+        flush(true);
+    }
+
+    private void flush(boolean wait) {
+        call(() -> {
+            try (FlushOptions flush = new FlushOptions().setWaitForFlush(wait).setAllowWriteStall(true)) {
                 database.flush(flush);
                 return null;
             }
@@ -122,7 +149,10 @@ final class PieceIndex implements AutoCloseable {
     private RocksDB openOrStartAfresh(Path folder) throws IOException, RocksDBException {
         try {
             return openVerified(folder);
-        } catch (RocksDBException _) {
+        } catch (RocksDBException e) {
+            if (IndexFailure.isForWantOfSpace(e)) {
+                throw e;
+            }
             MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
             return openVerified(folder);
         }
@@ -147,11 +177,7 @@ final class PieceIndex implements AutoCloseable {
             }
             return call.run();
         } catch (RocksDBException e) {
-            throw new TrixelException(
-                            ErrorCode.IO_FAILURE,
-                            "The index of pieces failed: %s. Check the disk and restart the node, which rebuilds it.",
-                            e.getMessage())
-                    .causedBy(e);
+            throw new IndexFailure(e);
         } finally {
             closing.readLock().unlock();
         }

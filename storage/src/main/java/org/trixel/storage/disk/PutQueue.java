@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
@@ -17,12 +18,16 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.PieceKey;
 
 /**
- * Runs puts on a thread of its own. Those that arrive during one sync share the next, and a caller's interrupt cannot
- * reach the file.
+ * Runs puts, and every other change, on a thread of its own. Puts that arrive during one sync share the next, and a
+ * caller's interrupt cannot reach the file.
  */
 final class PutQueue implements AutoCloseable {
     interface Writer {
         void write(List<Map.Entry<PieceKey, byte[]>> pieces) throws IOException;
+    }
+
+    interface Action {
+        void run() throws IOException;
     }
 
     private record Put(List<Map.Entry<PieceKey, byte[]>> pieces, CompletableFuture<Void> done) {}
@@ -38,6 +43,9 @@ final class PutQueue implements AutoCloseable {
 
     /** Waits until the pieces are written. If the caller is interrupted first, they may be written all the same. */
     void put(Map<PieceKey, byte[]> pieces) throws IOException {
+        if (Thread.currentThread().isInterrupted()) {
+            throw TrixelException.interrupted();
+        }
         Put put = new Put(List.copyOf(new LinkedHashMap<>(pieces).entrySet()), new CompletableFuture<>());
         waiting.add(put);
         try {
@@ -50,8 +58,28 @@ final class PutQueue implements AutoCloseable {
             waiting.remove(put);
             throw TrixelException.interrupted();
         } catch (ExecutionException e) {
-            throw new IOException(e.getCause().getMessage(), e.getCause());
+            throw unwrap(e);
         }
+    }
+
+    /** Between puts. If the caller is interrupted first, it may run all the same. */
+    <T> T call(Callable<T> work) throws IOException {
+        try {
+            return thread.submit(work).get();
+        } catch (RejectedExecutionException _) {
+            throw DiskPieceStore.closed();
+        } catch (InterruptedException _) {
+            throw TrixelException.interrupted();
+        } catch (ExecutionException e) {
+            throw unwrap(e);
+        }
+    }
+
+    void run(Action action) throws IOException {
+        call(() -> {
+            action.run();
+            return true;
+        });
     }
 
     /** Waits for the puts under way. */
@@ -59,6 +87,13 @@ final class PutQueue implements AutoCloseable {
     public void close() {
         thread.shutdown();
         Uninterruptibles.awaitTerminationUninterruptibly(thread);
+    }
+
+    private static IOException unwrap(ExecutionException failure) {
+        if (failure.getCause() instanceof TrixelException cause) {
+            throw cause;
+        }
+        return new IOException(failure.getCause().getMessage(), failure.getCause());
     }
 
     private void writeWaiting() {

@@ -19,13 +19,13 @@ record Recovery(Segments segments, PieceIndex index) {
             highest = segment.getKey();
             recover(highest, highest == first ? last.map(Location::end).orElse(0L) : 0, segment.getValue());
         }
-        index.checkpoint();
+        index.beginSaving();
         return highest;
     }
 
     private void recover(int segment, long from, long length) throws IOException {
         List<RecordHeader> records = new ArrayList<>();
-        new SegmentScanner(segments, segment, length).scan(from, records::add);
+        new SegmentScanner(segments, segment, length).scan(from, _ -> true, (record, _) -> records.add(record));
         if (!records.isEmpty()) {
             // A killed process leaves records that are whole but only in the page cache, and these now count as kept.
             Folders.sync(segments.path(segment));

@@ -3,14 +3,19 @@ package org.trixel.storage.disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.trixel.storage.codec.Bytes;
 
 /** Finds the sound records of a segment, passing over a torn tail and over damage in the middle. */
 record SegmentScanner(Segments segments, int segment, long length) {
     private static final int WINDOW_BYTES = 64 << 10;
 
-    void scan(long from, Consumer<RecordHeader> sound) throws IOException {
+    interface Visitor {
+        void visit(RecordHeader header, byte[] piece) throws IOException;
+    }
+
+    /** Reads only the pieces that are wanted. */
+    void scan(long from, Predicate<RecordHeader> wanted, Visitor sound) throws IOException {
         long offset = from;
         while (offset + RecordHeader.BYTES <= length) {
             Optional<RecordHeader> header =
@@ -18,21 +23,20 @@ record SegmentScanner(Segments segments, int segment, long length) {
             if (header.isEmpty()) {
                 offset = nextMagic(offset + 1);
             } else {
-                if (isWhole(header.get())) {
-                    sound.accept(header.get());
-                }
                 offset = header.get().location().end();
+                if (offset <= length && wanted.test(header.get())) {
+                    visitIfSound(header.get(), sound);
+                }
             }
         }
     }
 
-    private boolean isWhole(RecordHeader header) throws IOException {
+    private void visitIfSound(RecordHeader header, Visitor visitor) throws IOException {
         Location location = header.location();
-        if (location.end() > length) {
-            return false;
-        }
         byte[] piece = segments.read(segment, location.pieceOffset(), location.length());
-        return Bytes.checksum(piece, 0, piece.length) == header.pieceChecksum();
+        if (Bytes.checksum(piece, 0, piece.length) == header.pieceChecksum()) {
+            visitor.visit(header, piece);
+        }
     }
 
     private long nextMagic(long from) throws IOException {

@@ -39,6 +39,11 @@ final class SegmentWriter {
         this.segment = lastUsedSegment;
     }
 
+    /** The one that is being written, or was last. */
+    int segment() {
+        return segment;
+    }
+
     /** Of the segment that is being written, or 0 if there is none. */
     long length() {
         return syncedLength;

@@ -96,6 +96,18 @@ final class Segments implements AutoCloseable {
         return location.end() <= lengths.getOrDefault(location.segment(), 0L);
     }
 
+    /** Readers that are under way either finish or fail, and then see that it {@link #wasDeleted}. */
+    void delete(int segment) throws IOException {
+        lengths.remove(segment);
+        Files.deleteIfExists(path(segment));
+        channels.invalidate(segment);
+    }
+
+    /** Of a segment that once was here: whether it is gone by {@link #delete}, rather than behind our back. */
+    boolean wasDeleted(int segment) {
+        return !lengths.containsKey(segment);
+    }
+
     byte[] read(int segment, long offset, int length) throws IOException {
         byte[] bytes = new byte[length];
         for (int done = 0; done < length; ) {
@@ -127,6 +139,11 @@ final class Segments implements AutoCloseable {
                 return 0;
             }
             throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+        } finally {
+            if (wasDeleted(segment)) {
+                // This read may have opened it just before it went, and an open file keeps its space.
+                channels.invalidate(segment);
+            }
         }
     }
 

@@ -5,51 +5,86 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
+import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.storage.codec.Damage;
 import org.trixel.storage.piece.PieceBytes;
 
-/** The bytes of a piece in a segment. The piece's own checksums guard what is read. */
-record StoredBytes(Segments segments, Location location) implements PieceBytes {
+/**
+ * The bytes of a piece in a segment. The piece's own checksums guard what is read. If a rewrite moves the piece, reads
+ * follow it.
+ */
+final class StoredBytes implements PieceBytes {
+    private final Segments segments;
+    private final Inventory inventory;
+    private volatile RecordHeader record;
 
-    /** Checks that the record there is the one meant: another piece's checksums would be just as good. */
-    static StoredBytes open(Segments segments, byte[] key, Location location) {
-        StoredBytes bytes = new StoredBytes(segments, location);
-        byte[] header = bytes.readAt(location.offset(), RecordHeader.BYTES);
-        boolean isThere = RecordHeader.decode(header, location.segment(), location.offset())
-                .filter(found ->
-                        Arrays.equals(found.key(), key) && found.location().equals(location))
-                .isPresent();
-        if (!isThere) {
-            throw bytes.damage("its record is not there");
-        }
-        return bytes;
+    private StoredBytes(Segments segments, Inventory inventory, RecordHeader record) {
+        this.segments = segments;
+        this.inventory = inventory;
+        this.record = record;
+    }
+
+    static Optional<PieceBytes> open(Segments segments, Inventory inventory, byte[] key) {
+        return locate(segments, inventory, key).map(record -> new StoredBytes(segments, inventory, record));
     }
 
     @Override
     public int length() {
-        return location.length();
+        return record.location().length();
     }
 
     @Override
     public byte[] read(int offset, int length) {
-        Objects.checkFromIndexSize(offset, length, location.length());
-        return readAt(location.pieceOffset() + offset, length);
+        Objects.checkFromIndexSize(offset, length, length());
+        while (true) {
+            Location location = record.location();
+            Optional<byte[]> bytes = readUnlessMoved(segments, location, RecordHeader.BYTES + offset, length);
+            if (bytes.isPresent()) {
+                return bytes.get();
+            }
+            // A rim that was built again may have the same cells in another order.
+            record = locate(segments, inventory, record.key())
+                    .filter(moved -> moved.pieceChecksum() == record.pieceChecksum()
+                            && moved.location().length() == location.length())
+                    .orElseThrow(() ->
+                            new TrixelException(ErrorCode.DATA_UNAVAILABLE, "A piece was removed while it was read."));
+        }
     }
 
-    private byte[] readAt(long offset, int length) {
+    /** Checks that the record there is the one meant: another piece's checksums would be just as good. */
+    private static Optional<RecordHeader> locate(Segments segments, Inventory inventory, byte[] key) {
+        for (Optional<Location> found = inventory.find(key); found.isPresent(); found = inventory.find(key)) {
+            Location location = found.get();
+            Optional<byte[]> header = readUnlessMoved(segments, location, 0, RecordHeader.BYTES);
+            if (header.isPresent()) {
+                return Optional.of(RecordHeader.decode(header.get(), location.segment(), location.offset())
+                        .filter(record -> Arrays.equals(record.key(), key)
+                                && record.location().equals(location))
+                        .orElseThrow(() -> damage(segments, location, "its record is not there")));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A segment that the store itself has deleted is no damage: to say so would get the moved piece discarded. */
+    private static Optional<byte[]> readUnlessMoved(Segments segments, Location location, long offset, int length) {
         try {
-            return segments.read(location.segment(), offset, length);
+            return Optional.of(segments.read(location.segment(), location.offset() + offset, length));
         } catch (IOException e) {
+            if (segments.wasDeleted(location.segment())) {
+                return Optional.empty();
+            }
             if (e instanceof FileSystemException && !(e instanceof NoSuchFileException)) {
                 // A file that cannot be opened for now, for want of descriptors say, is no reason to discard a piece.
                 throw DiskPieceStore.failure("read", segments.folder(), e);
             }
-            throw damage(e.toString()).causedBy(e);
+            throw damage(segments, location, e.toString()).causedBy(e);
         }
     }
 
-    private TrixelException damage(String why) {
+    private static TrixelException damage(Segments segments, Location location, String why) {
         return Damage.found(
                 "it cannot be read at byte %d of %s (%s)", location.offset(), segments.path(location.segment()), why);
     }

@@ -35,7 +35,7 @@ class DiskPieceStoreTest {
 
     @Test
     void aPutIsSyncedOnceBeforeItReturns() throws IOException {
-        try (PieceStore store = DiskPieceStore.open(folder, disk, 1 << 30, 4)) {
+        try (PieceStore store = disk.openStore(folder, 1 << 30, 4)) {
             put(store, 0, 2000);
             Path segment = segmentsIn(folder).getFirst();
             assertThat(disk.syncs).hasValue(1);
@@ -78,7 +78,7 @@ class DiskPieceStoreTest {
 
     @Test
     void aFullDiskFailsPutsButNotReadsAndLeavesNoLitter() throws IOException {
-        try (PieceStore store = DiskPieceStore.open(folder, disk, 1 << 30, 4)) {
+        try (PieceStore store = disk.openStore(folder, 1 << 30, 4)) {
             put(store, 0, 10);
             for (int attempt = 0; attempt < 5; attempt++) {
                 disk.freeBytes.set(5000);
@@ -99,7 +99,7 @@ class DiskPieceStoreTest {
 
     @Test
     void aFileThatFailedToSyncIsNeverWrittenAgain() throws IOException {
-        try (PieceStore store = DiskPieceStore.open(folder, disk, 1 << 30, 4)) {
+        try (PieceStore store = disk.openStore(folder, 1 << 30, 4)) {
             put(store, 0, 1);
             disk.syncFails.set(true);
             assertFails(ErrorCode.IO_FAILURE, () -> put(store, 1, 2));
@@ -113,7 +113,7 @@ class DiskPieceStoreTest {
 
     @Test
     void interruptsAndAScarcityOfFilesHarmNoOtherThread() throws Exception {
-        try (PieceStore store = DiskPieceStore.open(folder, disk, 1, 2);
+        try (PieceStore store = disk.openStore(folder, 1, 2);
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             IntStream.range(0, 20).forEach(number -> put(store, number, number + 1));
             List<Future<?>> workers = new ArrayList<>();

@@ -16,10 +16,23 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A real disk that can fill up or fail to sync, and that knows which bytes a power loss would spare. */
 final class FaultyDisk implements SegmentWriter.Disk {
+    static final long RESERVE = 1 << 20;
+
     final AtomicLong freeBytes = new AtomicLong(Long.MAX_VALUE);
     final AtomicBoolean syncFails = new AtomicBoolean();
     final AtomicInteger syncs = new AtomicInteger();
     final Map<Path, Long> syncedLengths = new ConcurrentHashMap<>();
+
+    /** What the store is told is free. It knows nothing of {@link #freeBytes}, as when another program fills the disk. */
+    final AtomicLong reportedFreeBytes = new AtomicLong(Long.MAX_VALUE);
+
+    /** Runs on the store's writing thread, after each sync. */
+    volatile Runnable afterSync = () -> {};
+
+    PieceStore openStore(Path folder, long segmentBytes, int maxOpenSegments) {
+        return DiskPieceStore.open(
+                folder, this, new Room(reportedFreeBytes::get, RESERVE), segmentBytes, maxOpenSegments);
+    }
 
     @Override
     public FileChannel create(Path file) throws IOException {
@@ -54,6 +67,7 @@ final class FaultyDisk implements SegmentWriter.Disk {
             }
             syncs.incrementAndGet();
             syncedLengths.put(file, real.size());
+            afterSync.run();
         }
 
         @Override

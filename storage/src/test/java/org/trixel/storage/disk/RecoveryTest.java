@@ -33,7 +33,8 @@ class RecoveryTest {
     /** Puts pieces until it is killed, and prints the number that have been confirmed. */
     static final class Victim {
         public static void main(String[] arguments) {
-            PieceStore store = DiskPieceStore.open(Path.of(arguments[0]), SegmentWriter.Disk.REAL, 200_000, 4);
+            Path home = Path.of(arguments[0]);
+            PieceStore store = DiskPieceStore.open(home, SegmentWriter.Disk.REAL, Room.of(home), 200_000, 4);
             for (int next = Integer.parseInt(arguments[1]); !System.out.checkError(); next += 10) {
                 put(store, next, next + 10);
                 System.out.println(next + 10);
