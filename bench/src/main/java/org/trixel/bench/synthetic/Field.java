@@ -5,8 +5,8 @@ import org.trixel.mesh.Microdegrees;
 
 /** One quantity on a global grid, for every hour. The same on every machine; thread-safe. */
 sealed interface Field {
-    /** Fills {@code out} with a stretch of one row, which may wrap round the globe. */
-    void fill(float[] out, int hour, int row, int firstColumn);
+    /** Sets the stretch's values. */
+    void fill(Stretch stretch, int hour, int row);
 
     /** Weather systems that last for days, and the cells within them that last for hours. */
     record Weather(GlobalGrid grid, int seed, Flow systems, Flow cells) {
@@ -22,7 +22,11 @@ sealed interface Field {
             return Microdegrees.toDegrees(grid.latitude(row));
         }
 
-        /** The seed of one row's white noise, whose key is the column. */
+        float speckle(int grain, int column) {
+            return Noise.white(grain, column < grid.columns() ? column : column - grid.columns());
+        }
+
+        /** The seed of one row's speckle. */
         int grain(int hour, int row) {
             return Noise.hash(Noise.hash(seed, hour), row);
         }
@@ -35,20 +39,22 @@ sealed interface Field {
         private static final int GAPS_AHEAD_HOURS = 1001;
 
         @Override
-        public void fill(float[] out, int hour, int row, int firstColumn) {
+        public void fill(Stretch stretch, int hour, int row) {
+            float[] out = stretch.values();
             Arrays.fill(out, climate(weather.latitude(row)) - DRYNESS);
-            weather.systems().addTo(out, 0.85f, hour, row, firstColumn);
-            weather.cells().addTo(out, 0.52f, hour, row, firstColumn);
-            float[] gaps = new float[out.length];
-            weather.cells().addTo(gaps, 1, hour + GAPS_AHEAD_HOURS, row, firstColumn);
+            weather.systems().addTo(out, 0.85f, hour, row, stretch);
+            weather.cells().addTo(out, 0.52f, hour, row, stretch);
+            float[] gaps = stretch.spare();
+            Arrays.fill(gaps, 0);
+            weather.cells().addTo(gaps, 1, hour + GAPS_AHEAD_HOURS, row, stretch);
             int grain = weather.grain(hour, row);
             for (int i = 0; i < out.length; i++) {
-                out[i] = gaps[i] > GAP ? Float.NaN : out[i] <= 0 ? 0 : rate(out[i], grain, firstColumn + i);
+                out[i] = gaps[i] > GAP ? Float.NaN : out[i] <= 0 ? 0 : rate(out[i], grain, stretch.firstColumn() + i);
             }
         }
 
         private float rate(float excess, int grain, int column) {
-            float jitter = 1 + 0.3f * Noise.white(grain, column % weather.grid().columns());
+            float jitter = 1 + 0.3f * weather.speckle(grain, column);
             return (0.002f + excess * (0.8f + excess * (1.5f + excess * excess))) * jitter;
         }
 
@@ -65,10 +71,11 @@ sealed interface Field {
     /** 0 is clear, which a third of the cells are; 1 and 2 are doubtful, and 3 is cloudy. It does not follow the rain. */
     record Cloud(Weather weather) implements Field {
         @Override
-        public void fill(float[] out, int hour, int row, int firstColumn) {
+        public void fill(Stretch stretch, int hour, int row) {
+            float[] out = stretch.values();
             Arrays.fill(out, 0);
-            weather.systems().addTo(out, 0.6f, hour, row, firstColumn);
-            weather.cells().addTo(out, 0.8f, hour, row, firstColumn);
+            weather.systems().addTo(out, 0.6f, hour, row, stretch);
+            weather.cells().addTo(out, 0.8f, hour, row, stretch);
             for (int i = 0; i < out.length; i++) {
                 out[i] = (out[i] > -0.43f ? 1 : 0) + (out[i] > -0.15f ? 1 : 0) + (out[i] > 0.15f ? 1 : 0);
             }
@@ -78,15 +85,15 @@ sealed interface Field {
     /** In K: dense, never missing, and with noise in its low bits. */
     record Temperature(Weather weather) implements Field {
         @Override
-        public void fill(float[] out, int hour, int row, int firstColumn) {
+        public void fill(Stretch stretch, int hour, int row) {
+            float[] out = stretch.values();
             double latitude = weather.latitude(row);
             Arrays.fill(out, (float) (300 - latitude * latitude / 150));
-            weather.systems().addTo(out, (float) (1.5 + Math.abs(latitude) / 15), hour, row, firstColumn);
-            weather.cells().addTo(out, 0.6f, hour, row, firstColumn);
+            weather.systems().addTo(out, (float) (1.5 + Math.abs(latitude) / 15), hour, row, stretch);
+            weather.cells().addTo(out, 0.6f, hour, row, stretch);
             int grain = weather.grain(hour, row);
-            int columns = weather.grid().columns();
             for (int i = 0; i < out.length; i++) {
-                out[i] += 0.05f * Noise.white(grain, (firstColumn + i) % columns);
+                out[i] += 0.05f * weather.speckle(grain, stretch.firstColumn() + i);
             }
         }
     }

@@ -1,6 +1,5 @@
 package org.trixel.bench.synthetic;
 
-import java.util.Arrays;
 import org.trixel.mesh.Microdegrees;
 
 /**
@@ -10,8 +9,8 @@ import org.trixel.mesh.Microdegrees;
  * @param lifeHours how long each copy lasts; even
  */
 record Flow(Texture texture, int seed, int lifeHours) {
-    /** Adds {@code weight} times the flow to all of {@code out}, a stretch of one row. */
-    void addTo(float[] out, float weight, int hour, int row, int firstColumn) {
+    /** Adds {@code weight} times the flow to {@code out}, one of the stretch's arrays. */
+    void addTo(float[] out, float weight, int hour, int row, Stretch stretch) {
         int half = lifeHours / 2;
         for (int copy = Math.floorDiv(hour, half) - 1; copy * half < hour; copy++) {
             int age = hour - copy * half;
@@ -19,7 +18,8 @@ record Flow(Texture texture, int seed, int lifeHours) {
             int turn = Noise.hash(seed, copy);
             float[] source = texture.row(turn < 0 ? texture.grid().rows() - 1 - row : row);
             int drift = (int) (windDegreesAnHour(row) * (age - half) * source.length / 360);
-            add(out, weight * fade, source, Math.floorMod((long) turn + firstColumn - drift, source.length));
+            int start = Math.floorMod((long) turn + stretch.firstColumn() - drift, source.length);
+            add(out, weight * fade, source, start, stretch.turned());
         }
     }
 
@@ -30,9 +30,9 @@ record Flow(Texture texture, int seed, int lifeHours) {
     }
 
     /** Copies first, since the compiler vectorises a loop only if its arrays have the same index. */
-    private static void add(float[] out, float weight, float[] source, int start) {
-        float[] turned = Arrays.copyOfRange(source, start, start + out.length);
+    private static void add(float[] out, float weight, float[] source, int start, float[] turned) {
         int beforeSeam = Math.min(out.length, source.length - start);
+        System.arraycopy(source, start, turned, 0, beforeSeam);
         System.arraycopy(source, 0, turned, beforeSeam, out.length - beforeSeam);
         for (int i = 0; i < out.length; i++) {
             out[i] += weight * turned[i];

@@ -97,10 +97,10 @@ public final class GridProduct implements Product {
 
     private static float[] block(Field field, long time, int firstRow, int rows, int firstColumn, int columns) {
         float[] block = new float[rows * columns];
-        float[] line = new float[columns];
+        Stretch stretch = new Stretch(firstColumn, columns);
         for (int row = 0; row < rows; row++) {
-            field.fill(line, (int) (time / Calendar.HOUR_MILLIS), firstRow + row, firstColumn);
-            System.arraycopy(line, 0, block, row * columns, columns);
+            field.fill(stretch, (int) (time / Calendar.HOUR_MILLIS), firstRow + row);
+            System.arraycopy(stretch.values(), 0, block, row * columns, columns);
         }
         return block;
     }
