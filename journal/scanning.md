@@ -30,7 +30,7 @@ the profile is flat, with no loop above a tenth, and most are bit manipulation. 
 degree, level-2 tiles. Rain is 87% zeros and 1% missing; the mask has 0.25 degree and is 34% clear. It is timed from pieces
 in memory (which may fit the processor's cache) to finished blocks, with checksums, a drain for each tile, and the merge.
 Million cells/s of one thread's CPU time, medians, on 32 cores with a load of 230 to 250, so they are pessimistic; the main
-job gave 550 to 620 at other loads. "Plain" and "first" are from other runs, at loads of 78 and 12.
+job gave 500 to 620 in other runs. "Plain" and "first" are from other runs, at loads of 78 and 12.
 
 | job | plain | first (184d92d) | now | cost / main |
 |---|---|---|---|---|
