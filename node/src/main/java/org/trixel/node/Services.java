@@ -36,8 +36,6 @@ import org.trixel.storage.disk.PieceStore;
 
 /** Puts a node's parts together, and routes each call to its part. The network, catalog and disk are handed in. */
 public final class Services implements AutoCloseable {
-    /** Of the heap, what chunks being merged may hold. */
-    private static final int MERGE_SHARE = 4;
 
     private final Network network;
     private final Federation federation;
@@ -123,17 +121,23 @@ public final class Services implements AutoCloseable {
         Plans plans = new Plans(catalog, datasets, federation.tiling());
         Admission admission = new Admission(network, catalog, plans, limits);
         Coordinator coordinator = new Coordinator(network, federation, admission, limits);
-        MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory() / MERGE_SHARE);
+
         Summaries summaries = new Summaries(network, catalog.view(), plans, pieces, cpu);
         routes.unary(ClientsGrpc.getExplainMethod(), admission::explain);
         routes.unary(ClientsGrpc.getSubmitMethod(), coordinator::submit);
         routes.stream(ClientsGrpc.getFetchMethod(), (_, request, replies) -> coordinator.fetch(request, replies));
-        routes.stream(PeersGrpc.getMergeMethod(), new Merger(network, catalog.view(), plans, kept, cpu, memory)::merge);
+        routes.stream(
+                PeersGrpc.getMergeMethod(), new Merger(network, catalog.view(), plans, kept, cpu, heapShare())::merge);
         routes.stream(
                 PeersGrpc.getScanMethod(),
-                new Scanner(network, catalog.view(), plans, pieces, rims, summaries, cpu)::scan);
+                new Scanner(network, catalog.view(), plans, pieces, rims, summaries, cpu, heapShare())::scan);
         routes.stream(PeersGrpc.getExtractMethod(), rims::extract);
         routes.stream(PeersGrpc.getSummariseMethod(), summaries::summarise);
+    }
+
+    /** Merges and scans get a quarter each. They cannot share, since a merge holds its memory while it waits for scans. */
+    private static MemoryBudget heapShare() {
+        return new MemoryBudget(Runtime.getRuntime().maxMemory() / 4);
     }
 
     private static Committed committed(long version) {

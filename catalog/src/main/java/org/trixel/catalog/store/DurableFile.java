@@ -5,19 +5,36 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A small file of one message, replaced whole and synced. */
+/** A small file of one message and its CRC32C, replaced whole and synced. */
 public record DurableFile(Path path) {
+    private static final Logger LOG = LoggerFactory.getLogger(DurableFile.class);
+
+    /** Empty if the file is absent or damaged: callers must be safe with an empty disk anyway. */
     public <T> Optional<T> read(Parser<T> parser) {
         try {
-            return Files.exists(path) ? Optional.of(parser.parseFrom(Files.readAllBytes(path))) : Optional.empty();
+            if (!Files.exists(path)) {
+                return Optional.empty();
+            }
+            byte[] file = Files.readAllBytes(path);
+            byte[] message = Arrays.copyOf(file, Math.max(0, file.length - Integer.BYTES));
+            if (message.length == 0 || !Arrays.equals(file, withChecksum(message))) {
+                LOG.warn("{} is damaged, and counts as lost.", path);
+                return Optional.empty();
+            }
+            return Optional.of(parser.parseFrom(message));
         } catch (IOException e) {
             throw new StoreFailure(e);
         }
@@ -26,12 +43,16 @@ public record DurableFile(Path path) {
     public void write(MessageLite message) {
         Path next = path.resolveSibling(path.getFileName() + ".next");
         try {
-            Files.write(next, message.toByteArray(), CREATE, TRUNCATE_EXISTING, SYNC);
+            Files.write(next, withChecksum(message.toByteArray()), CREATE, TRUNCATE_EXISTING, SYNC);
             Files.move(next, path, ATOMIC_MOVE);
         } catch (IOException e) {
             throw new StoreFailure(e);
         }
         syncFolder(path.toAbsolutePath().getParent());
+    }
+
+    private static byte[] withChecksum(byte[] message) {
+        return Bytes.concat(message, Hashing.crc32c().hashBytes(message).asBytes());
     }
 
     /** Makes the names in a folder survive a loss of power. */

@@ -41,7 +41,7 @@ import org.trixel.storage.piece.PieceBytes;
  */
 public final class RimExchange {
     /** A rim is held in memory, and several are gathered at once. */
-    private static final long LARGEST_RIM_BYTES = 64L << 20;
+    public static final long LARGEST_RIM_BYTES = 64L << 20;
 
     private static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
 

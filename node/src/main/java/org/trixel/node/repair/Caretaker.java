@@ -2,6 +2,7 @@ package org.trixel.node.repair;
 
 import com.google.common.collect.Iterables;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,7 @@ import org.trixel.protocol.rpc.Waits;
  */
 public final class Caretaker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Caretaker.class);
-    private static final int FETCHED_AT_ONCE = 512;
+    private static final int FETCHED_AT_ONCE = 4096;
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
     private static final Duration POLL = Duration.ofMillis(20);
 
@@ -87,15 +88,19 @@ public final class Caretaker implements AutoCloseable {
 
     /** Stores the rims of a halo that is being widened, as far as their cells can be had now. */
     public void backfill(String name, Halo halo) {
+        List<Duties.Duty> lacking = new ArrayList<>();
         duties.forEachBatchAfter(0, (dataset, batch) -> {
             if (dataset.name().equals(name)) {
-                refill.fetch(
-                        duties.rims(dataset, batch, halo)
-                                .filter(duty -> !pieces.has(duty.key()))
-                                .toList(),
-                        false);
+                duties.rims(dataset, batch, halo)
+                        .filter(duty -> !pieces.has(duty.key()))
+                        .forEach(lacking::add);
+            }
+            if (lacking.size() >= FETCHED_AT_ONCE) {
+                refill.fetch(lacking, false);
+                lacking.clear();
             }
         });
+        refill.fetch(lacking, false);
     }
 
     private Basis basis() {

@@ -1,19 +1,25 @@
 package org.trixel.node.repair;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.CatalogView;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.data.LocalPieces;
@@ -69,7 +75,8 @@ public final class Refill {
         new Scatter<>(network, replicas, task, new Patience(Duration.ZERO), () -> {})
                 .run(duties.stream().filter(duty -> !duty.isRim()).toList());
         try (Crew crew = new Crew(RIMS_AT_ONCE)) {
-            duties.stream().filter(Duties.Duty::isRim).forEach(duty -> crew.start(() -> buildRim(duty)));
+            gatheredTogether(duties.stream().filter(Duties.Duty::isRim))
+                    .forEach(rims -> crew.start(() -> buildRims(rims)));
             crew.awaitAll();
         }
     }
@@ -120,15 +127,39 @@ public final class Refill {
                 .setRepairBytesCrossSite(bytesCrossSite.get());
     }
 
-    private void buildRim(Duties.Duty duty) {
-        PieceKey key = duty.key();
+    /** Rims of one tile from many small batches share their calls and their sync. */
+    private static List<List<Duties.Duty>> gatheredTogether(Stream<Duties.Duty> rims) {
+        List<List<Duties.Duty>> groups = new ArrayList<>();
+        Function<Duties.Duty, List<Object>> request = duty ->
+                List.of(duty.dataset().name(), duty.key().tile(), duty.key().rim());
+        for (List<Duties.Duty> alike : rims.collect(
+                        Collectors.groupingBy(request, LinkedHashMap::new, Collectors.toList()))
+                .values()) {
+            long largestBatch =
+                    alike.stream().mapToLong(duty -> duty.batch().bytes()).max().orElseThrow();
+            groups.addAll(Lists.partition(
+                    alike, Math.clamp(RimExchange.LARGEST_RIM_BYTES / 2 / (largestBatch + 1), 1, alike.size())));
+        }
+        return groups;
+    }
+
+    private void buildRims(List<Duties.Duty> duties) {
+        PieceKey first = duties.getFirst().key();
         try {
-            List<byte[]> parts = exchange.gather(
-                            duty.dataset(), List.of(duty.batch()), key.tile(), key.rim(), new Meter(network))
-                    .getOrDefault(key.batch(), List.of());
-            pieces.put(Map.of(key, cpu.compute(share, () -> Rims.join(parts))));
+            Map<BatchId, List<byte[]>> parts = exchange.gather(
+                    duties.getFirst().dataset(),
+                    duties.stream().map(Duties.Duty::batch).toList(),
+                    first.tile(),
+                    first.rim(),
+                    new Meter(network));
+            Map<PieceKey, byte[]> rims = new LinkedHashMap<>();
+            cpu.run(
+                    share,
+                    () -> duties.forEach(duty -> rims.put(
+                            duty.key(), Rims.join(parts.getOrDefault(duty.key().batch(), List.of())))));
+            pieces.put(rims);
         } catch (TrixelException e) {
-            LOG.info("Cannot build {} now: {}", key, e.getMessage());
+            LOG.info("Cannot build the rims of {} now: {}", first.tile(), e.getMessage());
         }
     }
 

@@ -30,6 +30,7 @@ import org.trixel.node.net.Network;
 import org.trixel.node.plan.Plan;
 import org.trixel.node.plan.Plans;
 import org.trixel.node.work.Cpu;
+import org.trixel.node.work.MemoryBudget;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.rpc.Patience;
@@ -46,6 +47,8 @@ public final class Scanner {
 
     private static final Duration PARTIAL_AGE = Duration.ofSeconds(2);
 
+    private static final long SMALL_JOB_CELLS = 120_000_000;
+
     private final Network network;
     private final CatalogView catalog;
     private final Plans plans;
@@ -53,6 +56,7 @@ public final class Scanner {
     private final RimExchange rims;
     private final Summaries summaries;
     private final Cpu cpu;
+    private final MemoryBudget memory;
     /** Every request has one lane of tiles. These are the further ones, shared by all, that fill idle cores. */
     private final Semaphore spareLanes;
 
@@ -63,7 +67,8 @@ public final class Scanner {
             LocalPieces pieces,
             RimExchange rims,
             Summaries summaries,
-            Cpu cpu) {
+            Cpu cpu,
+            MemoryBudget memory) {
         this.network = network;
         this.catalog = catalog;
         this.plans = plans;
@@ -71,6 +76,7 @@ public final class Scanner {
         this.rims = rims;
         this.summaries = summaries;
         this.cpu = cpu;
+        this.memory = memory;
         spareLanes = new Semaphore(cpu.cores() - 1);
     }
 
@@ -110,7 +116,14 @@ public final class Scanner {
             out = meter.replyingTo(caller, replies);
         }
 
+        /** Waits for memory first. An ordinary small job does not, since it is soon gone and large ones are not. */
         void runLane() {
+            long bytes = ChunkScan.bytesNeeded(plan.job()) + PARTIAL_BYTES;
+            boolean overtakes = request.getJobCells() <= SMALL_JOB_CELLS && bytes <= 2 * PARTIAL_BYTES;
+            memory.with(overtakes ? 0 : bytes, this::scanTiles);
+        }
+
+        private void scanTiles() {
             ChunkScan scan = newScan();
             List<Integer> covered = new ArrayList<>();
             Patience age = new Patience(PARTIAL_AGE);
