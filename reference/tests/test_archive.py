@@ -83,7 +83,7 @@ def test_versions_replace_and_delete(archive, tmp_path):
 
 
 def test_cells_without_a_place_or_time_are_dropped(archive, tmp_path):
-    cells = [(90, 720, 1, 1), (91, 0, 1, 1), (0, np.inf, 1, 1), (0, 0, np.nan, 1)]
+    cells = [(90, 720, 1, 1), (90.0000001, 0, 1, 1), (0, np.inf, 1, 1), (0, 0, np.nan, 1)]
     assert add_track(archive, tmp_path / "p" / "a.nc", cells) == {"version": 2, "cells": 1, "dropped": 3}
 
 

@@ -8,7 +8,7 @@ from ..calendars import parse_duration
 from ..cells import Contents, Description, Schema, Unit
 from ..errors import require
 from ..geometry.grid import Grid
-from ..geometry.sphere import POLE, Positions, microdegrees, wrap
+from ..geometry.sphere import Positions, microdegrees, wrap
 from .coordinates import find_position, find_times, named, without_bounds
 from .formats import open_variables
 from .values import decode
@@ -55,7 +55,7 @@ class _Layout:
         latitude, longitude = self._positions(decode)
         times = self._arrange(self.times.milliseconds, self.times.dimensions)
         require(len(times) == 1, "a swath has one time for each cell")
-        kept = (np.abs(latitude) <= POLE) & np.isfinite(longitude) & np.isfinite(times[0])
+        kept = np.isfinite(latitude) & np.isfinite(longitude) & np.isfinite(times[0])
         values = {name: array[0][kept] for name, array in self._values().items()}
         positions = Positions(latitude[kept], longitude[kept])
         unit = Unit(name, positions, times[0][kept].astype(np.int64), None, values)
@@ -64,7 +64,7 @@ class _Layout:
     def steps(self):
         grid = self._grid()
         latitude, longitude = self._positions(_decode_axis if grid else decode)
-        placed = (np.abs(latitude) <= POLE) & np.isfinite(longitude)
+        placed = np.isfinite(latitude) & np.isfinite(longitude)
         # A rectilinear grid's cells are put in its own order, whatever the file's.
         cells = np.argsort(grid.locate(Positions(latitude, longitude))) if grid else np.flatnonzero(placed)
         positions = Positions(latitude[cells], longitude[cells])
@@ -88,13 +88,15 @@ class _Layout:
         if not (len(self.latitude.dimensions) == len(self.longitude.dimensions) == 1 and len(self.sizes) == 2):
             return None
         rows, columns = microdegrees(_decode_axis(self.latitude)), wrap(microdegrees(_decode_axis(self.longitude)))
-        require((np.abs(rows) <= POLE).all() and np.isfinite(columns).all(), "an axis leaves the globe")
+        require(
+            (np.abs(_decode_axis(self.latitude)) <= 90).all() and np.isfinite(columns).all(), "an axis leaves the globe"
+        )
         distinct = all(2 <= len(axis) == len(set(axis)) for axis in (rows, columns))
         return Grid(rows.astype(np.int64), columns.astype(np.int64)) if distinct else None
 
     def _positions(self, read):
         latitude, longitude = (self._arrange(read(v), v.dimensions)[0] for v in (self.latitude, self.longitude))
-        return microdegrees(latitude), wrap(microdegrees(longitude))
+        return microdegrees(np.where(np.abs(latitude) <= 90, latitude, np.nan)), wrap(microdegrees(longitude))
 
     def _values(self):
         return {variable.name: self._arrange(decode(variable), variable.dimensions) for variable in self.data}
