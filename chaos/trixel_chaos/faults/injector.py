@@ -1,5 +1,7 @@
 """Plays a schedule against a local cluster, one fault at a time."""
 
+import os
+import signal
 import sys
 import time
 from dataclasses import asdict
@@ -8,7 +10,7 @@ from random import Random
 
 from harness.cluster import concurrently, trixel
 
-from ..history import PATIENT_SECONDS, made_progress, must_succeed, now
+from ..history import PATIENT_SECONDS, made_progress, must_succeed, now, succeeded
 from . import disks
 
 _LEAST_HOLD_SECONDS = 10
@@ -26,6 +28,7 @@ class Injector:
         rolled_back = {name for fault in schedule if fault.kind.startswith("roll-back") for name in fault.nodes}
         for name in sorted(rolled_back):
             self._copy_disk(name, "first")
+        self._await_progress(now(), [])
         return all(self._play(fault) for fault in schedule)
 
     def destroy_every_copy(self):
@@ -53,10 +56,12 @@ class Injector:
         """Returns a description of any damage to files."""
         match fault.kind.split(":")[0]:
             case "kill":
+                self._strike(fault.nodes, signal.SIGKILL)
                 self.cluster.kill(*fault.nodes)
             case "freeze":
-                self.cluster.freeze(*fault.nodes)
+                self._strike(fault.nodes, signal.SIGSTOP)
             case "wipe":
+                self._strike(fault.nodes, signal.SIGKILL)
                 self.cluster.wipe(*fault.nodes)
             case "roll-back":
                 return self._roll_back(fault.nodes, random.choice(["first", "recent", "recent"]))
@@ -70,6 +75,19 @@ class Injector:
                 for cut in fault.cuts:
                     trixel("cluster", "partition", *cut, dir=self.cluster.folder, one_way=True).succeeded()
         return []
+
+    def _strike(self, names, number):
+        """Signals the nodes all at once, just after an ingest is acknowledged, when it is likeliest to be lost."""
+
+        def acknowledged():
+            return len(succeeded(self.history.commands(), "ingest"))
+
+        pids = [self.cluster.node(name)["pid"] for name in names if self.cluster.is_running(name)]
+        before, deadline = acknowledged(), now() + PATIENT_SECONDS
+        while acknowledged() == before and now() < deadline:
+            time.sleep(0.005)
+        for pid in pids:
+            os.kill(pid, number)
 
     def _heal(self, fault):
         match fault.kind.split(":")[0]:
