@@ -61,7 +61,7 @@ class Client:
 
     def die_in_ingest(self):
         """Near the end, since a client spends its first half in starting."""
-        self.ingest(kill_after=self.shared.ingest_seconds * self.random.uniform(0.6, 1.0))
+        self.ingest(kill_after=self.shared.ingest_seconds * self.random.uniform(0.75, 1.05))
 
     def delete(self):
         dataset = self.random.choice(self.shared.datasets)
