@@ -18,6 +18,6 @@ def weather(federation, seed):
     """Two days of cloud and one of rain, entered at different sites."""
     weather = Weather(np.random.default_rng(seed), federation.folder)
     sites = federation.cluster.sites()
-    federation.load("cloud", weather.cloud(day=0), weather.cloud(day=1), site=sites[1])
+    federation.load("cloud", weather.cloud(day=0), weather.cloud(day=1), site=sites[1 % len(sites)])
     federation.load("rain", weather.rain(day=0), site=sites[0])
     return weather

@@ -73,11 +73,11 @@ def concurrently(function, items, threads=None):
         return list(pool.map(function, items))
 
 
-def eventually(condition, what, seconds=PATIENCE_SECONDS):
+def eventually(condition, what, seconds=PATIENCE_SECONDS, pause=0.1):
     deadline = time.monotonic() + seconds
     while not (result := condition()):
         assert time.monotonic() < deadline, f"gave up waiting until {what}"
-        time.sleep(0.1)
+        time.sleep(pause)
     return result
 
 

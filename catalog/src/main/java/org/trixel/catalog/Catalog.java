@@ -4,6 +4,7 @@ import io.grpc.BindableService;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.UUID;
+import org.trixel.catalog.state.Custody;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.protocol.v1.DeleteRequest;
@@ -37,8 +38,8 @@ public interface Catalog extends AutoCloseable {
     void finishWidening(String dataset, Halo halo, Duration timeout);
 
     /**
-     * Returns the ingest's version, which is the same for a repeat. Refuses with {@code STALE_INGEST} if the halo is too
-     * narrow by now, or if the receipts from current disks break the copy rule for any tile.
+     * Returns the ingest's version, which is the same for a repeat. Refuses with {@code STALE_INGEST} if it was
+     * barred, if the halo is too narrow by now, or if the receipts from current disks break the copy rule for any tile.
      */
     long commit(IngestManifest manifest, Duration timeout);
 
@@ -68,6 +69,9 @@ public interface Catalog extends AutoCloseable {
 
     /** Whether every voter's seat is held by its node's current disk. Says nothing of who is up. */
     boolean votersHealthy();
+
+    /** Says which pieces may be removed, and makes it so. */
+    Custody custody();
 
     /** Always the same object, which moves forward with the log. */
     CatalogView view();

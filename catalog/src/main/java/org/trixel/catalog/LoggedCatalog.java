@@ -7,6 +7,7 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.trixel.catalog.peer.SharedWrites;
 import org.trixel.catalog.peer.Writer;
+import org.trixel.catalog.state.Custody;
 import org.trixel.catalog.state.Replica;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.dataset.Dataset;
@@ -88,6 +89,11 @@ public abstract class LoggedCatalog implements Catalog {
         } catch (InterruptedException e) {
             throw TrixelException.interrupted();
         }
+    }
+
+    @Override
+    public Custody custody() {
+        return replica().custody(this::write);
     }
 
     @Override

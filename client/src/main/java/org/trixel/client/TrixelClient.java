@@ -42,7 +42,7 @@ import org.trixel.protocol.v1.SubmitRequest;
  * Failures are {@link TrixelException}s.
  */
 public final class TrixelClient implements AutoCloseable {
-    /** An ingest starts again if a halo was widened or a disk was lost under it, which seldom happens twice. */
+    /** An ingest starts again if a halo was widened or a disk or its lease was lost, which seldom happens twice. */
     private static final int MOST_INGEST_ATTEMPTS = 5;
 
     private final Nodes nodes;
@@ -136,8 +136,9 @@ public final class TrixelClient implements AutoCloseable {
         for (int attempt = 1; ; attempt++) {
             DatasetList list = describeOne(dataset);
             Tiling tiling = new Tiling(list.getTileLevel(), list.getBucketMillis());
-            try (Upload upload =
-                    new Upload(nodes, DatasetWire.decode(list.getDatasets(0).getDataset()), tiling, timeout)) {
+            Duration renewalPeriod = Duration.ofMillis(list.getRenewalMillis());
+            try (Upload upload = new Upload(
+                    nodes, DatasetWire.decode(list.getDatasets(0).getDataset()), tiling, renewalPeriod, timeout)) {
                 return upload.run(files, progress);
             } catch (TrixelException e) {
                 if (e.code() != ErrorCode.STALE_INGEST || attempt == MOST_INGEST_ATTEMPTS) {

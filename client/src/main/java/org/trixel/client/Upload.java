@@ -47,12 +47,14 @@ final class Upload implements AutoCloseable {
     private final UUID id = UUID.randomUUID();
     private final Crew senders = new Crew(PARCELS_IN_FLIGHT);
     private final List<SentBatch> batches = new ArrayList<>();
+    private final Lease lease;
 
-    Upload(Nodes nodes, Dataset dataset, Tiling tiling, Duration timeout) {
+    Upload(Nodes nodes, Dataset dataset, Tiling tiling, Duration renewalPeriod, Duration timeout) {
         this.nodes = nodes;
         this.dataset = dataset;
         this.tiling = tiling;
         this.timeout = timeout;
+        this.lease = new Lease(nodes, id, renewalPeriod);
     }
 
     IngestReport run(List<Function<Dataset, CellSource>> files, ProgressListener progress) {
@@ -71,11 +73,13 @@ final class Upload implements AutoCloseable {
                 ClientsGrpc.getCommitMethod(),
                 millis -> request.setTimeoutMillis(millis).build(),
                 timeout);
+        lease.committed();
         return new IngestReport(commit.getVersion(), cutter.cells(), cutter.dropped());
     }
 
     private void send(Batch batch) {
         checkState(batch.number() == batches.size(), "Batches must come in order");
+        lease.beforeSending();
         SentBatch sent = new SentBatch(batch);
         batches.add(sent);
         Parcel.Builder parcel = Parcel.newBuilder().setBatch(ModelWire.encode(new BatchId(id, batch.number())));
@@ -115,6 +119,7 @@ final class Upload implements AutoCloseable {
     @Override
     public void close() {
         senders.close();
+        lease.close();
     }
 
     /** What the commit needs to know of a batch, without its bytes. */

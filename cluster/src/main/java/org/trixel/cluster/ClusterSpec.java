@@ -1,6 +1,7 @@
 package org.trixel.cluster;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -13,13 +14,15 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.job.Limits;
+import org.trixel.node.sweep.Sweeping;
 
 /**
  * The shape of a federation on one machine.
  *
  * @param heap each node's, as for {@code -Xmx}
  */
-public record ClusterSpec(int sites, int nodesPerSite, Tiling tiling, Wan wan, Limits limits, String heap) {
+public record ClusterSpec(
+        int sites, int nodesPerSite, Tiling tiling, Wan wan, Limits limits, String heap, long sweepAfterMillis) {
     private static final List<String> SITE_NAMES = List.of("tallgrass", "fjordvik", "oakmere");
     private static final int MOST_NODES = 200;
 
@@ -40,23 +43,31 @@ public record ClusterSpec(int sites, int nodesPerSite, Tiling tiling, Wan wan, L
         if (limits.resultBytes() <= 0 || limits.crossSiteBytes() <= 0) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "A limit must be a positive number of bytes.");
         }
+        Sweeping.checkPatience(Duration.ofMillis(sweepAfterMillis));
         wan.checkFits(sites);
     }
 
     public static ClusterSpec of(int sites, int nodesPerSite) {
-        return new ClusterSpec(sites, nodesPerSite, Tiling.DEFAULT, Wan.NONE, Limits.DEFAULT, "1g");
+        return new ClusterSpec(
+                sites,
+                nodesPerSite,
+                Tiling.DEFAULT,
+                Wan.NONE,
+                Limits.DEFAULT,
+                "1g",
+                Sweeping.DEFAULT_PATIENCE.toMillis());
     }
 
     public ClusterSpec withTiling(Tiling other) {
-        return new ClusterSpec(sites, nodesPerSite, other, wan, limits, heap);
+        return new ClusterSpec(sites, nodesPerSite, other, wan, limits, heap, sweepAfterMillis);
     }
 
     public ClusterSpec withWan(Wan other) {
-        return new ClusterSpec(sites, nodesPerSite, tiling, other, limits, heap);
+        return new ClusterSpec(sites, nodesPerSite, tiling, other, limits, heap, sweepAfterMillis);
     }
 
     public ClusterSpec withHeap(String other) {
-        return new ClusterSpec(sites, nodesPerSite, tiling, wan, limits, other);
+        return new ClusterSpec(sites, nodesPerSite, tiling, wan, limits, other, sweepAfterMillis);
     }
 
     /** Names the nodes, and takes two ports for each. */

@@ -15,6 +15,7 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.node.NodeConfig;
 import org.trixel.node.job.Limits;
+import org.trixel.node.sweep.Sweeping;
 import org.trixel.protocol.security.Authority;
 import org.trixel.protocol.security.Credentials;
 import org.trixel.protocol.security.Token;
@@ -99,6 +100,7 @@ public record Deployment(Federation federation, Path data, boolean allowSmall) {
                         token.sha256(),
                         Limits.DEFAULT,
                         NodeConfig.DEFAULT_REPAIR_MBIT,
+                        Sweeping.DEFAULT_PATIENCE,
                         allowSmall)
                 .write(folder.resolve("node.yaml"));
     }

@@ -6,6 +6,7 @@ import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.trixel.catalog.placement.CopyRule;
@@ -52,6 +53,7 @@ final class Setup {
                             token.sha256(),
                             spec.limits(),
                             repairMbit,
+                            Duration.ofMillis(spec.sweepAfterMillis()),
                             allowSmall)
                     .write(folder.config(name));
             String url = "https://" + Routes.LOOPBACK + ":" + member.port();

@@ -17,6 +17,7 @@ import org.trixel.node.net.GrpcNetwork;
 import org.trixel.node.net.GrpcServer;
 import org.trixel.node.net.LinkBudget;
 import org.trixel.node.net.Routes;
+import org.trixel.node.sweep.Ballast;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.security.Tls;
@@ -57,6 +58,7 @@ public final class Node implements AutoCloseable {
         Federation federation = config.federation();
         Member self = config.self();
         Path dir = Files.createDirectories(config.dir());
+        own(new Ballast(dir));
         Routes routes = new Routes();
         LinkBudget budget = new LinkBudget(config.repairMbit()
                 * 1e6
@@ -74,7 +76,14 @@ public final class Node implements AutoCloseable {
                 network::channel,
                 stopped::completeExceptionally));
         own(new Services(
-                network, federation, config.limits(), catalog, store, new KeptChunks(dir.resolve("results")), routes));
+                network,
+                federation,
+                config.limits(),
+                config.sweepAfter(),
+                catalog,
+                store,
+                new KeptChunks(dir.resolve("results")),
+                routes));
         own(new GrpcServer(
                 config.listen(),
                 self,

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Durations;
 import org.trixel.node.job.Limits;
+import org.trixel.node.sweep.Sweeping;
 import org.trixel.protocol.security.Credentials;
 import org.trixel.protocol.security.Token;
 
@@ -28,6 +30,7 @@ import org.trixel.protocol.security.Token;
  * @param listen the address that it binds
  * @param tokenSha256 see {@link Token#sha256}
  * @param repairMbit what its whole site may send to one other site for repairs, in Mbit/s
+ * @param sweepAfter how long an ingest's client may be silent before its pieces are removed
  * @param allowSmall whether it may start in a federation that cannot survive the loss of a site and two more nodes
  */
 public record NodeConfig(
@@ -39,6 +42,7 @@ public record NodeConfig(
         String tokenSha256,
         Limits limits,
         double repairMbit,
+        Duration sweepAfter,
         boolean allowSmall) {
 
     public static final double DEFAULT_REPAIR_MBIT = 400;
@@ -62,6 +66,7 @@ public record NodeConfig(
             @Nullable Long maxResultBytes,
             @Nullable Long maxCrossSiteBytes,
             @Nullable Double repairMbit,
+            @Nullable String sweepAfter,
             boolean allowSmall,
             List<Member> nodes) {}
 
@@ -85,6 +90,7 @@ public record NodeConfig(
         if (!(repairMbit > 0)) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "'repair_mbit' must be above 0, not %s.", repairMbit);
         }
+        Sweeping.checkPatience(sweepAfter);
         federation.member(name);
     }
 
@@ -124,6 +130,7 @@ public record NodeConfig(
                         Objects.requireNonNullElse(file.maxResultBytes(), Limits.DEFAULT.resultBytes()),
                         Objects.requireNonNullElse(file.maxCrossSiteBytes(), Limits.DEFAULT.crossSiteBytes())),
                 Objects.requireNonNullElse(file.repairMbit(), DEFAULT_REPAIR_MBIT),
+                file.sweepAfter() == null ? Sweeping.DEFAULT_PATIENCE : Durations.parse(file.sweepAfter()),
                 file.allowSmall());
     }
 
@@ -143,6 +150,7 @@ public record NodeConfig(
                         limits.resultBytes(),
                         limits.crossSiteBytes(),
                         repairMbit,
+                        Durations.format(sweepAfter.toMillis()),
                         allowSmall,
                         federation.members()));
     }

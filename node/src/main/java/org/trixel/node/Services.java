@@ -2,6 +2,7 @@ package org.trixel.node;
 
 import java.time.Duration;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import org.trixel.catalog.Catalog;
 import org.trixel.model.federation.Federation;
 import org.trixel.node.data.Datasets;
@@ -23,6 +24,8 @@ import org.trixel.node.repair.Refill;
 import org.trixel.node.repair.Widening;
 import org.trixel.node.scan.Scanner;
 import org.trixel.node.scan.Summaries;
+import org.trixel.node.sweep.Sweeping;
+import org.trixel.node.sweep.Voucher;
 import org.trixel.node.work.Cpu;
 import org.trixel.node.work.MemoryBudget;
 import org.trixel.protocol.DatasetWire;
@@ -30,6 +33,7 @@ import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.DatasetList;
 import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.LeaseRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Pong;
 import org.trixel.storage.disk.PieceStore;
@@ -46,11 +50,13 @@ public final class Services implements AutoCloseable {
     private final Datasets datasets;
     private final RimExchange rims;
     private final Caretaker caretaker;
+    private final Sweeping sweeping;
 
     public Services(
             Network network,
             Federation federation,
             Limits limits,
+            Duration sweepAfter,
             Catalog catalog,
             PieceStore store,
             KeptChunks kept,
@@ -65,9 +71,11 @@ public final class Services implements AutoCloseable {
         Refill refill = new Refill(network, catalog.view(), pieces, rims, cpu);
         caretaker = new Caretaker(network.self(), federation.tiling(), catalog, pieces, refill);
 
+        sweeping = new Sweeping(network, catalog, store, sweepAfter);
         routeUpkeep(refill);
         routeDatasets();
         routeIngests();
+        routeSweeping();
         routeJobs(limits, kept);
     }
 
@@ -97,6 +105,7 @@ public final class Services implements AutoCloseable {
                                 datasets.describe(request.getDataset(), Duration.ofMillis(request.getTimeoutMillis())))
                         .setTileLevel(federation.tiling().level())
                         .setBucketMillis(federation.tiling().bucketMillis())
+                        .setRenewalMillis(sweeping.renewalPeriod().toMillis())
                         .build());
         routes.stream(ClientsGrpc.getAlterDatasetMethod(), (_, request, replies) -> widening.widen(request, replies));
         routes.unary(PeersGrpc.getBackfillMethod(), widening::backfill);
@@ -115,6 +124,12 @@ public final class Services implements AutoCloseable {
         routes.unary(
                 ClientsGrpc.getDeleteMethod(),
                 request -> committed(catalog.delete(request, Duration.ofMillis(request.getTimeoutMillis()))));
+    }
+
+    private void routeSweeping() {
+        routes.unary(ClientsGrpc.getRenewMethod(), request -> write(request, catalog.custody()::renew));
+        routes.unary(ClientsGrpc.getAbandonMethod(), request -> write(request, catalog.custody()::abandon));
+        routes.unary(PeersGrpc.getVouchMethod(), new Voucher(network.self(), catalog::disk, pieces, cpu)::vouch);
     }
 
     private void routeJobs(Limits limits, KeptChunks kept) {
@@ -140,12 +155,18 @@ public final class Services implements AutoCloseable {
         return new MemoryBudget(Runtime.getRuntime().maxMemory() / 4);
     }
 
+    private static Empty write(LeaseRequest request, BiConsumer<UUID, Duration> write) {
+        write.accept(UUID.fromString(request.getIngest()), Duration.ofMillis(request.getTimeoutMillis()));
+        return Empty.getDefaultInstance();
+    }
+
     private static Committed committed(long version) {
         return Committed.newBuilder().setVersion(version).build();
     }
 
     @Override
     public void close() {
+        sweeping.close();
         caretaker.close();
         cpu.close();
     }

@@ -65,6 +65,11 @@ public final class Replica implements AutoCloseable {
         return view;
     }
 
+    /** @param log puts a command into the log that feeds this replica */
+    public Custody custody(Custody.Log log) {
+        return new Custody(store, log);
+    }
+
     public Head head() {
         return view.head();
     }
@@ -85,7 +90,7 @@ public final class Replica implements AutoCloseable {
         store.write(outcome.changes());
         switch (outcome.kind()) {
             case CREATE, BEGIN_WIDENING, FINISH_WIDENING -> view.publishFromStore();
-            case COMMIT, DELETE, CONFIRM, REGISTER, KIND_NOT_SET -> view.publish(outcome.head());
+            case COMMIT, DELETE, CONFIRM, REGISTER, RENEW, BAR, HAND_BACK, KIND_NOT_SET -> view.publish(outcome.head());
         }
         CompletableFuture<Long> waiter = expected.get(entry.getProposal().getId());
         if (waiter != null && outcome.refusal() != null) {

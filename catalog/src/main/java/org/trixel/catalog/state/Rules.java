@@ -39,11 +39,13 @@ final class Rules {
     private final Store store;
     private final Federation federation;
     private final ManifestCheck manifests;
+    private final StandIns standIns;
 
     Rules(Store store, Federation federation, TileMap tileMap, CopyRule copyRule) {
         this.store = store;
         this.federation = federation;
         this.manifests = new ManifestCheck(store, federation, tileMap, copyRule);
+        this.standIns = new StandIns(federation, tileMap, copyRule);
     }
 
     Outcome apply(Head before, Map<String, Dataset> datasets, Entry entry) {
@@ -81,6 +83,9 @@ final class Rules {
                 new Units(transition, datasets.named(command.getDelete().getDataset())).delete(command.getDelete());
             case CONFIRM -> Jobs.confirm(transition, command.getConfirm());
             case REGISTER -> Disks.register(transition, federation, command.getRegister());
+            case RENEW -> Leases.renew(transition, command.getRenew());
+            case BAR -> Leases.bar(transition, command.getBar());
+            case HAND_BACK -> standIns.handBack(transition, command.getHandBack());
             case KIND_NOT_SET -> throw new IllegalArgumentException("it is of no known kind");
         };
     }

@@ -28,6 +28,12 @@ enum Table {
     JOBS(11),
     /** Clock at the confirmation, log index, place in the entry → job id. */
     JOB_AGES(12),
+    /** Ingest id → the log index of its latest renewal, until it commits or is barred. */
+    LEASES(13),
+    /** Ingest id → nothing, for those that may never commit. */
+    BARRED_INGESTS(14),
+    /** Node, version, batch number → the {@code TileSetProto} for which it still stands in. */
+    STAND_INS(15),
     /** Index → {@code Entry}, for the latest. Last, since it is no part of the state that nodes copy. */
     RECENT_ENTRIES(100);
 

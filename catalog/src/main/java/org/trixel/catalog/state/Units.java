@@ -48,8 +48,11 @@ final class Units {
     }
 
     long commit(IngestManifest manifest, ManifestCheck check) {
-        Key id = Table.INGEST_IDS.key.and(UUID.fromString(manifest.getIngest()).toString());
-        return once(id, version -> add(manifest, check.check(manifest, dataset), version));
+        UUID ingest = UUID.fromString(manifest.getIngest());
+        return once(Table.INGEST_IDS.key.and(ingest.toString()), version -> {
+            Leases.end(transition, ingest);
+            add(manifest, check.check(manifest, dataset), version);
+        });
     }
 
     long delete(DeleteRequest request) {
@@ -81,6 +84,7 @@ final class Units {
             batch.getUnitsList()
                     .forEach(unit -> units.get(unit).addBatches(batch.getId().getNumber()));
             put(batch.setVersion(version).build());
+            StandIns.list(transition.changes(), batch);
         }
         for (int unit = 0; unit < keys.size(); unit++) {
             transition.store().get(keys.get(unit), UnitRecord.parser()).ifPresent(this::lose);

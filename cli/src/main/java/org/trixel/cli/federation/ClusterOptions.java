@@ -48,6 +48,12 @@ public final class ClusterOptions {
             description = "Refuses jobs that would send more between sites.")
     Optional<Long> maxCrossSiteBytes = Optional.empty();
 
+    @Option(
+            names = "--sweep-after",
+            paramLabel = "T",
+            description = "Removes an ingest's pieces once its client has been silent this long (default: 10m).")
+    Optional<Duration> sweepAfter = Optional.empty();
+
     public ClusterSpec applyTo(ClusterSpec base) {
         return new ClusterSpec(
                 sites.orElse(base.sites()),
@@ -61,6 +67,7 @@ public final class ClusterOptions {
                 new Limits(
                         maxResultBytes.orElse(base.limits().resultBytes()),
                         maxCrossSiteBytes.orElse(base.limits().crossSiteBytes())),
-                heap.orElse(base.heap()));
+                heap.orElse(base.heap()),
+                sweepAfter.map(Duration::toMillis).orElse(base.sweepAfterMillis()));
     }
 }

@@ -22,6 +22,12 @@ public final class LocalPieces {
 
     public LocalPieces(PieceStore store) {
         this.store = store;
+        store.listen(new PieceStore.Listener() {
+            @Override
+            public void rebuilt() {
+                lossListeners.forEach(Runnable::run);
+            }
+        });
     }
 
     /** Calls back when a piece was found damaged, and is now absent. */
@@ -63,6 +69,11 @@ public final class LocalPieces {
             }
             return Optional.empty();
         }
+    }
+
+    /** Whether the disk takes more pieces. */
+    public boolean hasRoom() {
+        return store.hasRoom();
     }
 
     public long bytesStored() {

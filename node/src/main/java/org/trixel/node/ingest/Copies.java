@@ -29,6 +29,17 @@ final class Copies {
         }
     }
 
+    synchronized void add(Receipts more) {
+        more.getReceiptsList().forEach(this::add);
+        more.getFullNodesList().forEach(this::noteFull);
+    }
+
+    synchronized void noteFull(String node) {
+        if (!receipts.getFullNodesList().contains(node)) {
+            receipts.addFullNodes(node);
+        }
+    }
+
     synchronized Set<Member> of(Tile tile) {
         return new LinkedHashSet<>(nodesByTile.getOrDefault(tile, Set.of()));
     }

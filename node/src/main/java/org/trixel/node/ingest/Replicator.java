@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -76,7 +77,8 @@ public final class Replicator {
                 return copies.receipts();
             }
             if (round > 0 && patience.isOver()) {
-                throw tooFew(copies.of(tileOf(lacking.getFirst())));
+                throw tooFew(
+                        copies.of(tileOf(lacking.getFirst())), copies.receipts().getFullNodesList());
             }
             Waits.sleep(round == 0 ? Duration.ZERO : PAUSE);
         }
@@ -129,9 +131,7 @@ public final class Replicator {
             try {
                 if (!network.isSuspect(relay)) {
                     network.linkBudget().note(site, request.getSerializedSize());
-                    network.call(relay, PeersGrpc.getRelayMethod(), request)
-                            .getReceiptsList()
-                            .forEach(copies::add);
+                    copies.add(network.call(relay, PeersGrpc.getRelayMethod(), request));
                     return;
                 }
             } catch (TrixelException e) {
@@ -140,13 +140,16 @@ public final class Replicator {
         }
     }
 
-    private TrixelException tooFew(Set<Member> copies) {
+    private TrixelException tooFew(Set<Member> copies, List<String> fullNodes) {
         return new TrixelException(
                 ErrorCode.TOO_FEW_COPIES,
-                "Only the nodes %s could store some of the cells, too few to survive %s. Nothing was ingested. See"
-                        + " 'trixel status', bring nodes back or free their disks, and repeat the ingest.",
+                "Only the nodes %s could store some of the cells, too few to survive %s. Nothing was ingested. %s, and"
+                        + " repeat the ingest.",
                 copies,
-                catalog.copyRule().description());
+                catalog.copyRule().description(),
+                fullNodes.isEmpty()
+                        ? "See 'trixel status', bring nodes back"
+                        : "The disks of %s are full. Make room on them".formatted(new TreeSet<>(fullNodes)));
     }
 
     private static Tile tileOf(TilePiece piece) {

@@ -58,6 +58,9 @@ public final class SiteRelay {
                 } catch (TrixelException e) {
                     LOG.info("Node {} did not store its pieces: {}", share.getKey(), e.getMessage());
                     failed.add(share.getKey());
+                    if (e.code() == ErrorCode.DISK_FULL) {
+                        copies.noteFull(share.getKey().name());
+                    }
                 }
             });
         }

@@ -69,6 +69,9 @@ public final class Refill {
      * @param waitsForTwins whether to leave it to a tile's first holder at this site to bring a piece across a link
      */
     void fetch(List<Duties.Duty> duties, boolean waitsForTwins) {
+        if (!pieces.hasRoom()) {
+            return;
+        }
         TileReplicas<Duties.Duty> replicas =
                 new TileReplicas<>(catalog, duty -> duty.key().tile(), duty -> List.of(duty.batch()));
         Scatter.Task<Duties.Duty> task = (node, some, answers) -> copyFrom(node, some, waitsForTwins, answers);

@@ -1,0 +1,71 @@
+package org.trixel.catalog.state;
+
+import java.util.Optional;
+import java.util.UUID;
+import org.trixel.catalog.store.Key;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.Command;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/**
+ * An ingest ends in a commit or in a bar, whichever the log has first, and for good. Until then its client renews a
+ * lease, and each renewal voids the bars that were proposed without knowing of it. No clock has a say here.
+ */
+final class Leases {
+    private Leases() {}
+
+    /** The store may move on between the reads, but an ending is final, and a stale lease bars nothing. */
+    static Custody.Fate fateOf(Store store, UUID ingest) {
+        Optional<Long> version = store.number(key(Table.INGEST_IDS, ingest));
+        if (version.isPresent()) {
+            return new Custody.Committed(version.get());
+        }
+        return isBarred(store, ingest)
+                ? new Custody.Barred()
+                : new Custody.Open(store.number(key(Table.LEASES, ingest)).orElse(0L));
+    }
+
+    static long renew(Transition transition, Command.Renew renew) {
+        UUID ingest = UUID.fromString(renew.getIngest());
+        checkNotBarred(transition.store(), ingest);
+        if (fateOf(transition.store(), ingest) instanceof Custody.Open) {
+            transition
+                    .changes()
+                    .put(key(Table.LEASES, ingest), transition.head().getIndex());
+        }
+        return transition.head().getVersion();
+    }
+
+    static long bar(Transition transition, Command.Bar bar) {
+        UUID ingest = UUID.fromString(bar.getIngest());
+        if (fateOf(transition.store(), ingest) instanceof Custody.Open(long lease)
+                && (!bar.hasLease() || bar.getLease() == lease)) {
+            end(transition, ingest);
+            transition.changes().put(key(Table.BARRED_INGESTS, ingest), new byte[0]);
+        }
+        return transition.head().getVersion();
+    }
+
+    /** Refuses an ingest that was barred. */
+    static void end(Transition transition, UUID ingest) {
+        checkNotBarred(transition.store(), ingest);
+        transition.changes().remove(key(Table.LEASES, ingest));
+    }
+
+    private static void checkNotBarred(Store store, UUID ingest) {
+        if (isBarred(store, ingest)) {
+            throw new TrixelException(
+                    ErrorCode.STALE_INGEST,
+                    "The federation heard nothing of the ingest for too long, and swept its cells away. Ingest again.");
+        }
+    }
+
+    private static boolean isBarred(Store store, UUID ingest) {
+        return store.get(key(Table.BARRED_INGESTS, ingest)).isPresent();
+    }
+
+    private static Key key(Table table, UUID ingest) {
+        return table.key.and(ingest.toString());
+    }
+}

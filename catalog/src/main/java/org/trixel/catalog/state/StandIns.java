@@ -1,0 +1,99 @@
+package org.trixel.catalog.state;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.trixel.catalog.placement.CopyRule;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.store.Changes;
+import org.trixel.catalog.store.Key;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.catalog.v1.BatchRecordOrBuilder;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Registration;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.v1.Receipt;
+import org.trixel.protocol.v1.TileSetProto;
+
+/** The copies that stand-ins must keep: listed by a commit, and struck off by a hand-back that rechecks the copy rule. */
+record StandIns(Federation federation, TileMap tileMap, CopyRule copyRule) {
+    static Key keyOf(String node, long version, int number) {
+        return Table.STAND_INS.key.and(node).and(version).and(number);
+    }
+
+    /** Every node keeps timeless tiles for good, so those are not listed. */
+    static void list(Changes changes, BatchRecordOrBuilder batch) {
+        for (BatchRecord.StandIn standIn : batch.getStandInsList()) {
+            if (!ModelWire.decode(standIn.getTiles().getPeriods(0).getPeriod()).equals(TimeRange.ALWAYS)) {
+                changes.put(
+                        keyOf(
+                                standIn.getNode(),
+                                batch.getVersion(),
+                                batch.getId().getNumber()),
+                        standIn.getTiles());
+            }
+        }
+    }
+
+    /** Leaves as they are the tiles that fall short, without harm to the others. */
+    long handBack(Transition transition, Command.HandBack handBack) {
+        String node = handBack.getNode();
+        for (Command.HandBack.Batch batch : handBack.getBatchesList()) {
+            Key key = keyOf(node, batch.getVersion(), batch.getNumber());
+            transition.store().get(key, TileSetProto.parser()).ifPresent(listed -> {
+                Map<Member, TileSetProto> copies = currentCopies(transition.store(), batch.getReceiptsList());
+                List<Tile> kept = TileSetWire.decode(listed).stream()
+                        .filter(tile -> !isSafeWithItsHolders(tile, copies))
+                        .toList();
+                relist(transition, node, batch, kept);
+            });
+        }
+        return transition.head().getVersion();
+    }
+
+    private Map<Member, TileSetProto> currentCopies(Store store, List<Receipt> receipts) {
+        Map<Member, TileSetProto> copies = new HashMap<>();
+        for (Receipt receipt : receipts) {
+            if (Disks.of(store, receipt.getNode()).map(Registration::getDisk).equals(Optional.of(receipt.getDisk()))) {
+                copies.put(federation.member(receipt.getNode()), receipt.getTiles());
+            }
+        }
+        return copies;
+    }
+
+    /** Other stand-ins do not count, since they may be handing back at the same time. */
+    private boolean isSafeWithItsHolders(Tile tile, Map<Member, TileSetProto> copies) {
+        List<Member> holders = tileMap.holders(tile);
+        List<Member> having = holders.stream()
+                .filter(holder ->
+                        TileSetWire.contains(copies.getOrDefault(holder, TileSetProto.getDefaultInstance()), tile))
+                .toList();
+        return having.size() == holders.size() && copyRule.isMet(having);
+    }
+
+    private static void relist(Transition transition, String node, Command.HandBack.Batch batch, List<Tile> kept) {
+        Key batchKey = Units.batchKey(batch.getVersion(), batch.getNumber());
+        BatchRecord before =
+                transition.store().get(batchKey, BatchRecord.parser()).orElseThrow();
+        BatchRecord.Builder after = before.toBuilder().clearStandIns();
+        before.getStandInsList().stream()
+                .filter(standIn -> !standIn.getNode().equals(node))
+                .forEach(after::addStandIns);
+        Key key = keyOf(node, batch.getVersion(), batch.getNumber());
+        if (kept.isEmpty()) {
+            transition.changes().remove(key);
+        } else {
+            TileSetProto tiles = TileSetWire.encode(kept);
+            transition.changes().put(key, tiles);
+            after.addStandInsBuilder().setNode(node).setTiles(tiles);
+        }
+        transition.changes().put(batchKey, after.build());
+    }
+}

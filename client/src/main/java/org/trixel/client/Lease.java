@@ -1,0 +1,86 @@
+package org.trixel.client;
+
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.LeaseRequest;
+
+/** Tells the federation that an ingest is still wanted, for as long as it runs; and that it is not, if it fails. */
+final class Lease implements AutoCloseable {
+    /** Abandoning only saves the federation some waiting, so it is not worth much of the user's. */
+    private static final Duration ABANDON_WAIT = Duration.ofSeconds(2);
+
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+
+    private final Nodes nodes;
+    private final LeaseRequest request;
+    private final Crew renewer = new Crew(1);
+    private volatile @Nullable TrixelException loss;
+    private boolean hasPieces;
+
+    /** An ingest that is shorter than one period costs the catalog nothing. */
+    Lease(Nodes nodes, UUID ingest, Duration period) {
+        this.nodes = nodes;
+        this.request = LeaseRequest.newBuilder().setIngest(ingest.toString()).build();
+        renewer.start(() -> {
+            for (boolean isRenewed = true; loss == null; isRenewed = renew(period)) {
+                Waits.sleep(isRenewed ? period : RETRY_PAUSE);
+            }
+        });
+    }
+
+    /** Throws {@link ErrorCode#STALE_INGEST} if the ingest is known to be barred, so that it can start again early. */
+    void beforeSending() {
+        TrixelException lost = loss;
+        if (lost != null) {
+            throw lost;
+        }
+        hasPieces = true;
+    }
+
+    void committed() {
+        hasPieces = false;
+    }
+
+    private boolean renew(Duration timeout) {
+        try {
+            call(ClientsGrpc.getRenewMethod(), timeout);
+            return true;
+        } catch (TrixelException e) {
+            if (e.code() == ErrorCode.STALE_INGEST) {
+                loss = e;
+            }
+            return false;
+        }
+    }
+
+    private void call(MethodDescriptor<LeaseRequest, Empty> method, Duration timeout) {
+        nodes.call(
+                method, millis -> request.toBuilder().setTimeoutMillis(millis).build(), timeout);
+    }
+
+    /** If a commit's outcome is unknown, the catalog settles it: whichever it has first stands. */
+    @Override
+    public void close() {
+        renewer.close();
+        boolean wasInterrupted = Thread.interrupted();
+        try {
+            if (hasPieces) {
+                call(ClientsGrpc.getAbandonMethod(), ABANDON_WAIT);
+            }
+        } catch (TrixelException _) {
+            // The lease runs out instead.
+        } finally {
+            if (wasInterrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+}

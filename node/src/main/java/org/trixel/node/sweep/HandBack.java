@@ -1,0 +1,141 @@
+package org.trixel.node.sweep;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.state.Custody;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.net.Network;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Receipt;
+import org.trixel.protocol.v1.VouchRequest;
+
+/** Ends this node's loans: asks the holders whether they have the pieces by now, and tells the catalog. For one thread. */
+final class HandBack {
+    private static final Logger LOG = LoggerFactory.getLogger(HandBack.class);
+    private static final int TILES_AN_ENTRY = 2048;
+
+    private final Network network;
+    private final TileMap tileMap;
+    private final Custody custody;
+    private final Consumer<UUID> onRelease;
+
+    /** A hand-back that timed out may still happen, so these are watched until they have ended. */
+    private final Set<Custody.Loan> proposed = new HashSet<>();
+
+    /** @param onRelease told of each ingest of which some pieces may now be removed */
+    HandBack(Network network, TileMap tileMap, Custody custody, Consumer<UUID> onRelease) {
+        this.network = network;
+        this.tileMap = tileMap;
+        this.custody = custody;
+        this.onRelease = onRelease;
+    }
+
+    void run() {
+        announceReleases();
+        for (List<Custody.Loan> loans = custody.loansTo(network.self(), Optional.empty(), TILES_AN_ENTRY);
+                !loans.isEmpty();
+                loans = custody.loansTo(network.self(), Optional.of(loans.getLast()), TILES_AN_ENTRY)) {
+            handBack(loans);
+        }
+    }
+
+    private void handBack(List<Custody.Loan> loans) {
+        List<Custody.Loan> reachable =
+                narrow(loans, (_, tile) -> tileMap.holders(tile).stream().noneMatch(network::isSuspect));
+        // Holders read a piece only once all are known to have it: one of them may lack it for days.
+        List<Custody.Loan> present = withAllReceipts(reachable, ask(reachable, false));
+        Map<Custody.Loan, List<Receipt>> receipts = ask(present, true);
+        if (!withAllReceipts(present, receipts).isEmpty()) {
+            proposed.addAll(present);
+            custody.handBack(network.self(), receipts, Sweeping.CATALOG_WAIT);
+            announceReleases();
+        }
+    }
+
+    private void announceReleases() {
+        proposed.removeIf(loan -> {
+            onRelease.accept(loan.batch().ingest());
+            return Collections.disjoint(
+                    Set.copyOf(loan.tiles()),
+                    custody.lentTo(
+                            network.self(),
+                            new Custody.Committed(loan.version()),
+                            loan.batch().number()));
+        });
+    }
+
+    private Map<Custody.Loan, List<Receipt>> ask(List<Custody.Loan> loans, boolean verify) {
+        Map<Custody.Loan, List<Receipt>> receipts = new LinkedHashMap<>();
+        loans.forEach(loan -> receipts.put(loan, new CopyOnWriteArrayList<>()));
+        Map<Member, Map<Custody.Loan, List<Tile>>> shares = new LinkedHashMap<>();
+        for (Custody.Loan loan : loans) {
+            for (Tile tile : loan.tiles()) {
+                tileMap.holders(tile)
+                        .forEach(holder -> shares.computeIfAbsent(holder, _ -> new LinkedHashMap<>())
+                                .computeIfAbsent(loan, _ -> new ArrayList<>())
+                                .add(tile));
+            }
+        }
+        Crew.forEach(shares.entrySet(), share -> ask(share.getKey(), share.getValue(), verify, receipts));
+        return receipts;
+    }
+
+    private void ask(
+            Member holder,
+            Map<Custody.Loan, List<Tile>> share,
+            boolean verify,
+            Map<Custody.Loan, List<Receipt>> receipts) {
+        VouchRequest.Builder request = VouchRequest.newBuilder().setVerify(verify);
+        share.forEach((loan, tiles) -> request.addBatchesBuilder()
+                .setId(ModelWire.encode(loan.batch()))
+                .setTiles(TileSetWire.encode(tiles)));
+        try {
+            Iterator<Receipt> given = network.call(holder, PeersGrpc.getVouchMethod(), request.build())
+                    .getReceiptsList()
+                    .iterator();
+            share.keySet().forEach(loan -> receipts.get(loan).add(given.next()));
+        } catch (TrixelException e) {
+            LOG.debug("Node {} did not vouch for its pieces: {}", holder, e.getMessage());
+        }
+    }
+
+    private List<Custody.Loan> withAllReceipts(List<Custody.Loan> loans, Map<Custody.Loan, List<Receipt>> receipts) {
+        return narrow(
+                loans,
+                (loan, tile) -> receipts.get(loan).stream()
+                                .filter(receipt -> TileSetWire.contains(receipt.getTiles(), tile))
+                                .count()
+                        == tileMap.holders(tile).size());
+    }
+
+    private static List<Custody.Loan> narrow(List<Custody.Loan> loans, BiPredicate<Custody.Loan, Tile> test) {
+        return loans.stream()
+                .map(loan -> new Custody.Loan(
+                        loan.version(),
+                        loan.batch(),
+                        loan.tiles().stream()
+                                .filter(tile -> test.test(loan, tile))
+                                .toList()))
+                .filter(loan -> !loan.tiles().isEmpty())
+                .toList();
+    }
+}

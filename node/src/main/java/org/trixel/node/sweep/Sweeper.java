@@ -1,0 +1,122 @@
+package org.trixel.node.sweep;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.CatalogView;
+import org.trixel.catalog.state.Custody;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.storage.disk.PieceStore;
+
+/**
+ * Removes the pieces that the catalog has released: all of a barred ingest, a committed one's copies for which this node
+ * is neither holder nor stand-in, and rims of a halo that has been widened since. Each of those is final, so it does not
+ * matter how far behind the view is. It looks at every ingest once after the start, and then at those that change.
+ */
+final class Sweeper implements PieceStore.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
+    private static final int REMOVED_AT_ONCE = 16_384;
+
+    private final Member self;
+    private final CatalogView catalog;
+    private final Custody custody;
+    private final PieceStore store;
+    private final Silence silence;
+    private final Set<UUID> due = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean allAreDue = new AtomicBoolean(true);
+    private final Map<String, Halo> halos = new HashMap<>();
+
+    Sweeper(Member self, CatalogView catalog, Custody custody, PieceStore store, Silence silence) {
+        this.self = self;
+        this.catalog = catalog;
+        this.custody = custody;
+        this.store = store;
+        this.silence = silence;
+    }
+
+    @Override
+    public void added(UUID ingest) {
+        due.add(ingest);
+    }
+
+    @Override
+    public void rebuilt() {
+        allAreDue.set(true);
+    }
+
+    /** For one thread. */
+    void sweep() {
+        boolean isWidened = noteHalos();
+        Stream<UUID> ingests = allAreDue.getAndSet(false) || isWidened ? store.ingests() : List.copyOf(due).stream();
+        List<PieceKey> unwanted = new ArrayList<>();
+        try {
+            ingests.forEach(ingest -> releasedOf(ingest).forEach(key -> {
+                if (unwanted.add(key) && unwanted.size() == REMOVED_AT_ONCE) {
+                    remove(unwanted);
+                }
+            }));
+            remove(unwanted);
+        } catch (RuntimeException e) {
+            allAreDue.set(true);
+            throw e;
+        }
+    }
+
+    private boolean noteHalos() {
+        boolean isWidened = false;
+        for (Dataset dataset : catalog.datasets()) {
+            Halo before = halos.put(dataset.name(), dataset.halo());
+            isWidened |= before != null && !before.equals(dataset.halo());
+        }
+        return isWidened;
+    }
+
+    private Stream<PieceKey> releasedOf(UUID ingest) {
+        // First, so that a piece which arrives from now on makes it due again.
+        due.remove(ingest);
+        Custody.Fate fate = custody.fateOf(ingest);
+        silence.note(ingest, fate);
+        if (fate instanceof Custody.Open) {
+            due.add(ingest);
+            return Stream.empty();
+        }
+        return store.keysOf(ingest)
+                .filter(fate instanceof Custody.Committed committed ? spareOf(committed) : _ -> true);
+    }
+
+    private Predicate<PieceKey> spareOf(Custody.Committed ingest) {
+        Halo usable = custody.datasetOf(ingest).map(halos::get).orElse(Halo.NONE);
+        Map<Integer, Set<Tile>> lent = new HashMap<>();
+        return key -> {
+            if (!key.rim().equals(Halo.NONE)) {
+                return usable.covers(key.rim()) && !usable.equals(key.rim());
+            }
+            return !key.tile().isTimeless()
+                    && !catalog.tileMap().holders(key.tile()).contains(self)
+                    && !lent.computeIfAbsent(
+                                    key.batch().number(), batch -> Set.copyOf(custody.lentTo(self, ingest, batch)))
+                            .contains(key.tile());
+        };
+    }
+
+    private void remove(List<PieceKey> keys) {
+        if (!keys.isEmpty()) {
+            store.remove(keys);
+            LOG.info("Removed {} pieces that are no longer needed here", keys.size());
+            keys.clear();
+        }
+    }
+}

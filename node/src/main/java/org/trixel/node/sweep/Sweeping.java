@@ -1,0 +1,61 @@
+package org.trixel.node.sweep;
+
+import java.time.Duration;
+import java.util.List;
+import org.trixel.catalog.Catalog;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.Durations;
+import org.trixel.node.net.Network;
+import org.trixel.node.work.Chore;
+import org.trixel.storage.disk.PieceStore;
+
+/** Keeps this node's disk free of what nobody needs, unaided. Nothing goes until a catalog entry has released it. */
+public final class Sweeping implements AutoCloseable {
+    public static final Duration DEFAULT_PATIENCE = Duration.ofMinutes(10);
+
+    static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
+
+    private static final Duration LEAST_PATIENCE = Duration.ofSeconds(5);
+
+    /** More often than nodes look at leases, so that each look finds a live client's lease changed. */
+    private static final int RENEWALS = 5;
+
+    private static final Duration SWEEP_PAUSE = Duration.ofSeconds(1);
+    private static final int HAND_BACKS = 20;
+
+    private final Duration patience;
+    private final List<Chore> chores;
+
+    /** @param patience how long an ingest's client may be silent before its pieces go */
+    public Sweeping(Network network, Catalog catalog, PieceStore store, Duration patience) {
+        this.patience = patience;
+        Silence silence = new Silence(catalog.custody(), catalog::sync, patience);
+        Sweeper sweeper = new Sweeper(network.self(), catalog.view(), catalog.custody(), store, silence);
+        store.listen(sweeper);
+        HandBack handBack = new HandBack(network, catalog.view().tileMap(), catalog.custody(), sweeper::added);
+        chores = List.of(
+                new Chore("sweep", SWEEP_PAUSE, sweeper::sweep, silence::lookIfDue),
+                new Chore("tidy", SWEEP_PAUSE, store::tidy),
+                new Chore("hand-back", patience.dividedBy(HAND_BACKS), handBack::run));
+    }
+
+    public static void checkPatience(Duration patience) {
+        if (patience.compareTo(LEAST_PATIENCE) < 0) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "Ingests cannot be swept after less than %s: their clients need time to renew them.",
+                    Durations.format(LEAST_PATIENCE.toMillis()));
+        }
+    }
+
+    /** How often clients are to renew their ingests. */
+    public Duration renewalPeriod() {
+        return patience.dividedBy(RENEWALS);
+    }
+
+    @Override
+    public void close() {
+        chores.forEach(Chore::close);
+    }
+}
