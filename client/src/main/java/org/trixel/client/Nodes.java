@@ -5,6 +5,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -13,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
@@ -20,23 +22,32 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Connection;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.v1.Pong;
 
 /** The nodes that a client knows. It stays with one while that answers, and moves on when it does not. Thread-safe. */
 final class Nodes implements AutoCloseable {
-    /** The longest that one node may wait for the catalog or for copies: it may be the one that is cut off. */
+    /** How long one node may wait for the catalog or for copies, at first and at most: it may be the one cut off. */
+    private static final Duration FIRST_TRY = Duration.ofSeconds(4);
+
     private static final Duration LONGEST_TRY = Duration.ofSeconds(10);
     /** How long the first choice may take to answer a ping before the next is asked too. */
     private static final Duration HEAD_START = Duration.ofMillis(600);
 
     private static final Duration PAUSE = Duration.ofMillis(200);
 
+    /** After this long elsewhere, the first nodes listed get another turn, since they are likely the nearest. */
+    private static final Duration LONGEST_AWAY = Duration.ofMinutes(1);
+
     private final List<URI> urls;
     private final Dialer dialer;
     private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
     private final ReentrantLock choosing = new ReentrantLock();
+    private final Stopwatch sinceChosen = new Stopwatch();
     private int current;
+    private String currentSite = "";
+    private String shunnedSite = "";
     private boolean currentAnswers;
 
     Nodes(List<String> urls, Dialer dialer) {
@@ -61,7 +72,7 @@ final class Nodes implements AutoCloseable {
     }
 
     /** @param request made anew for each try, from the milliseconds that the node may wait */
-    <Q, R> R call(MethodDescriptor<Q, R> method, java.util.function.LongFunction<Q> request, Duration timeout) {
+    <Q, R> R call(MethodDescriptor<Q, R> method, LongFunction<Q> request, Duration timeout) {
         Patience patience = new Patience(timeout);
         List<R> replies = new ArrayList<>();
         withFailover(patience, node -> node.stream(method, request.apply(millisForTry(patience)), replies::add));
@@ -69,7 +80,8 @@ final class Nodes implements AutoCloseable {
     }
 
     static long millisForTry(Patience patience) {
-        return Math.clamp(patience.left().toMillis(), 1, LONGEST_TRY.toMillis());
+        long millis = Math.clamp(patience.waited().toMillis(), FIRST_TRY.toMillis(), LONGEST_TRY.toMillis());
+        return Math.clamp(patience.left().toMillis(), 1, millis);
     }
 
     /** Repeats an attempt, at one node after another, for as long as its failures may be that node's own. */
@@ -92,7 +104,7 @@ final class Nodes implements AutoCloseable {
                     throw mostTelling;
                 }
                 overdue = patience.isOver();
-                leave(node);
+                leave(node, e.code());
                 Waits.sleep(PAUSE);
             }
         }
@@ -114,8 +126,16 @@ final class Nodes implements AutoCloseable {
     private int choose() {
         choosing.lock();
         try {
+            if (current != 0 && sinceChosen.elapsed().compareTo(LONGEST_AWAY) > 0) {
+                current = 0;
+                currentAnswers = false;
+                shunnedSite = "";
+            }
             if (!currentAnswers) {
-                current = firstToAnswer();
+                Pinged chosen = firstToAnswer();
+                current = chosen.node();
+                currentSite = chosen.pong().getSite();
+                sinceChosen.restart();
                 currentAnswers = true;
             }
             return current;
@@ -124,10 +144,12 @@ final class Nodes implements AutoCloseable {
         }
     }
 
-    private void leave(int node) {
+    private void leave(int node, ErrorCode reason) {
         choosing.lock();
         try {
             if (node == current && currentAnswers) {
+                // A node that answers but cannot reach the others is likely cut off along with its whole site.
+                shunnedSite = reason == ErrorCode.NODE_UNREACHABLE ? shunnedSite : currentSite;
                 current = (current + 1) % urls.size();
                 currentAnswers = false;
             }
@@ -140,7 +162,7 @@ final class Nodes implements AutoCloseable {
             int node, @Nullable Pong pong, @Nullable Throwable failure) {}
 
     /** Asks in the order listed, ever more at once while they are silent. Prefers a node that has caught up. */
-    private int firstToAnswer() {
+    private Pinged firstToAnswer() {
         BlockingQueue<Pinged> outcomes = new LinkedBlockingQueue<>();
         List<Pinged> passedOver = new ArrayList<>();
         int asked = 0;
@@ -154,17 +176,19 @@ final class Nodes implements AutoCloseable {
             }
             Pinged outcome = Waits.poll(outcomes, HEAD_START);
             more = outcome == null ? 2 * asked : 1;
-            if (outcome != null && outcome.pong() != null && outcome.pong().getReady()) {
-                return outcome.node();
+            if (outcome != null
+                    && outcome.pong() != null
+                    && outcome.pong().getReady()
+                    && !outcome.pong().getSite().equals(shunnedSite)) {
+                return outcome;
             } else if (outcome != null) {
                 passedOver.add(outcome);
             }
         }
         return passedOver.stream()
                 .filter(outcome -> outcome.pong() != null)
-                .findFirst()
-                .orElseThrow(() -> noneAnswered(passedOver))
-                .node();
+                .min(Comparator.comparing(outcome -> !outcome.pong().getReady()))
+                .orElseThrow(() -> noneAnswered(passedOver));
     }
 
     private TrixelException noneAnswered(List<Pinged> outcomes) {

@@ -83,7 +83,10 @@ public final class Services implements AutoCloseable {
         Census census = new Census(network, federation, catalog, caretaker, refill, pieces);
         routes.unary(
                 ClientsGrpc.getPingMethod(),
-                _ -> Pong.newBuilder().setReady(catalog.isReady()).build());
+                _ -> Pong.newBuilder()
+                        .setReady(catalog.isReady())
+                        .setSite(network.self().site())
+                        .build());
         routes.unary(ClientsGrpc.getStatusMethod(), _ -> census.status());
         routes.unary(PeersGrpc.getHealthMethod(), census::health);
         routes.stream(PeersGrpc.getCopyMethod(), refill::serve);

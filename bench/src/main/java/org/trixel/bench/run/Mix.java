@@ -70,7 +70,9 @@ public final class Mix {
                     large.start(() -> keepOneLargeJobRunning(user, own));
                 });
                 others.start(() -> sendSmallJobs(end, random));
-                others.start(() -> ingest(start, end));
+                if (spec.ingests()) {
+                    others.start(() -> ingest(start, end));
+                }
                 timed = watch(start, end);
                 others.awaitAll();
             } finally {

@@ -14,7 +14,7 @@ import org.trixel.bench.synthetic.Archive;
  *
  * @param largeJobs in flight at all times, over all parts
  */
-public record MixSpec(int cores, int largeJobs, Duration warmUp, Duration duration, Part part) {
+public record MixSpec(int cores, int largeJobs, Duration warmUp, Duration duration, Part part, boolean ingests) {
     private static final double FULL_CORES = 180;
 
     public Sizes largeSizes() {

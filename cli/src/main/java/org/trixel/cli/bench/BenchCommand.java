@@ -70,6 +70,9 @@ public final class BenchCommand extends StagedCommand {
     @Option(names = "--large-jobs", paramLabel = "N", description = "In flight in the mix (default: 150).")
     int largeJobs = 150;
 
+    @Option(names = "--no-ingests", description = "Leaves the mix's writes to another client, such as chaos's.")
+    boolean noIngests;
+
     @Option(names = "--checks", paramLabel = "N", description = "Jobs to compare with the reference (default: 35).")
     int checks = 35;
 
@@ -175,7 +178,7 @@ public final class BenchCommand extends StagedCommand {
 
     private MixReport mix(Archive archive, Part share, Clients clients, List<Answer> answers) throws IOException {
         archive.products().forEach(product -> Loader.checkLoaded(product, clients.of(0)));
-        Mix mix = new Mix(archive, new MixSpec(cores, largeJobs, warmUp, duration, share), clients);
+        Mix mix = new Mix(archive, new MixSpec(cores, largeJobs, warmUp, duration, share, !noIngests), clients);
         MixReport report =
                 stage("Running the mix for %d s".formatted(warmUp.plus(duration).toSeconds()), mix::run);
         Attempt.writeLog(mix.attempts(), output.resolve("jobs-" + share.number() + ".csv"));

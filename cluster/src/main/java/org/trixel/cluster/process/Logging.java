@@ -11,6 +11,8 @@ public final class Logging {
 
     public static void forServer() {
         configure("info");
+        // It logs a stack trace for each call that is cancelled while we write to it.
+        setDefault("log.io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler", level("error"));
         setDefault("log.org.apache.ratis", level("warn"));
     }
 

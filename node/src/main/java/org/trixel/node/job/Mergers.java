@@ -46,6 +46,7 @@ final class Mergers {
     void merge(MergeRequest request, Consumer<JobFrame> frames) {
         BlockingQueue<Optional<RuntimeException>> endings = new LinkedBlockingQueue<>();
         Stopwatch taken = new Stopwatch();
+        pace.started();
         try (Crew rivals = new Crew(2)) {
             rivals.start(() -> endings.add(outcomeFrom(0, request, frames)));
             boolean raced = nodes.size() == 1;

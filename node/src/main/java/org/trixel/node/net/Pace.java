@@ -15,9 +15,15 @@ public final class Pace {
     private final Duration firstWait;
     private final List<Duration> sorted = new ArrayList<>();
 
-    /** @param firstWait what counts as late while nothing has finished */
+    private int started;
+
+    /** @param firstWait what counts as late until half have finished: under load the first few say little of the rest */
     public Pace(Duration firstWait) {
         this.firstWait = firstWait;
+    }
+
+    public synchronized void started() {
+        started++;
     }
 
     public synchronized void finishedIn(Duration time) {
@@ -26,8 +32,9 @@ public final class Pace {
     }
 
     public synchronized boolean isLate(Duration waited) {
-        Duration limit =
-                sorted.isEmpty() ? firstWait : sorted.get(sorted.size() / 2).multipliedBy(TIMES_THE_MEDIAN);
+        Duration limit = sorted.isEmpty() || 2 * sorted.size() < started
+                ? firstWait
+                : sorted.get(sorted.size() / 2).multipliedBy(TIMES_THE_MEDIAN);
         return waited.compareTo(limit) > 0 && waited.compareTo(LEAST_WAIT) > 0;
     }
 }

@@ -175,6 +175,9 @@ public final class Scatter<T> {
         shares.forEach((node, share) -> {
             Attempt attempt = new Attempt(node, share);
             running.add(attempt);
+            if (pace != null && !attempt.isHedge) {
+                pace.started();
+            }
             crew.start(attempt::run);
         });
     }

@@ -82,12 +82,14 @@ public final class Scanner {
 
     public void scan(Member caller, ScanRequest request, Consumer<JobFrame> replies) {
         Task task = new Task(caller, request, replies);
+        // A small job does not wait for the spare lanes, which a large one may hold for minutes.
+        int own = task.isSmall() ? Math.min(cpu.cores(), request.getTilesCount()) : 1;
         int spare = 0;
-        while (spare < request.getTilesCount() - 1 && spareLanes.tryAcquire()) {
+        while (!task.isSmall() && spare < request.getTilesCount() - 1 && spareLanes.tryAcquire()) {
             spare++;
         }
         try {
-            Crew.forEach(Collections.nCopies(1 + spare, task), Task::runLane);
+            Crew.forEach(Collections.nCopies(own + spare, task), Task::runLane);
         } catch (TooManyGroups _) {
             task.out.accept(JobFrame.newBuilder().setTooManyGroups(Empty.getDefaultInstance()));
         } finally {
@@ -116,10 +118,14 @@ public final class Scanner {
             out = meter.replyingTo(caller, replies);
         }
 
+        boolean isSmall() {
+            return request.getJobCells() <= SMALL_JOB_CELLS;
+        }
+
         /** Waits for memory first. An ordinary small job does not, since it is soon gone and large ones are not. */
         void runLane() {
             long bytes = ChunkScan.bytesNeeded(plan.job()) + PARTIAL_BYTES;
-            boolean overtakes = request.getJobCells() <= SMALL_JOB_CELLS && bytes <= 2 * PARTIAL_BYTES;
+            boolean overtakes = isSmall() && bytes <= 2 * PARTIAL_BYTES;
             memory.with(overtakes ? 0 : bytes, this::scanTiles);
         }
 

@@ -15,9 +15,13 @@ public final class Patience {
         sinceProgress.restart();
     }
 
+    public Duration waited() {
+        return sinceProgress.elapsed();
+    }
+
     /** Never negative. */
     public Duration left() {
-        Duration left = timeout.minus(sinceProgress.elapsed());
+        Duration left = timeout.minus(waited());
         return left.isNegative() ? Duration.ZERO : left;
     }
 
