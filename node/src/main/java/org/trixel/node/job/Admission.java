@@ -1,11 +1,14 @@
 package org.trixel.node.job;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.trixel.catalog.Catalog;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -62,16 +65,16 @@ public final class Admission {
         }
         JobRecord record = record(request).toBuilder().setSnapshot(snapshot).build();
         Plan plan = plans.draft(record, plans.check(record, timeout));
-        List<Tile> tiles = plan.tiles();
+        long tiles = 0;
+        SortedSet<String> nodes = new TreeSet<>();
+        for (Tile tile : plan.tiles()) {
+            tiles++;
+            workers(tile).forEach(node -> nodes.add(node.name()));
+        }
         Explanation.Builder explanation = Explanation.newBuilder()
                 .setSnapshot(snapshot)
-                .setTiles(tiles.size())
-                .addAllNodes(tiles.stream()
-                        .flatMap(tile -> workers(tile).stream())
-                        .map(Member::name)
-                        .distinct()
-                        .sorted()
-                        .toList())
+                .setTiles(tiles)
+                .addAllNodes(nodes)
                 .setCells(plan.estimate().cells())
                 .setChunks(plan.chunks().size())
                 .setResultBytes(plan.estimate().resultBytes())
@@ -94,10 +97,12 @@ public final class Admission {
     }
 
     private long crossSiteBytes(Plan plan) {
-        List<Tile> tiles = new ArrayList<>(plan.tiles());
-        Collections.shuffle(tiles, new Random(0));
-        double remoteShare = tiles.stream()
-                .limit(TILES_SAMPLED)
+        Random random = new Random(0);
+        double remoteShare = Streams.stream(plan.tiles())
+                .map(tile -> Map.entry(random.nextLong(), tile))
+                .collect(Comparators.least(TILES_SAMPLED, Map.Entry.comparingByKey()))
+                .stream()
+                .map(Map.Entry::getValue)
                 .mapToInt(tile -> workers(tile).stream().anyMatch(network::isAtThisSite) ? 0 : 1)
                 .average()
                 .orElse(0);

@@ -2,12 +2,15 @@ package org.trixel.node.job;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.trixel.catalog.CatalogView;
 import org.trixel.compute.ChunkMerge;
@@ -41,6 +44,12 @@ public final class Merger {
 
     /** Until some node has finished its part, the others are late only if the whole job runs slower than this. */
     private static final long SLOWEST_CELLS_A_MILLISECOND = 20_000;
+
+    /** A chunk may have millions of tiles, so they are asked for in waves, one after the other. */
+    private static final int TILES_A_WAVE = 16_384;
+
+    /** About what a tile costs here while it is being asked for. */
+    private static final int BYTES_A_TILE = 512;
 
     private final Network network;
     private final CatalogView catalog;
@@ -107,19 +116,22 @@ public final class Merger {
 
         private void compute(Chunk chunk) {
             try {
-                List<Tile> tiles = cpu.compute(share, () -> plan.tiles(chunk));
-                if (!tiles.isEmpty() || !chunk.isSparse()) {
-                    memory.with(ChunkMerge.bytesNeeded(plan.job(), chunk), () -> merge(chunk, tiles));
+                Iterable<Tile> tiles = cpu.compute(share, () -> plan.tiles(chunk));
+                long count = cpu.compute(share, () -> Streams.stream(tiles).count());
+                if (count > 0 || !chunk.isSparse()) {
+                    long waveBytes = Math.min(count, TILES_A_WAVE) * BYTES_A_TILE;
+                    memory.with(
+                            ChunkMerge.bytesNeeded(plan.job(), chunk) + waveBytes, () -> merge(chunk, tiles, count));
                 }
             } catch (TooManyGroups _) {
                 chunk.halves().forEach(this::compute);
             }
         }
 
-        private void merge(Chunk chunk, List<Tile> tiles) {
+        private void merge(Chunk chunk, Iterable<Tile> tiles, long count) {
             ChunkMerge merge = cpu.compute(share, () -> new ChunkMerge(plan.job(), chunk));
             do {
-                scanEachOnce(chunk, tiles, merge);
+                scanEachOnce(chunk, tiles, count, merge);
             } while (cpu.compute(share, merge::nextPass));
             ResultWire.encode(
                     cpu.compute(share, merge::finish),
@@ -129,14 +141,14 @@ public final class Merger {
                     .forEach((alias, cells) -> done.putUnmatched(alias, done.getUnmatchedOrThrow(alias) + cells));
         }
 
-        private void scanEachOnce(Chunk chunk, List<Tile> tiles, ChunkMerge merge) {
+        private void scanEachOnce(Chunk chunk, Iterable<Tile> tiles, long count, ChunkMerge merge) {
             ScanRequest template = ScanRequest.newBuilder()
                     .setJob(plan.reference())
                     .addAllChunk(Longs.asList(chunk.toLongs()))
                     .setQuestion(UnsafeByteOperations.unsafeWrap(cpu.compute(share, merge::question)))
                     .setJobCells(plan.estimate().cells())
                     .build();
-            AtomicInteger covered = new AtomicInteger();
+            AtomicLong covered = new AtomicLong();
             Scatter.Task<Tile> task = (node, some, answers) -> {
                 ScanRequest request = template.toBuilder()
                         .addAllTiles(some.stream().map(ModelWire::encode).toList())
@@ -148,10 +160,18 @@ public final class Merger {
                     Answer partial = frame.getPartial();
                     answers.accept(partial.getItemsList(), () -> {
                         cpu.run(share, () -> merge.add(partial.getContent().toByteArray()));
-                        report((double) covered.addAndGet(partial.getItemsCount()) / tiles.size());
+                        report((double) covered.addAndGet(partial.getItemsCount()) / count);
                     });
                 });
             };
+            Iterator<List<Tile>> waves = Iterators.partition(tiles.iterator(), Math.clamp(count, 1, TILES_A_WAVE));
+            while (waves.hasNext()) {
+                scanWave(cpu.compute(share, waves::next), task);
+            }
+            checkState(covered.get() == count, "%s of %s tiles were merged", covered, count);
+        }
+
+        private void scanWave(List<Tile> tiles, Scatter.Task<Tile> task) {
             TileReplicas<Tile> replicas = new TileReplicas<>(
                     catalog, tile -> tile, tile -> plan.batches(plan.job().driver(), tile.period()));
             List<Tile> lacking = new Scatter<>(network, replicas, task, new Patience(timeout), meter::countRetry)
@@ -160,7 +180,6 @@ public final class Merger {
             if (!lacking.isEmpty()) {
                 throw Unavailable.tiles(lacking, plan.job(), timeout);
             }
-            checkState(covered.get() == tiles.size(), "%s of %s tiles were merged", covered, tiles.size());
         }
 
         private void report(double fraction) {

@@ -1,10 +1,10 @@
 package org.trixel.node.plan;
 
 import com.google.common.base.Suppliers;
-import java.util.ArrayList;
-import java.util.HashMap;
+import com.google.common.collect.Iterators;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -96,7 +96,7 @@ public final class Plan {
     }
 
     /** Every tile that may own a driving cell of a chunk. */
-    public List<Tile> tiles(Chunk chunk) {
+    public Iterable<Tile> tiles(Chunk chunk) {
         List<Trixel> trixels = Cover.ofBox(chunk.box(), tiling.level()).stream()
                 .filter(chunk::mayTouch)
                 .toList();
@@ -104,34 +104,19 @@ public final class Plan {
     }
 
     /** Every tile that may own a driving cell. */
-    public List<Tile> tiles() {
+    public Iterable<Tile> tiles() {
         return tilesWithCells(job.driver(), Cover.ofBox(job.region(), tiling.level()), job.time(), _ -> true);
     }
 
-    /** The tiles, among these trixels and times, for which a dataset has a piece that this job sees. */
-    public List<Tile> tilesWithCells(
+    /**
+     * The tiles, among these trixels and times, for which a dataset has a piece that this job sees. There may be
+     * millions, so they are listed as they are used, in order of time.
+     */
+    public Iterable<Tile> tilesWithCells(
             Dataset dataset, List<Trixel> trixels, TimeRange times, Predicate<TimeRange> wanted) {
-        List<Tile> found = new ArrayList<>();
-        // Most batches are global, so a period's first one leaves nothing to look for in the others.
-        Map<TimeRange, List<Tile>> notYetFound = new HashMap<>();
-        for (StoredBatch batch : trixels.isEmpty() ? List.<StoredBatch>of() : batches(dataset, times)) {
-            for (TimeRange period : periods(dataset, batch.times().intersection(times))) {
-                notYetFound
-                        .computeIfAbsent(
-                                period, _ -> wanted.test(period) ? tilesOf(trixels, period) : new ArrayList<>())
-                        .removeIf(tile -> batch.has(tile) && found.add(tile));
-            }
-        }
-        return found;
-    }
-
-    private List<TimeRange> periods(Dataset dataset, TimeRange times) {
-        return dataset.schema().isTimeless() ? List.of(TimeRange.ALWAYS) : tiling.bucketsOver(times);
-    }
-
-    private static List<Tile> tilesOf(List<Trixel> trixels, TimeRange period) {
-        return trixels.stream()
-                .map(trixel -> new Tile(trixel, period))
-                .collect(Collectors.toCollection(ArrayList::new));
+        List<StoredBatch> batches = trixels.isEmpty() ? List.of() : batches(dataset, times);
+        LongFunction<TimeRange> periodOf = dataset.schema().isTimeless() ? _ -> TimeRange.ALWAYS : tiling::bucketOf;
+        return () -> Iterators.concat(
+                Iterators.transform(new TileWalk(batches, trixels, times, periodOf, wanted), List::iterator));
     }
 }

@@ -1,25 +1,23 @@
 package org.trixel.node.repair;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.StoredBatch;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
-import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.protocol.rpc.Patience;
@@ -39,7 +37,7 @@ public final class Caretaker implements AutoCloseable {
     private final LocalPieces pieces;
     private final Duties duties;
     private final Refill refill;
-    private final Map<PieceKey, Duties.Duty> missing = new ConcurrentHashMap<>();
+    private final Gaps gaps;
     private final Semaphore surveyDue = new Semaphore(1);
     private final Semaphore fetchDue = new Semaphore(0);
     private final AtomicLong losses = new AtomicLong();
@@ -62,12 +60,13 @@ public final class Caretaker implements AutoCloseable {
         this.pieces = pieces;
         this.refill = refill;
         duties = new Duties(self, tiling, catalog.view());
+        gaps = new Gaps(duties, pieces::has);
         catalog.onChange(surveyDue::release);
         pieces.onLoss(() -> {
             losses.incrementAndGet();
             surveyDue.release();
         });
-        Scrubber scrubber = new Scrubber(duties, pieces, this::noteMissing);
+        Scrubber scrubber = new Scrubber(duties, pieces, this::review);
         threads = List.of(
                 loop("survey", () -> whenDue(surveyDue, this::survey)),
                 loop("refill", () -> whenDue(fetchDue, this::fetch)),
@@ -75,7 +74,7 @@ public final class Caretaker implements AutoCloseable {
     }
 
     /** The pieces that this node lacks at a version; empty if it cannot tell in time. */
-    Optional<Set<PieceKey>> missingAt(long version, Duration timeout) {
+    Optional<Gaps.Total> missingAt(long version, Duration timeout) {
         Patience patience = new Patience(timeout);
         while (surveyed.version() < version || !surveyed.extendsTo(basis())) {
             if (patience.isOver()) {
@@ -83,15 +82,16 @@ public final class Caretaker implements AutoCloseable {
             }
             Waits.sleep(POLL);
         }
-        return Optional.of(Collections.unmodifiableSet(missing.keySet()));
+        return Optional.of(gaps.total());
     }
 
     /** Stores the rims of a halo that is being widened, as far as their cells can be had now. */
     public void backfill(String name, Halo halo) {
+        Dataset widened = catalog.view().dataset(name).orElseThrow();
         List<Duties.Duty> lacking = new ArrayList<>();
         duties.forEachBatchAfter(0, (dataset, batch) -> {
-            if (dataset.name().equals(name)) {
-                duties.rims(dataset, batch, halo)
+            if (dataset.equals(name)) {
+                duties.rims(widened, batch, halo)
                         .filter(duty -> !pieces.has(duty.key()))
                         .forEach(lacking::add);
             }
@@ -112,33 +112,51 @@ public final class Caretaker implements AutoCloseable {
 
     private void survey() {
         Basis basis = basis();
-        duties.forEachBatchAfter(
-                surveyed.extendsTo(basis) ? surveyed.version() : 0,
-                (dataset, batch) -> duties.all(dataset, batch)
-                        .filter(duty -> !pieces.has(duty.key()))
-                        .forEach(this::noteMissing));
+        duties.forEachBatchAfter(surveyed.extendsTo(basis) ? surveyed.version() : 0, this::review);
         surveyed = basis;
     }
 
-    private void noteMissing(Duties.Duty duty) {
-        if (missing.isEmpty()) {
+    private void review(String dataset, StoredBatch batch) {
+        if (gaps.isEmpty()) {
             forTwins.progressed();
         }
-        missing.put(duty.key(), duty);
-        fetchDue.release();
+        if (gaps.review(dataset, batch)) {
+            fetchDue.release();
+        }
+    }
+
+    /** Small batches share their calls. */
+    private final class Order {
+        private final boolean waitsForTwins = !forTwins.isOver();
+        private final Map<StoredBatch, String> datasets = new HashMap<>();
+        private final List<Duties.Duty> lacking = new ArrayList<>();
+
+        void add(String dataset, StoredBatch batch) {
+            datasets.put(batch, dataset);
+            gaps.lacking(dataset, batch).forEach(lacking::add);
+            if (lacking.size() + datasets.size() >= FETCHED_AT_ONCE) {
+                fetch();
+            }
+        }
+
+        void fetch() {
+            for (List<Duties.Duty> some : Lists.partition(lacking, FETCHED_AT_ONCE)) {
+                refill.fetch(some, waitsForTwins);
+                if (some.stream().anyMatch(duty -> pieces.has(duty.key()))) {
+                    forTwins.progressed();
+                }
+            }
+            datasets.forEach((batch, dataset) -> gaps.review(dataset, batch));
+            datasets.clear();
+            lacking.clear();
+        }
     }
 
     private void fetch() {
-        boolean waitsForTwins = !forTwins.isOver();
-        for (List<Duties.Duty> some : Iterables.partition(missing.values(), FETCHED_AT_ONCE)) {
-            refill.fetch(some.stream().filter(duty -> !pieces.has(duty.key())).toList(), waitsForTwins);
-            if (some.stream().anyMatch(duty -> pieces.has(duty.key()))) {
-                forTwins.progressed();
-            }
-            // Atomic for each key, so that a loss which the survey notes meanwhile is not forgotten.
-            some.forEach(duty -> missing.computeIfPresent(duty.key(), (key, same) -> pieces.has(key) ? null : same));
-        }
-        if (!missing.isEmpty()) {
+        Order order = new Order();
+        gaps.forEachBatch(order::add);
+        order.fetch();
+        if (!gaps.isEmpty()) {
             Waits.sleep(RETRY_PAUSE);
             fetchDue.release();
         }

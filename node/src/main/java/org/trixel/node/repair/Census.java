@@ -5,15 +5,11 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.trixel.catalog.Catalog;
-import org.trixel.catalog.placement.TileMap;
-import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
-import org.trixel.model.tile.PieceKey;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.net.Network;
 import org.trixel.protocol.rpc.Crew;
@@ -71,17 +67,13 @@ public final class Census {
     }
 
     public NodeStatus health(HealthRequest request) {
-        Optional<Set<PieceKey>> missing = caretaker.missingAt(request.getVersion(), SURVEY_WAIT);
-        BitSet slots = new BitSet();
-        // A rim can be gathered again from any copies of its neighbours, so lacking one puts nothing at risk.
-        missing.orElse(Set.of()).stream()
-                .filter(key -> key.rim().equals(Halo.NONE))
-                .forEach(key -> slots.set(TileMap.slotOf(key.tile())));
+        Optional<Gaps.Total> missing = caretaker.missingAt(request.getVersion(), SURVEY_WAIT);
+        BitSet slots = missing.map(Gaps.Total::slots).orElseGet(BitSet::new);
         NodeStatus.Builder status = named(network.self());
         refill.report(status);
         return status.setUp(true)
                 .setCaughtUp(catalog.isReady() && missing.isPresent())
-                .setMissingPieces(missing.map(Set::size).orElse(0))
+                .setMissingPieces(missing.map(Gaps.Total::pieces).orElse(0L))
                 .setIncompleteSlots(ByteString.copyFrom(slots.toByteArray()))
                 .setBytesStored(pieces.bytesStored())
                 .build();

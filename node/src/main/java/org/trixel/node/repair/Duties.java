@@ -37,18 +37,26 @@ final class Duties {
     }
 
     /** Replaced batches are included: older snapshots still read them. */
-    void forEachBatchAfter(long version, BiConsumer<Dataset, StoredBatch> action) {
+    void forEachBatchAfter(long version, BiConsumer<String, StoredBatch> action) {
         for (var page = catalog.ingestsAfter(version, INGESTS_AT_ONCE);
                 !page.isEmpty();
                 page = catalog.ingestsAfter(page.getLast().version(), INGESTS_AT_ONCE)) {
-            for (CatalogView.Ingest ingest : page) {
-                Dataset dataset = catalog.dataset(ingest.dataset()).orElseThrow();
-                ingest.batches().forEach(batch -> action.accept(dataset, batch));
-            }
+            page.forEach(ingest -> forEachBatch(ingest, action));
         }
     }
 
-    Stream<Duty> all(Dataset dataset, StoredBatch batch) {
+    /** The version must be that of an ingest. */
+    void forEachBatchAt(long version, BiConsumer<String, StoredBatch> action) {
+        forEachBatch(catalog.ingestsAfter(version - 1, 1).getFirst(), action);
+    }
+
+    private static void forEachBatch(CatalogView.Ingest ingest, BiConsumer<String, StoredBatch> action) {
+        ingest.batches().forEach(batch -> action.accept(ingest.dataset(), batch));
+    }
+
+    /** By the dataset's halo as it is now. */
+    Stream<Duty> all(String name, StoredBatch batch) {
+        Dataset dataset = catalog.dataset(name).orElseThrow();
         return Stream.concat(pieces(dataset, batch), rims(dataset, batch, dataset.halo()));
     }
 

@@ -3,7 +3,8 @@ package org.trixel.node.repair;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import org.trixel.catalog.StoredBatch;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.rpc.Waits;
@@ -21,10 +22,10 @@ final class Scrubber {
 
     private final Duties duties;
     private final LocalPieces pieces;
-    private final Consumer<Duties.Duty> onAbsent;
+    private final BiConsumer<String, StoredBatch> onAbsent;
     private Duration rest = SHORTEST_REST;
 
-    Scrubber(Duties duties, LocalPieces pieces, Consumer<Duties.Duty> onAbsent) {
+    Scrubber(Duties duties, LocalPieces pieces, BiConsumer<String, StoredBatch> onAbsent) {
         this.duties = duties;
         this.pieces = pieces;
         this.onAbsent = onAbsent;
@@ -33,18 +34,21 @@ final class Scrubber {
     void restAndScrub() {
         Waits.sleep(rest);
         Stopwatch pass = new Stopwatch();
-        duties.forEachBatchAfter(
-                0, (dataset, batch) -> duties.all(dataset, batch).forEach(this::scrub));
+        duties.forEachBatchAfter(0, this::scrub);
         rest = Comparators.min(
                 LONGEST_REST, pass.elapsed().multipliedBy(REST_TO_PASS).plus(SHORTEST_REST));
     }
 
-    private void scrub(Duties.Duty duty) {
-        Optional<byte[]> intact = pieces.readIntact(duty.key());
-        if (intact.isEmpty()) {
-            onAbsent.accept(duty);
+    private void scrub(String dataset, StoredBatch batch) {
+        if (duties.all(dataset, batch).filter(duty -> !isIntact(duty)).count() > 0) {
+            onAbsent.accept(dataset, batch);
         }
+    }
+
+    private boolean isIntact(Duties.Duty duty) {
+        Optional<byte[]> intact = pieces.readIntact(duty.key());
         long bytes = SEEK_BYTES + intact.map(piece -> piece.length).orElse(0);
         Waits.sleep(Duration.ofSeconds(bytes).dividedBy(BYTES_A_SECOND));
+        return intact.isPresent();
     }
 }

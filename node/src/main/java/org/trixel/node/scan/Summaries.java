@@ -2,6 +2,7 @@ package org.trixel.node.scan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -119,7 +120,7 @@ public final class Summaries {
         TileReplicas<Tile> replicas =
                 new TileReplicas<>(catalog, tile -> tile, tile -> plan.batches(join.dataset(), tile.period()));
         List<Tile> lacking = new Scatter<>(network, replicas, task, new Patience(Duration.ZERO), meter::countRetry)
-                .run(plan.tilesWithCells(join.dataset(), inside, key.times(), _ -> true));
+                .run(Lists.newArrayList(plan.tilesWithCells(join.dataset(), inside, key.times(), _ -> true)));
         if (!lacking.isEmpty()) {
             throw new TrixelException(
                     ErrorCode.DATA_UNAVAILABLE, "No node has %s, for join '%s'.", lacking.getFirst(), join.alias());

@@ -1,0 +1,92 @@
+package org.trixel.node.repair;
+
+import com.google.common.primitives.Shorts;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.trixel.catalog.StoredBatch;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.model.tile.PieceKey;
+
+/**
+ * The batches of which this node lacks something. A wiped node may lack many millions of pieces, so only their number
+ * and their slots are kept; which they are is worked out again when they are fetched. Thread-safe.
+ */
+final class Gaps {
+    /** @param slots of the tile map, in which a piece is missing */
+    record Total(long pieces, BitSet slots) {}
+
+    private record Place(long version, int number) {
+        static Place of(StoredBatch batch) {
+            return new Place(batch.version(), batch.id().number());
+        }
+    }
+
+    private record Gap(int pieces, short[] slots) {}
+
+    private final Duties duties;
+    private final Predicate<PieceKey> isHere;
+    private final Map<Place, Gap> gaps =
+            new ConcurrentSkipListMap<>(Comparator.comparingLong(Place::version).thenComparingInt(Place::number));
+
+    Gaps(Duties duties, Predicate<PieceKey> isHere) {
+        this.duties = duties;
+        this.isHere = isHere;
+    }
+
+    Stream<Duties.Duty> lacking(String dataset, StoredBatch batch) {
+        return duties.all(dataset, batch).filter(duty -> !isHere.test(duty.key()));
+    }
+
+    /**
+     * Compares a batch with the disk, and tells whether anything is missing. One at a time, so that an older finding
+     * never replaces a newer one.
+     */
+    synchronized boolean review(String dataset, StoredBatch batch) {
+        List<Duties.Duty> lacking = lacking(dataset, batch).toList();
+        if (lacking.isEmpty()) {
+            gaps.remove(Place.of(batch));
+            return false;
+        }
+        // A rim can be gathered again from any copies of its neighbours, so lacking one puts nothing at risk.
+        List<Integer> slots = lacking.stream()
+                .filter(duty -> !duty.isRim())
+                .map(duty -> TileMap.slotOf(duty.key().tile()))
+                .distinct()
+                .toList();
+        gaps.put(Place.of(batch), new Gap(lacking.size(), Shorts.toArray(slots)));
+        return true;
+    }
+
+    boolean isEmpty() {
+        return gaps.isEmpty();
+    }
+
+    /** Oldest first. */
+    void forEachBatch(BiConsumer<String, StoredBatch> action) {
+        List<Long> versions =
+                gaps.keySet().stream().map(Place::version).distinct().toList();
+        versions.forEach(version -> duties.forEachBatchAt(version, (dataset, batch) -> {
+            if (gaps.containsKey(Place.of(batch))) {
+                action.accept(dataset, batch);
+            }
+        }));
+    }
+
+    Total total() {
+        long pieces = 0;
+        BitSet slots = new BitSet();
+        for (Gap gap : gaps.values()) {
+            pieces += gap.pieces();
+            for (short slot : gap.slots()) {
+                slots.set(slot);
+            }
+        }
+        return new Total(pieces, slots);
+    }
+}
