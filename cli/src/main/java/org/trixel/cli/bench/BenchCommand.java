@@ -47,7 +47,8 @@ import picocli.CommandLine.Parameters;
         })
 public final class BenchCommand extends StagedCommand {
     private static final List<String> STEPS = List.of("load", "main", "mix");
-    private static final Wan LINKS = new Wan(List.of(40.0, 80.0, 120.0), 1000);
+    private static final Wan THREE_SITES = new Wan(List.of(40.0, 80.0, 120.0), 1000);
+    private static final Wan OTHER_SITES = new Wan(List.of(80.0), 1000);
 
     @Parameters(paramLabel = "STEP", description = "Any of load, main and mix (default: all).")
     List<String> steps = STEPS;
@@ -124,7 +125,8 @@ public final class BenchCommand extends StagedCommand {
             terminal().note("Using the federation in TRIXEL_URL, taken to have %d cores (--cores).".formatted(cores));
             return measure(System.getenv(), archive, share, steps);
         }
-        ClusterSpec spec = shape.applyTo(ClusterSpec.DEFAULT.withWan(LINKS));
+        Wan links = shape.applyTo(ClusterSpec.DEFAULT).sites() == 3 ? THREE_SITES : OTHER_SITES;
+        ClusterSpec spec = shape.applyTo(ClusterSpec.DEFAULT.withWan(links));
         try (ScratchCluster scratch = stage("Starting a local federation", () -> new ScratchCluster(output, spec))) {
             List<String> withLoad =
                     Stream.concat(Stream.of("load"), steps.stream()).toList();
