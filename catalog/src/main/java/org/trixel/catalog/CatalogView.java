@@ -27,6 +27,12 @@ public interface CatalogView {
     /** The disk incarnation that a node registered last. */
     Optional<String> diskOf(Member member);
 
+    /** How often that disk's node had started when it registered last; 0 if it never has. */
+    long startsOf(Member member);
+
+    /** The nodes that hold the catalog's seats, with whichever disk. */
+    List<Member> voters();
+
     TileMap tileMap();
 
     CopyRule copyRule();

@@ -14,10 +14,9 @@ import org.trixel.catalog.peer.Identity;
 import org.trixel.catalog.peer.LocalNode;
 import org.trixel.catalog.peer.Peers;
 import org.trixel.catalog.peer.Writer;
-import org.trixel.catalog.placement.Voters;
+import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.Retention;
-import org.trixel.catalog.raft.Seat;
 import org.trixel.catalog.state.Replica;
 import org.trixel.catalog.store.StoreFailure;
 import org.trixel.catalog.v1.Command;
@@ -84,7 +83,13 @@ public final class RatisCatalog extends LoggedCatalog {
             Consumer<TrixelException> onFatal) {
         try {
             return new RatisCatalog(
-                    new RaftSettings(federation, self, credentials, bindAddress, Retention.DEFAULT),
+                    new RaftSettings(
+                            federation,
+                            self,
+                            credentials,
+                            bindAddress,
+                            Retention.DEFAULT,
+                            RaftSettings.LONGEST_SILENCE),
                     folder,
                     channels,
                     onFatal);
@@ -122,7 +127,7 @@ public final class RatisCatalog extends LoggedCatalog {
     @Override
     public boolean votersHealthy() {
         List<String> seats = node.replica().head().getSeatsList();
-        return Voters.of(node.federation()).stream()
+        return view().voters().stream()
                 .allMatch(voter -> view().diskOf(voter)
                         .filter(disk -> seats.contains(new Seat(voter.name(), disk).id()))
                         .isPresent());

@@ -40,10 +40,10 @@ class DamagedLogTest {
         }
     }
 
-    /** A clean stop leaves a checkpoint past the rot, so nothing is lost. After a crash, the seat must go. */
+    /** Even a checkpoint past the rot does not save the seat: the rot hides any entries that follow the checkpoint. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aVoterWhoseLogHasRottedVotesAgainButNeverWithLessThanItPromised(boolean crashed) throws Exception {
+    void aVoterWhoseLogHasRottedGetsANewSeat(boolean crashed) throws Exception {
         try (TestFederation nodes = new TestFederation(root, 3)) {
             nodes.found();
             String firstDisk = nodes.catalog("a2").disk();
@@ -65,7 +65,7 @@ class DamagedLogTest {
 
             nodes.start("a2");
             nodes.awaitSeated("a2");
-            assertThat(nodes.catalog("a2").disk().equals(firstDisk)).isEqualTo(!crashed);
+            assertThat(nodes.catalog("a2").disk()).isNotEqualTo(firstDisk);
             nodes.stop("a3");
             assertThat(nodes.ingest("a2", 10)).isEqualTo(11);
         }

@@ -20,9 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.Retention;
-import org.trixel.catalog.raft.Seat;
 import org.trixel.catalog.raft.Voter;
 import org.trixel.catalog.state.Replica;
 import org.trixel.catalog.v1.Founding;
@@ -152,7 +152,8 @@ class LostDisksTest {
                     nodes.federation.member("a3"),
                     TestNode.credentials(root),
                     TestNode.LOOPBACK,
-                    Retention.DEFAULT);
+                    Retention.DEFAULT,
+                    RaftSettings.LONGEST_SILENCE);
 
             try (Voter _ =
                     Voter.start(settings, founding, new Seat("a3", "new"), root.resolve("new/raft"), empty, -1)) {

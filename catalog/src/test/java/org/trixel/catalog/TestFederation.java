@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,8 +28,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.Retention;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribeRequest;
@@ -53,6 +56,7 @@ final class TestFederation implements AutoCloseable {
     private final Map<String, TestNode> nodes = new ConcurrentHashMap<>();
     private final Map<String, Process> processes = new ConcurrentHashMap<>();
     private Retention retention = Retention.DEFAULT;
+    private Duration longestSilence = RaftSettings.LONGEST_SILENCE;
 
     interface Act {
         void on(String node) throws Exception;
@@ -96,6 +100,16 @@ final class TestFederation implements AutoCloseable {
         return this;
     }
 
+    TestFederation replacingVotersAfter(Duration silence) {
+        this.longestSilence = silence;
+        return this;
+    }
+
+    /** As one node knows them. */
+    Set<String> voters(String knownTo) {
+        return catalog(knownTo).view().voters().stream().map(Member::name).collect(Collectors.toSet());
+    }
+
     List<String> names() {
         return federation.members().stream().map(Member::name).toList();
     }
@@ -121,7 +135,7 @@ final class TestFederation implements AutoCloseable {
     }
 
     TestNode start(String name, Federation believed) throws IOException {
-        TestNode node = new TestNode(believed, believed.member(name), root, retention);
+        TestNode node = new TestNode(believed, believed.member(name), root, retention, longestSilence);
         nodes.put(name, node);
         return node;
     }

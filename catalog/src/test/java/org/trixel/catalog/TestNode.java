@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -33,12 +34,13 @@ final class TestNode implements AutoCloseable {
     private final Map<Member, ManagedChannel> channels = new HashMap<>();
     private final Server server;
 
-    TestNode(Federation federation, Member self, Path root, Retention retention) throws IOException {
+    TestNode(Federation federation, Member self, Path root, Retention retention, Duration longestSilence)
+            throws IOException {
         Credentials credentials = credentials(root);
         for (Member member : federation.members()) {
             channels.put(member, connect(member, credentials));
         }
-        RaftSettings settings = new RaftSettings(federation, self, credentials, LOOPBACK, retention);
+        RaftSettings settings = new RaftSettings(federation, self, credentials, LOOPBACK, retention, longestSilence);
         try {
             catalog = new RatisCatalog(settings, root.resolve(self.name()), channels::get, fatal::complete);
         } catch (RuntimeException e) {
@@ -57,7 +59,12 @@ final class TestNode implements AutoCloseable {
         int[] sizes =
                 Arrays.stream(arguments).skip(3).mapToInt(Integer::parseInt).toArray();
         Federation federation = federation(Integer.parseInt(arguments[2]), sizes);
-        new TestNode(federation, federation.member(arguments[1]), Path.of(arguments[0]), Retention.DEFAULT);
+        new TestNode(
+                federation,
+                federation.member(arguments[1]),
+                Path.of(arguments[0]),
+                Retention.DEFAULT,
+                RaftSettings.LONGEST_SILENCE);
         System.in.transferTo(OutputStream.nullOutputStream());
         Runtime.getRuntime().halt(0);
     }

@@ -55,11 +55,8 @@ final class Startup {
         awaitAnswer(node);
         List<LocalNode> running =
                 cluster.nodes().stream().filter(cluster::isRunning).toList();
-        List<Member> voters = Voters.of(cluster.federation());
-        long runningVoters = running.stream()
-                .filter(other -> voters.contains(cluster.federation().member(other.name())))
-                .count();
-        if (2 * runningVoters <= voters.size()) {
+        List<Member> members = running.stream().map(other -> cluster.federation().member(other.name())).toList();
+        if (!Voters.couldBeMajority(cluster.federation(), members)) {
             return await(node, Duration.ZERO, TrixelClient::isReady);
         }
         // A majority of processes is not yet a quorum: some may be frozen, or have lost their disks.

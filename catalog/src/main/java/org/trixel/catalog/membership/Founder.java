@@ -1,14 +1,17 @@
 package org.trixel.catalog.membership;
 
+import com.google.common.collect.Maps;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.trixel.catalog.peer.LocalNode;
+import org.trixel.catalog.peer.Peers;
+import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.placement.Voters;
-import org.trixel.catalog.raft.Seat;
 import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.Founding;
 import org.trixel.model.error.ErrorCode;
@@ -16,8 +19,9 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 
 /**
- * Finds the catalog that this node belongs to. Only the first voter ever founds one, and only when every voter answers
- * and none knows of another. It writes the founding down before it tells anyone, so a crash half way loses nothing.
+ * Finds the catalog that this node belongs to. Only the very first voter ever founds one, and only when no node knows
+ * of another, all the first voters answer, and the silent nodes are too few to be running one with seats that have
+ * passed to them. It writes the founding down before it tells anyone, so a crash half way loses nothing.
  */
 final class Founder {
     private final LocalNode node;
@@ -28,10 +32,17 @@ final class Founder {
         this.voters = Voters.of(node.federation());
     }
 
+    /** Whom to ask about the founding, and about this node's past. */
+    List<Member> whomToAsk(Peers peers) {
+        return node.identity().founding().isEmpty() && node.self().equals(voters.getFirst())
+                ? eligibleBut(Set.of())
+                : peers.contacts();
+    }
+
     /** Returns whether this node belongs to a founding now. Throws if it cannot belong with those who answered. */
     boolean settle(Map<Member, Description> answers) {
         if (node.identity().founding().isPresent()) {
-            checkSameFounding(answers.values());
+            checkSameFounding(Maps.filterKeys(answers, node.voters()::contains).values());
             return true;
         }
         Optional<Founding> known = answers.values().stream()
@@ -58,7 +69,8 @@ final class Founder {
         }
     }
 
-    private Optional<Founding> found(Map<Member, Description> answers) {
+    private Optional<Founding> found(Map<Member, Description> allAnswers) {
+        Map<Member, Description> answers = Maps.filterKeys(allAnswers, voters::contains);
         List<Founding> differing = answers.values().stream()
                 .map(Description::getFounding)
                 .filter(idea -> !idea.getFederationList().equals(node.federationText()))
@@ -69,12 +81,21 @@ final class Founder {
         if (!node.self().equals(voters.getFirst()) || answers.size() < voters.size() - 1 || !differing.isEmpty()) {
             return Optional.empty();
         }
+        if (Voters.couldBeMajority(node.federation(), eligibleBut(allAnswers.keySet()))) {
+            return Optional.empty();
+        }
         Founding.Builder founding = Founding.newBuilder()
                 .setId(UUID.randomUUID().toString())
                 .addAllFederation(node.federationText())
                 .addSeats(node.identity().seat().id());
         answers.forEach((member, answer) -> founding.addSeats(new Seat(member.name(), answer.getDisk()).id()));
         return Optional.of(founding.build());
+    }
+
+    private List<Member> eligibleBut(Set<Member> left) {
+        return Voters.eligible(node.federation()).stream()
+                .filter(member -> !member.equals(node.self()) && !left.contains(member))
+                .toList();
     }
 
     private void checkSameFounding(Collection<Description> answers) {

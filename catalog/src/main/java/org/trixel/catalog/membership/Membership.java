@@ -10,7 +10,6 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.peer.LocalNode;
 import org.trixel.catalog.peer.Peers;
 import org.trixel.catalog.peer.Writer;
-import org.trixel.catalog.placement.Voters;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.Voter;
 import org.trixel.catalog.v1.Command;
@@ -32,7 +31,6 @@ public final class Membership implements AutoCloseable {
     private final LocalNode node;
     private final Peers peers;
     private final Writer writer;
-    private final boolean hasClaim;
     private final Founder founder;
     private final VoterKeeper keeper;
     private final Seating seating;
@@ -43,10 +41,9 @@ public final class Membership implements AutoCloseable {
         this.node = node;
         this.peers = peers;
         this.writer = writer;
-        this.hasClaim = Voters.of(node.federation()).contains(node.self());
         this.founder = new Founder(node);
         this.keeper = new VoterKeeper(node, settings, logFolder);
-        this.seating = new Seating(node, peers);
+        this.seating = new Seating(node, peers, settings.longestSilence());
         node.identity().founding().ifPresent(founder::checkFederation);
     }
 
@@ -66,7 +63,7 @@ public final class Membership implements AutoCloseable {
             tend(voter.get());
         }
         ready = ready && node.replica().isRegistered(node.identity().registration());
-        if (!ready || (hasClaim && node.voter().isEmpty())) {
+        if (!ready || (hasClaim() && node.voter().isEmpty())) {
             join();
         }
         Thread.sleep(ready ? SETTLED_PAUSE : JOINING_PAUSE);
@@ -78,7 +75,17 @@ public final class Membership implements AutoCloseable {
         keeper.close();
     }
 
+    private boolean hasClaim() {
+        return node.voters().contains(node.self()) || node.offer().stands();
+    }
+
     private void tend(Voter voter) throws InterruptedException, IOException {
+        // The log stays, with all that it promised: the same seat may be offered again.
+        if (!hasClaim() && catalogWorks() && !hasClaim()) {
+            LOG.info("{} has no seat, and follows the log without voting.", node.self());
+            keeper.close();
+            return;
+        }
         if (!voter.isAlive()) {
             LOG.warn("Ratis has stopped on {}. Starting it again.", node.self());
             keeper.close();
@@ -93,27 +100,32 @@ public final class Membership implements AutoCloseable {
                         .head()
                         .getSeatsList()
                         .contains(node.identity().seat().id())) {
+            node.offer().forget();
             keeper.removeOldLogs();
         }
     }
 
     private void join() throws InterruptedException {
-        Map<Member, Description> answers = peers.survey();
+        Map<Member, Description> answers = peers.survey(founder.whomToAsk(peers));
         if (!founder.settle(answers)) {
             return;
         }
         VoterKeeper.Verdict verdict =
-                hasClaim && node.voter().isEmpty() ? keeper.start(answers) : VoterKeeper.Verdict.SOUND;
+                hasClaim() && node.voter().isEmpty() ? keeper.start(answers) : VoterKeeper.Verdict.SOUND;
         switch (verdict) {
             case UNDECIDED -> {}
             case SOUND -> register();
             case UNFIT -> {
-                // A seat is given up only once the catalog is seen to work without it.
-                if (write(Command.newBuilder().setConfirm(Command.Confirm.getDefaultInstance()))) {
+                if (catalogWorks()) {
                     renewDisk();
                 }
             }
         }
+    }
+
+    /** A seat is given up only once the catalog is seen to work, which also brings the replica up to date. */
+    private boolean catalogWorks() {
+        return write(Command.newBuilder().setConfirm(Command.Confirm.getDefaultInstance()));
     }
 
     private void register() {

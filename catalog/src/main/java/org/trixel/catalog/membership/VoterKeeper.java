@@ -1,20 +1,21 @@
 package org.trixel.catalog.membership;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.peer.LocalNode;
-import org.trixel.catalog.placement.Voters;
+import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.raft.RaftSettings;
-import org.trixel.catalog.raft.Seat;
 import org.trixel.catalog.raft.Voter;
 import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.Founding;
@@ -52,14 +53,15 @@ final class VoterKeeper implements AutoCloseable {
 
     /** Starts Ratis if these answers allow it. */
     Verdict start(Map<Member, Description> answers) throws InterruptedException {
-        List<Description> witnesses = answers.values().stream()
-                .filter(answer -> answer.getFoundingId().equals(node.identity().foundingId()))
-                .toList();
+        Map<Member, Description> ours = Maps.filterValues(
+                answers, answer -> answer.getFoundingId().equals(node.identity().foundingId()));
+        Collection<Description> witnesses = ours.values();
         if (unfit || witnesses.stream().anyMatch(Description::getAskerIsRolledBack)) {
             return distrust("Its peers remember a later start than it does");
         }
         // Waiting for these costs nothing: a vote is of no use until a majority is up.
-        if (witnesses.size() < Voters.of(node.federation()).size() / 2) {
+        List<Member> voters = node.voters();
+        if (voters.stream().filter(ours::containsKey).count() < voters.size() / 2) {
             return Verdict.UNDECIDED;
         }
         Seat seat = node.identity().seat();

@@ -12,7 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.trixel.catalog.raft.Seat;
+import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.raft.Voter;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.CopyStateRequest;
@@ -48,7 +48,12 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
 
     @Override
     public void describe(DescribeRequest request, StreamObserver<Description> reply) {
-        handle(reply, () -> complete(reply, describe(request)));
+        handle(reply, () -> {
+            if (request.getOffersSeat()) {
+                node.offer().renew();
+            }
+            complete(reply, describe(request));
+        });
     }
 
     @Override
@@ -110,6 +115,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
                 .setFoundingId(founding.map(Founding::getId).orElse(""))
                 .setIndex(node.replica().index())
                 .setLeader(node.leader())
+                .setRegistered(node.replica().isRegistered(identity.registration()))
                 .setRunsRaft(node.voter().isPresent())
                 .setAskerIsRolledBack(node.replica().isRolledBack(request.getAsker()))
                 .setAskerAcknowledged(Math.max(heard, node.replica().head().getAcknowledgedOrDefault(seat, -1)));

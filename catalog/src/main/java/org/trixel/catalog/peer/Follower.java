@@ -77,7 +77,7 @@ public final class Follower {
 
     private Optional<Member> chooseSource() throws InterruptedException {
         Map<Member, Description> answers =
-                peers.survey(peers.otherVoters(), (member, answer) -> isAtHome(member) && isCurrent(answer));
+                peers.survey(peers.contacts(), (member, answer) -> isAtHome(member) && isCurrent(answer));
         Optional<Map.Entry<Member, Description>> best = answers.entrySet().stream()
                 .filter(answer -> isOurs(answer.getValue()))
                 .filter(answer -> isCurrent(answer.getValue())

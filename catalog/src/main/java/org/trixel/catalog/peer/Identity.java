@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Optional;
-import org.trixel.catalog.raft.Seat;
+import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.store.DurableFile;
 import org.trixel.catalog.v1.Founding;
 import org.trixel.catalog.v1.IdentityRecord;

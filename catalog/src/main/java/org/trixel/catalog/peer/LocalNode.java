@@ -21,6 +21,7 @@ public final class LocalNode {
     private final Member self;
     private final Identity identity;
     private final Replica replica;
+    private final SeatOffer offer = new SeatOffer();
     private volatile @Nullable Voter voter;
 
     public LocalNode(Federation federation, Member self, Identity identity, Replica replica) {
@@ -44,6 +45,15 @@ public final class LocalNode {
 
     public Replica replica() {
         return replica;
+    }
+
+    /** The voters as far as the replica knows, which may be out of date. */
+    public List<Member> voters() {
+        return replica.view().voters();
+    }
+
+    public SeatOffer offer() {
+        return offer;
     }
 
     /** Present while this node runs Ratis. */

@@ -5,6 +5,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,45 +16,65 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.trixel.catalog.placement.Voters;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribeRequest;
 import org.trixel.catalog.v1.Description;
 import org.trixel.model.federation.Member;
 
-/** Calls to the voters' nodes. Every one has a deadline, since a frozen node neither answers nor hangs up. */
+/** Calls to other nodes' catalogs. Every one has a deadline, since a frozen node neither answers nor hangs up. */
 public final class Peers {
     private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(1);
+    private static final int OTHERS_ASKED = 5;
 
     private final LocalNode node;
     private final Function<Member, Channel> channels;
-    private final List<Member> otherVoters;
 
     public Peers(LocalNode node, Function<Member, Channel> channels) {
         this.node = node;
         this.channels = channels;
-        List<Member> others = new ArrayList<>(Voters.of(node.federation()));
-        others.remove(node.self());
-        this.otherVoters = List.copyOf(others);
     }
 
-    /** The nodes that have a seat or a claim to one, but for this. */
-    public List<Member> otherVoters() {
-        return otherVoters;
+    /**
+     * The other voters that the replica knows of, and a few nodes at random: all those voters may be gone for good, and
+     * their seats elsewhere.
+     */
+    public List<Member> contacts() {
+        List<Member> voters = node.voters();
+        List<Member> others = new ArrayList<>(Voters.eligible(node.federation()));
+        others.removeAll(voters);
+        Collections.shuffle(others);
+        return Stream.concat(voters.stream(), others.stream().limit(OTHERS_ASKED))
+                .filter(member -> !member.equals(node.self()))
+                .toList();
     }
 
     /** Asks them all at once, and returns the answers that come within a second. */
-    public Map<Member, Description> survey() throws InterruptedException {
-        return survey(otherVoters, (_, _) -> false);
+    public Map<Member, Description> survey(List<Member> members) throws InterruptedException {
+        return survey(members, (_, _) -> false);
     }
 
     /** Returns early once an answer is {@code enough}. */
-    public Map<Member, Description> survey(List<Member> members, BiPredicate<Member, Description> enough)
+    Map<Member, Description> survey(List<Member> members, BiPredicate<Member, Description> enough)
             throws InterruptedException {
-        DescribeRequest request = DescribeRequest.newBuilder()
+        return ask(members, question().build(), enough);
+    }
+
+    /** For the leader. A survey that also asks these nodes to run Ratis. */
+    public Map<Member, Description> offerSeats(List<Member> members) throws InterruptedException {
+        return ask(members, question().setOffersSeat(true).build(), (_, _) -> false);
+    }
+
+    private DescribeRequest.Builder question() {
+        return DescribeRequest.newBuilder()
                 .setAsker(node.identity().registration())
-                .setWantsFounding(node.identity().founding().isEmpty())
-                .build();
+                .setWantsFounding(node.identity().founding().isEmpty());
+    }
+
+    private Map<Member, Description> ask(
+            List<Member> members, DescribeRequest request, BiPredicate<Member, Description> enough)
+            throws InterruptedException {
         BlockingQueue<Optional<Map.Entry<Member, Description>>> arrivals = new LinkedBlockingQueue<>();
         for (Member member : members) {
             this.<Description>call(member, SURVEY_TIMEOUT, (stub, reply) -> stub.describe(request, reply))

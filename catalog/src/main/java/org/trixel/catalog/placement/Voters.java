@@ -1,10 +1,11 @@
 package org.trixel.catalog.placement;
 
+import java.util.Collection;
 import java.util.List;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 
-/** Which nodes have a seat in the catalog's Raft group: the first five members of each of the first three sites. */
+/** Where the seats of the catalog's Raft group are: five at each of the first three sites. A seat never leaves its site. */
 public final class Voters {
     /** Of 15 voters, a majority of 8 remains after the loss of a site and two more. No smaller group does that. */
     static final int SITES = 3;
@@ -13,10 +14,30 @@ public final class Voters {
 
     private Voters() {}
 
+    /** The first voters. Seats may have passed to others since, but their number at each site stays. */
     public static List<Member> of(Federation federation) {
         return federation.sites().stream()
                 .limit(SITES)
                 .flatMap(site -> federation.membersAt(site).stream().limit(SEATS_PER_SITE))
                 .toList();
+    }
+
+    /** The nodes that may ever hold a seat. */
+    public static List<Member> eligible(Federation federation) {
+        return federation.sites().stream()
+                .limit(SITES)
+                .flatMap(site -> federation.membersAt(site).stream())
+                .toList();
+    }
+
+    /** Whether these nodes would be a majority of the voters if the seats had passed to them. */
+    public static boolean couldBeMajority(Federation federation, Collection<Member> members) {
+        long seats = federation.sites().stream()
+                .limit(SITES)
+                .flatMap(site -> members.stream()
+                        .filter(member -> member.site().equals(site))
+                        .limit(SEATS_PER_SITE))
+                .count();
+        return 2 * seats > of(federation).size();
     }
 }

@@ -12,6 +12,7 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.trixel.catalog.placement.Seat;
 
 /**
  * Refuses Raft messages that are meant for another seat. Ratis never looks at whom a message is for, and a node's old

@@ -19,7 +19,7 @@ final class LogFiles {
      */
     static void prepare(RaftStorage storage, long checkpoint, long acknowledged) throws IOException {
         List<LogSegmentPath> segments = LogSegmentPath.getLogSegmentPaths(storage);
-        long last = lastIndexIn(segments);
+        long last = lastIndexIn(segments, checkpoint);
         if (Math.max(last, checkpoint) < acknowledged) {
             throw new IOException(
                     "Its log ends at entry %d, but it has acknowledged entry %d".formatted(last, acknowledged));
@@ -32,17 +32,26 @@ final class LogFiles {
         }
     }
 
-    /** Only the last segment can end in a write that a crash tore. Damage in any other is thrown. */
-    private static long lastIndexIn(List<LogSegmentPath> segments) throws IOException {
+    /**
+     * Only the last segment can end in a write that a crash tore, and only past the checkpoint. Other damage is rot, and
+     * is thrown: it hides the entries after it, which a leader may have counted although nobody remembers that.
+     */
+    private static long lastIndexIn(List<LogSegmentPath> segments, long checkpoint) throws IOException {
         AtomicLong last = new AtomicLong(-1);
         for (LogSegmentPath segment : segments) {
-            LogSegment.readSegmentFile(
-                    segment.getPath().toFile(),
-                    segment.getStartEnd(),
-                    RaftSettings.LARGEST_ENTRY,
-                    segment.equals(segments.getLast()) ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION,
-                    null,
-                    entry -> last.set(entry.getIndex()));
+            try {
+                LogSegment.readSegmentFile(
+                        segment.getPath().toFile(),
+                        segment.getStartEnd(),
+                        RaftSettings.LARGEST_ENTRY,
+                        CorruptionPolicy.EXCEPTION,
+                        null,
+                        entry -> last.set(entry.getIndex()));
+            } catch (IOException damage) {
+                if (!segment.equals(segments.getLast()) || last.get() < checkpoint) {
+                    throw damage;
+                }
+            }
         }
         return last.get();
     }

@@ -2,6 +2,7 @@ package org.trixel.catalog.raft;
 
 import com.google.common.net.HostAndPort;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.Parameters;
@@ -14,15 +15,28 @@ import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.placement.Voters;
 import org.trixel.catalog.state.Proposals;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.security.Credentials;
 
-/** How a node runs Ratis. Whatever is not set here keeps its default: the log is synced, and commits are logged. */
+/**
+ * How a node runs Ratis. Whatever is not set here keeps its default: the log is synced, and commits are logged.
+ *
+ * @param longestSilence after which a voter's seat passes to another node of its site
+ */
 public record RaftSettings(
-        Federation federation, Member self, Credentials credentials, String bindAddress, Retention retention) {
+        Federation federation,
+        Member self,
+        Credentials credentials,
+        String bindAddress,
+        Retention retention,
+        Duration longestSilence) {
+    /** Longer than a restart takes, so that one moves no seat. */
+    public static final Duration LONGEST_SILENCE = Duration.ofSeconds(30);
+
     /** A proposal and its stamps. */
     static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf(Proposals.MOST_PACKED_BYTES + (64 << 10));
 

@@ -2,9 +2,11 @@ package org.trixel.catalog.raft;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -29,6 +32,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ExitUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.state.Proposals;
 import org.trixel.catalog.state.Replica;
 import org.trixel.catalog.v1.Founding;
@@ -125,6 +129,15 @@ public final class Voter implements AutoCloseable {
         return division.getRaftConf().getCurrentPeers().stream()
                 .map(peer -> Seat.parse(peer.getId().toString()))
                 .toList();
+    }
+
+    /** For the leader: how long ago each of the others last answered it, or else how long it has led. */
+    public Map<Seat, Duration> silences() {
+        return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+                .collect(Collectors.toMap(
+                        follower -> Seat.parse(follower.getId().getId().toStringUtf8()),
+                        follower -> Duration.ofMillis(follower.getLastRpcElapsedTimeMs()),
+                        Comparators::min));
     }
 
     /** By seat id, the index up to which each voter is known to have synced the committed log. */

@@ -88,6 +88,10 @@ public final class Replica implements AutoCloseable {
         outcome.changes().put(Table.RECENT_ENTRIES.key.and(entry.getIndex()), entry);
         outcome.changes().remove(Table.RECENT_ENTRIES.key.and(entry.getIndex() - entriesKept));
         store.write(outcome.changes());
+        if (!outcome.head().getSeatsList().equals(head().getSeatsList())) {
+            // After a loss of power, this is how a node knows that its vote is needed.
+            store.sync();
+        }
         switch (outcome.kind()) {
             case CREATE, BEGIN_WIDENING, FINISH_WIDENING -> view.publishFromStore();
             case COMMIT, DELETE, CONFIRM, REGISTER, RENEW, BAR, HAND_BACK, KIND_NOT_SET -> view.publish(outcome.head());

@@ -18,7 +18,9 @@ import java.util.stream.Stream;
 import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.catalog.placement.CopyRule;
+import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.placement.Voters;
 import org.trixel.catalog.store.Key;
 import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.BatchRecord;
@@ -138,6 +140,21 @@ final class StateView implements CatalogView {
     @Override
     public Optional<String> diskOf(Member member) {
         return Disks.of(store, member.name()).map(Registration::getDisk);
+    }
+
+    @Override
+    public long startsOf(Member member) {
+        return Disks.of(store, member.name()).map(Registration::getStarts).orElse(0L);
+    }
+
+    @Override
+    public List<Member> voters() {
+        List<String> seats = head().getSeatsList();
+        return seats.isEmpty()
+                ? Voters.of(federation)
+                : seats.stream()
+                        .map(id -> federation.member(Seat.parse(id).node()))
+                        .toList();
     }
 
     @Override

@@ -36,6 +36,7 @@ public final class StatusCommand extends ClientCommand {
     record NodeRow(
             String name,
             String site,
+            boolean voter,
             boolean up,
             boolean caughtUp,
             long missingPieces,
@@ -45,6 +46,7 @@ public final class StatusCommand extends ClientCommand {
             return new NodeRow(
                     node.getName(),
                     node.getSite(),
+                    node.getVoter(),
                     node.getUp(),
                     node.getCaughtUp(),
                     node.getMissingPieces(),
@@ -54,7 +56,7 @@ public final class StatusCommand extends ClientCommand {
         }
 
         List<String> cells() {
-            return List.of(name, site, state(), up ? Human.bytes(bytesStored) : "");
+            return List.of(name, site, voter ? "yes" : "", state(), up ? Human.bytes(bytesStored) : "");
         }
 
         private String state() {
@@ -94,7 +96,7 @@ public final class StatusCommand extends ClientCommand {
         }
 
         String describe() {
-            List<List<String>> rows = new ArrayList<>(List.of(List.of("NODE", "SITE", "STATE", "STORED")));
+            List<List<String>> rows = new ArrayList<>(List.of(List.of("NODE", "SITE", "VOTER", "STATE", "STORED")));
             nodes.forEach(node -> rows.add(node.cells()));
             return Human.table(rows) + "\n\n"
                     + Human.table(List.of(

@@ -1,5 +1,6 @@
 package org.trixel.cluster.process;
 
+import java.util.List;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /**
@@ -14,6 +15,10 @@ public final class Logging {
         // It logs a stack trace for each call that is cancelled while we write to it.
         setDefault("log.io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler", level("error"));
         setDefault("log.org.apache.ratis", level("warn"));
+        // These warn of every failed call, several times a second for each voter that is down. See 'status' instead.
+        for (String caller : List.of("GrpcLogAppender", "GrpcServerProtocolService", "GrpcServerProtocolClient")) {
+            setDefault("log.org.apache.ratis.grpc.server." + caller, level("error"));
+        }
     }
 
     /** A client says what a user needs to know in its own words. */

@@ -17,6 +17,7 @@ import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.protocol.v1.HealthRequest;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
+import java.util.List;
 
 /** Answers {@code status} by asking every node now, rather than from what it last heard. */
 public final class Census {
@@ -52,6 +53,7 @@ public final class Census {
         Map<Member, NodeStatus> nodes = new ConcurrentHashMap<>();
         Crew.forEach(federation.members(), member -> nodes.put(member, ask(member, request)));
         boolean allWhole = nodes.values().stream().allMatch(node -> node.getCaughtUp() && node.getMissingPieces() == 0);
+        List<Member> voters = catalog.view().voters();
         return FederationStatus.newBuilder()
                 .setVersion(request.getVersion())
                 .setCatalogAvailable(current)
@@ -61,6 +63,7 @@ public final class Census {
                 .addAllNodes(federation.members().stream()
                         .map(node -> nodes.get(node).toBuilder()
                                 .clearIncompleteSlots()
+                                .setVoter(voters.contains(node))
                                 .build())
                         .toList())
                 .build();

@@ -1,4 +1,4 @@
-package org.trixel.catalog.raft;
+package org.trixel.catalog.placement;
 
 /** A voter's place in the Raft group. It belongs to a disk, so that a node which lost its disk is a stranger to Raft. */
 public record Seat(String node, String disk) {

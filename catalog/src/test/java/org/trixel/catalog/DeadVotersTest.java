@@ -1,0 +1,119 @@
+package org.trixel.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trixel.catalog.TestFederation.PATIENCE;
+import static org.trixel.catalog.TestFederation.await;
+import static org.trixel.catalog.TestFederation.each;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.trixel.catalog.raft.Retention;
+
+/** Seats that pass from silent voters to other nodes of their site. */
+class DeadVotersTest {
+    private static final Duration SILENCE = Duration.ofSeconds(5);
+
+    enum Disk {
+        CURRENT,
+        OLD,
+        EMPTY
+    }
+
+    @TempDir
+    Path root;
+
+    @Test
+    void eightVotersFillSeatsFromTheSameSiteOnly() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 7, 6, 5).replacingVotersAfter(SILENCE)) {
+            nodes.found();
+            nodes.ingest("a1", 0);
+            each(List.of("a1", "a2", "c1", "c2", "c3", "c4", "c5"), nodes::stop);
+            awaitSeats(nodes, "a6", "a7");
+            assertThat(nodes.voters("a7"))
+                    .hasSize(15)
+                    .contains("a3", "a4", "a5", "a6", "a7", "c1", "c2", "c3", "c4", "c5");
+
+            // Now both of the new seats are needed, also when everything restarts.
+            each(List.of("b1", "b2", "b6"), nodes::stop);
+            assertThat(nodes.ingest("a6", 1)).isEqualTo(2);
+            List<String> left = List.of("a3", "a4", "a5", "a6", "a7", "b3", "b4", "b5");
+            each(left, nodes::stop);
+            each(left, nodes::start);
+            assertThat(nodes.ingest("b5", 2)).isEqualTo(3);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aReplacedVoterFollowsAndLaterVotesAgain(Disk disk) throws Exception {
+        try (TestFederation nodes =
+                new TestFederation(root, 6).replacingVotersAfter(SILENCE).keeping(new Retention(30, 4096))) {
+            nodes.found();
+            nodes.stop("a1");
+            nodes.backUp("a1");
+            nodes.start("a1");
+            nodes.ingest("a1", 0);
+            nodes.awaitReady(List.of("a1"));
+            nodes.stop("a1");
+            awaitSeats(nodes, "a6");
+            for (int hour = 1; hour < 50; hour++) {
+                nodes.ingest("a6", hour);
+            }
+
+            switch (disk) {
+                case CURRENT -> {}
+                case OLD -> nodes.rollBack("a1");
+                case EMPTY -> nodes.wipe("a1");
+            }
+            nodes.start("a1");
+            nodes.awaitReady(List.of("a1"));
+            await("a1 only follows", () -> !nodes.describe("a1").getRunsRaft());
+            assertThat(nodes.ingest("a1", 50)).isEqualTo(51);
+            assertThat(nodes.voters("a1")).isEqualTo(Set.of("a2", "a3", "a4", "a5", "a6"));
+            assertThat(nodes.catalog("a1").votersHealthy()).isTrue();
+
+            nodes.stop("a2");
+            awaitSeats(nodes, "a1");
+            each(List.of("a3", "a4"), nodes::stop);
+            assertThat(nodes.ingest("a1", 51)).isEqualTo(52);
+        }
+    }
+
+    @Test
+    void firstVotersThatAreAllWipedDoNotFoundASecondCatalog() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 10).replacingVotersAfter(SILENCE)) {
+            nodes.found();
+            nodes.ingest("a1", 0);
+            List<String> first = nodes.names().subList(0, 5);
+            List<String> heirs = nodes.names().subList(5, 10);
+            for (List<String> dying : List.of(first.subList(0, 2), first.subList(2, 4), first.subList(4, 5))) {
+                each(dying, nodes::stop);
+                await(dying + " are replaced", () -> dying.stream().noneMatch(nodes.voters("a10")::contains));
+            }
+            awaitSeats(nodes, heirs.toArray(String[]::new));
+
+            each(heirs, nodes::stop);
+            each(first, nodes::wipe);
+            each(first, nodes::start);
+            Thread.sleep(SILENCE);
+            assertThat(nodes.describe("a1").getFoundingId()).isEmpty();
+
+            each(heirs, nodes::start);
+            nodes.catalog("a1").sync(PATIENCE);
+            assertThat(nodes.catalog("a1").view().version()).isEqualTo(1);
+        }
+    }
+
+    private static void awaitSeats(TestFederation nodes, String... names) throws InterruptedException {
+        for (String name : names) {
+            await(name + " is a voter", () -> nodes.voters(name).contains(name));
+            nodes.awaitSeated(name);
+        }
+    }
+}
