@@ -36,6 +36,29 @@ remember of it: how often it has started, and how far it has acknowledged the lo
 outlive a restart of everything. If it is behind either, it follows without voting, and takes a new incarnation once the
 catalog is seen to work without it. The leader then swaps the seats.
 
+**Dead voters.** When a voter has not answered the leader for 30 s, its seat passes to a spare node of its site that is up
+and has caught up. The leader offers the seat, the spare starts Ratis, and Ratis's joint consensus swaps the two once the
+spare has the log. Only seats that do not vote are swapped, so eight voters suffice, and no change costs a vote.
+
+| option | why not, or why |
+|---|---|
+| Every spare runs Ratis all the time, outside the group | No offer is needed, but 165 of 180 nodes would carry an idle server. |
+| Remove the dead voter first, and add another later | Fourteen voters still need eight, and the sites' shares drift. |
+| Hand the seat back when its first holder returns | A node that comes and goes would move it each time. |
+| **Swap on offer, and never hand back** | A returning voter is one more spare. |
+
+It keeps its Raft log, with its promises, since it may be offered a seat under the same id. A new leader counts silence
+from its election. Who votes is read from the replica, which is synced when that changes, and each survey also asks five
+other nodes at random, since every voter that an old disk knows may be gone. For the same reason the first voters found a
+catalog only if the silent nodes are too few to hold a majority of seats.
+
+**Receipts.** A disk restored from a copy made during its node's latest run has the right incarnation and the right count
+of starts, so it looks like a restart. Its receipts used to count, for pieces that it no longer had. Now a receipt counts
+only for the start in which it was given. That alone would make a long ingest begin again after two restarts, so the node
+that commits first asks restarted nodes what they still have (`node/ingest/Committer`). We first had the catalog demand a
+start in every receipt, which failed two fault tests whose made-up receipts outlive restarts. It now holds a receipt to
+the start that it names, and nodes always name one.
+
 ## Measurements
 
 Fifteen node processes, with emulated round trips of 40 (A-B), 80 (A-C) and 120 ms (B-C); one client, writing deletes.
@@ -73,6 +96,9 @@ and reseating) lost and repeated none of 4,107 writes.
 - **A log that ends before its snapshot** starts, and then fails at every append, while the voter hears its leader and looks
   well. A crash just after copying the state leaves that. We now remove such a log; and a voter that has been fed nothing for
   5 s asks its leader, in case there are more ways to get stuck.
+- **Rot before the checkpoint was forgiven**, since the replica has all that. But the log was cut at the rot, and with it went
+  any entries past the checkpoint: ones that a leader had counted towards a commit, and that no witness knew this voter to
+  hold. Found in review. Such a voter now gives up its seat.
 - **A newcomer must start with an empty group.** With the founders' it failed to start, took that for a bad disk, and drew
   new incarnations without end. A failure on an unused seat now stops the node.
 - **Caffeine turned away the answer for ten years** when the cache was full, so asking again took 148 ms. It admits by
@@ -85,7 +111,10 @@ and reseating) lost and repeated none of 4,107 writes.
 ## Limits
 
 - A rollback is seen only if a peer that answers remembers more. One that loses just the last moments before a stop, or
-  whose only witnesses are down, is taken for an ordinary restart. Nodes without a seat are judged only by their count of starts.
+  whose only witnesses are down, is taken for an ordinary restart. So is rot in the last entries of a log, past all that
+  is remembered of it. Nodes without a seat are judged only by their count of starts.
 - If half of the voters' disks are lost, the catalog waits for ever. There is no tool yet to found it again from a replica.
-- A dead voter's seat waits for that node; it is not handed to another node of its site.
+- Seats never leave their site, and move only while a majority is up. A site of five nodes has no spare.
+- Ratis votes only for candidates that the voter knows of. If the only newest logs that are up are on new seats, and their
+  majority needs voters that missed the change, the catalog waits for one more voter to return.
 - No version is ever collected, and the swath summary reads the dataset's whole time index.

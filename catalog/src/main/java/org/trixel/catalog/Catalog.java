@@ -39,7 +39,7 @@ public interface Catalog extends AutoCloseable {
 
     /**
      * Returns the ingest's version, which is the same for a repeat. Refuses with {@code STALE_INGEST} if it was
-     * barred, if the halo is too narrow by now, or if the receipts from current disks break the copy rule for any tile.
+     * barred, if the halo is too narrow by now, or if the receipts that have not lapsed break the copy rule for any tile.
      */
     long commit(IngestManifest manifest, Duration timeout);
 

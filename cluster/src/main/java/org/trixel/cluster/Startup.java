@@ -55,7 +55,9 @@ final class Startup {
         awaitAnswer(node);
         List<LocalNode> running =
                 cluster.nodes().stream().filter(cluster::isRunning).toList();
-        List<Member> members = running.stream().map(other -> cluster.federation().member(other.name())).toList();
+        List<Member> members = running.stream()
+                .map(other -> cluster.federation().member(other.name()))
+                .toList();
         if (!Voters.couldBeMajority(cluster.federation(), members)) {
             return await(node, Duration.ZERO, TrixelClient::isReady);
         }

@@ -8,6 +8,7 @@ import org.trixel.model.federation.Federation;
 import org.trixel.node.data.Datasets;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.RimExchange;
+import org.trixel.node.ingest.Committer;
 import org.trixel.node.ingest.Replicator;
 import org.trixel.node.ingest.SiteRelay;
 import org.trixel.node.job.Admission;
@@ -120,10 +121,11 @@ public final class Services implements AutoCloseable {
                 ClientsGrpc.getReplicateMethod(), new Replicator(network, federation, catalog.view(), cpu)::replicate);
         routes.unary(PeersGrpc.getRelayMethod(), relay::relay);
         routes.unary(PeersGrpc.getStoreMethod(), relay::store);
+        Committer committer = new Committer(network, federation, catalog);
         routes.unary(
                 ClientsGrpc.getCommitMethod(),
                 request -> committed(
-                        catalog.commit(request.getManifest(), Duration.ofMillis(request.getTimeoutMillis()))));
+                        committer.commit(request.getManifest(), Duration.ofMillis(request.getTimeoutMillis()))));
         routes.unary(
                 ClientsGrpc.getDeleteMethod(),
                 request -> committed(catalog.delete(request, Duration.ofMillis(request.getTimeoutMillis()))));
@@ -132,7 +134,9 @@ public final class Services implements AutoCloseable {
     private void routeSweeping() {
         routes.unary(ClientsGrpc.getRenewMethod(), request -> write(request, catalog.custody()::renew));
         routes.unary(ClientsGrpc.getAbandonMethod(), request -> write(request, catalog.custody()::abandon));
-        routes.unary(PeersGrpc.getVouchMethod(), new Voucher(network.self(), catalog::disk, pieces, cpu)::vouch);
+        routes.unary(
+                PeersGrpc.getVouchMethod(),
+                new Voucher(network.self(), catalog::disk, catalog.view(), pieces, cpu)::vouch);
     }
 
     private void routeJobs(Limits limits, KeptChunks kept) {

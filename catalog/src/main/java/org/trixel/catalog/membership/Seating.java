@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -73,12 +74,16 @@ final class Seating {
         List<Member> voters = seats.stream().map(this::holder).toList();
         Map<Seat, Member> heirs = new HashMap<>();
         Map<String, List<Member>> sparesBySite = new HashMap<>();
+        Set<Member> back = peers.survey(seats.stream()
+                        .filter(this::hasNewDisk)
+                        .map(this::holder)
+                        .toList())
+                .keySet();
         for (Seat seat : seats) {
-            if (hasNewDisk(seat)) {
-                heirs.put(seat, holder(seat));
-            }
             Duration overdue = silences.getOrDefault(seat, Duration.ZERO).minus(longestSilence);
-            if (overdue.isPositive()) {
+            if (back.contains(holder(seat))) {
+                heirs.put(seat, holder(seat));
+            } else if (overdue.isPositive()) {
                 String site = holder(seat).site();
                 if (!sparesBySite.containsKey(site)) {
                     sparesBySite.put(site, liveSpares(site, voters, overdue.dividedBy(TURN)));

@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.model.federation.Federation;
+import org.trixel.protocol.v1.Receipt;
 
 /** Which disk each node has. A disk that was once replaced never counts again. */
 final class Disks {
@@ -13,6 +14,12 @@ final class Disks {
 
     static Optional<Registration> of(Store store, String node) {
         return store.get(Table.DISKS.key.and(node), Registration.parser());
+    }
+
+    /** Whether a receipt has not lapsed, given its node's latest start. */
+    static boolean honours(Registration start, Receipt receipt) {
+        return start.getDisk().equals(receipt.getDisk())
+                && (!receipt.hasStarts() || start.getStarts() == receipt.getStarts());
     }
 
     /** Whether a node's disk has forgotten a start, or a successor, that the catalog remembers. */

@@ -168,7 +168,7 @@ final class ManifestCheck {
 
     /** Checks one manifest's receipts. Its batches mostly name the same disks and sets of nodes, so verdicts are kept. */
     private final class Copies {
-        private final Map<String, Optional<String>> disks = new HashMap<>();
+        private final Map<String, Optional<Registration>> disks = new HashMap<>();
         private final Set<List<Member>> enough = new HashSet<>();
 
         /** Returns the stand-ins. */
@@ -201,9 +201,9 @@ final class ManifestCheck {
         }
 
         private boolean isCurrent(Receipt receipt) {
-            return disks.computeIfAbsent(
-                            receipt.getNode(), node -> Disks.of(store, node).map(Registration::getDisk))
-                    .equals(Optional.of(receipt.getDisk()));
+            return disks.computeIfAbsent(receipt.getNode(), node -> Disks.of(store, node))
+                    .filter(start -> Disks.honours(start, receipt))
+                    .isPresent();
         }
 
         private void checkRule(Tile tile, List<Member> copies) {

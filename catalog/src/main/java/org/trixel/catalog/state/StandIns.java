@@ -3,7 +3,6 @@ package org.trixel.catalog.state;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.trixel.catalog.placement.CopyRule;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.store.Changes;
@@ -12,7 +11,6 @@ import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.BatchRecordOrBuilder;
 import org.trixel.catalog.v1.Command;
-import org.trixel.catalog.v1.Registration;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
@@ -61,7 +59,9 @@ record StandIns(Federation federation, TileMap tileMap, CopyRule copyRule) {
     private Map<Member, TileSetProto> currentCopies(Store store, List<Receipt> receipts) {
         Map<Member, TileSetProto> copies = new HashMap<>();
         for (Receipt receipt : receipts) {
-            if (Disks.of(store, receipt.getNode()).map(Registration::getDisk).equals(Optional.of(receipt.getDisk()))) {
+            if (Disks.of(store, receipt.getNode())
+                    .filter(start -> Disks.honours(start, receipt))
+                    .isPresent()) {
                 copies.put(federation.member(receipt.getNode()), receipt.getTiles());
             }
         }

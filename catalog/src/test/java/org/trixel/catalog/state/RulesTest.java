@@ -86,6 +86,22 @@ class RulesTest {
         assertThat(stored.standIns(Samples.tile(1000 * HOUR))).isEmpty();
     }
 
+    /** To the catalog, a restart looks the same as a disk restored from a copy that was taken during the last run. */
+    @Test
+    void receiptsFromBeforeARestartDoNotCount() {
+        IngestManifest.Builder manifest = Samples.steps(log.view, 0);
+        Tile tile = Samples.tile(0);
+        manifest.getBatchesBuilder(0).getReceiptsBuilderList().forEach(receipt -> receipt.setStarts(1));
+        List<Member> twins = log.view.tileMap().candidates(tile, "a").subList(0, 2);
+        twins.forEach(twin -> log.register(twin.name(), "disk-" + twin, 2, 1));
+        assertRefused(ErrorCode.STALE_INGEST, () -> log.commit(manifest));
+
+        manifest.getBatchesBuilder(0)
+                .addReceipts(Samples.receipt(log.view, twins.getFirst(), List.of(tile)).toBuilder()
+                        .setStarts(2));
+        assertThat(log.commit(manifest)).isEqualTo(1);
+    }
+
     @Test
     void oneTileWithoutCopiesRefusesTheWholeIngest() {
         IngestManifest.Builder manifest = Samples.steps(log.view, 0);

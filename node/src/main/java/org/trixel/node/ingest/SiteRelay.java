@@ -100,6 +100,7 @@ public final class SiteRelay {
         return Receipt.newBuilder()
                 .setNode(network.self().name())
                 .setDisk(catalog.disk())
+                .setStarts(catalog.view().startsOf(network.self()))
                 .setTiles(TileSetWire.encode(
                         byKey.keySet().stream().map(PieceKey::tile).toList()))
                 .build();

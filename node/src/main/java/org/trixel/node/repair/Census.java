@@ -3,6 +3,7 @@ package org.trixel.node.repair;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,7 +18,6 @@ import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.protocol.v1.HealthRequest;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
-import java.util.List;
 
 /** Answers {@code status} by asking every node now, rather than from what it last heard. */
 public final class Census {

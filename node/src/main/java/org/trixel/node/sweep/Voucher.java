@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.CatalogView;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
@@ -21,11 +22,14 @@ import org.trixel.protocol.v1.VouchRequest;
  *
  * @param disk this node's incarnation, as {@link Catalog#disk}
  */
-public record Voucher(Member self, Supplier<String> disk, LocalPieces pieces, Cpu cpu) {
+public record Voucher(Member self, Supplier<String> disk, CatalogView catalog, LocalPieces pieces, Cpu cpu) {
     public VouchReply vouch(VouchRequest request) {
         // Named before any piece is looked at: if the disk is renewed meanwhile, the catalog ignores the receipts.
-        Receipt blank =
-                Receipt.newBuilder().setNode(self.name()).setDisk(disk.get()).build();
+        Receipt blank = Receipt.newBuilder()
+                .setNode(self.name())
+                .setDisk(disk.get())
+                .setStarts(catalog.startsOf(self))
+                .build();
         Cpu.Share share = Cpu.Share.background();
         Predicate<PieceKey> isHere = request.getVerify()
                 ? key -> cpu.compute(share, () -> pieces.readIntact(key)).isPresent()

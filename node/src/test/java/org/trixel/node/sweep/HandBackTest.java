@@ -133,7 +133,8 @@ class HandBackTest implements Network {
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s is down.", to);
         }
         LocalPieces pieces = new LocalPieces(to.equals(node.holders.getFirst()) ? returned : node.store);
-        replies.accept((R) new Voucher(to, () -> node.diskOf(to), pieces, cpu).vouch((VouchRequest) request));
+        replies.accept((R)
+                new Voucher(to, () -> node.diskOf(to), node.replica.view(), pieces, cpu).vouch((VouchRequest) request));
     }
 
     @Override
