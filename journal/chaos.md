@@ -1,0 +1,33 @@
+# Checking the promises under faults
+
+**Problem.** A client that dies or times out does not know whether its ingest committed, yet every later answer depends
+on that. The checker must judge answers bit for bit all the same, without asking the system what it did.
+
+**Options.** Neither of the first two was built.
+
+- Search, for each job, over the subsets of such writes. One run had 99 of them, and a search for each job alone would let
+  a write be in for one job and out for the next.
+- Ask the catalog for its log. That trusts the thing under test, and is no part of the commands that users rely on.
+- Chosen: after the faults, read every version that no acknowledgement named (9 in that run), and find the one write that
+  explains it. That gives one timeline for all answers, for three small jobs a version.
+
+Liveness is easy to pass by accident: with a 60 s timeout, any client outwaits a 10 s fault. So a fault stays until the
+commands in flight have ended and new ones have succeeded.
+
+**Wrong guesses.**
+
+- The early acknowledgement was not caught at first: the kill came before any client had finished an ingest. Now nodes are
+  struck just after an acknowledgement, and it is caught (21 violations of `saved`).
+- A client at a cut-off site sits in one command for the whole fault, so nobody else asked there. Now colleagues join it.
+- Few killed clients had committed (at most 9 of 94), so they are now killed later.
+
+**What it found.** All times are from a shared machine with a load of 130 to 260 on 32 cores. No run has shown a wrong
+answer, a stale snapshot or a lost ingest.
+
+| seed | fault | finding |
+|---|---|---|
+| 1 | `corrupt-catalog` | One flipped bit in the identity file, which had no checksum, kept a node from starting, and blamed its configuration. |
+| 1 | `corrupt-catalog` | A damaged checkpoint file kept a node from ever being ready. |
+| 1 | `partition:site` | On healing, two appends met in a voter's Raft log, and every later one failed, while `status` said `fully_replicated`. This was seen in the node's log, not by the checker: it would have taken the loss of another site and two nodes to show. |
+| 1 | `wipe:nodes` | After a halo was widened, rebuilding a node took 60 s instead of 2 s, and `dataset alter` up to 73 s: rims were built one call and one sync at a time. |
+| 3 | `partition:site`, `site-mute` | A client that entered at the cut-off site took 25 to 37 s to finish through another. |
