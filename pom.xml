@@ -26,6 +26,7 @@
     <module>catalog</module>
     <module>node</module>
     <module>client</module>
+    <module>simulation</module>
     <module>formats</module>
     <module>cluster</module>
     <module>bench</module>

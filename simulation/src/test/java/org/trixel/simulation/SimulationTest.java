@@ -1,0 +1,66 @@
+package org.trixel.simulation;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.simulation.scenario.Outcome;
+import org.trixel.simulation.scenario.Schedules;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** {@code -Dseeds=1-10000} plays other schedules than the usual, {@code -Djvms=6} on more cores; {@code -Dreplay=7} traces one. */
+class SimulationTest {
+    private static final int JVMS = Integer.getInteger("jvms", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
+
+    private static Schedules schedules;
+
+    @BeforeAll
+    static void rewriteClasses(@TempDir Path folder) throws IOException {
+        schedules = new Schedules(folder);
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void everyScheduleKeepsThePromises() {
+        List<Outcome> outcomes = schedules.play(seeds(System.getProperty("seeds", "1-200")), JVMS);
+
+        Map<String, Integer> tally = new TreeMap<>();
+        outcomes.forEach(outcome -> outcome.tally().forEach((what, count) -> tally.merge(what, count, Integer::sum)));
+        System.out.printf("%d schedules, %d steps: %s%n", outcomes.size(), outcomes.stream().mapToLong(Outcome::steps).sum(), tally);
+        assertThat(outcomes.stream()
+                        .filter(outcome -> !outcome.failure().isEmpty())
+                        .map(outcome -> "\n-Dreplay=%d %s".formatted(outcome.seed(), outcome.failure())))
+                .isEmpty();
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void aSeedGivesTheSameTraceInAnotherJvmAndAfterOtherSchedules() {
+        List<Long> seeds = seeds("1-12");
+
+        List<Outcome> backwards = schedules.play(seeds.reversed(), 1);
+
+        assertThat(schedules.play(seeds, 1)).isEqualTo(backwards.reversed());
+        assertThat(backwards).extracting(Outcome::traceHash).doesNotHaveDuplicates();
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "replay", matches = ".+")
+    void replay() {
+        Path trace = Path.of("target", "trace.txt").toAbsolutePath();
+
+        assertThat(schedules.replay(Long.getLong("replay"), trace).failure()).as("See %s", trace).isEmpty();
+    }
+
+    private static List<Long> seeds(String range) {
+        String[] ends = range.split("-", 2);
+        return LongStream.rangeClosed(Long.parseLong(ends[0]), Long.parseLong(ends[ends.length - 1])).boxed().toList();
+    }
+}

@@ -1,0 +1,32 @@
+package org.trixel.simulation.jvm;
+
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * What {@code synchronized} is rewritten to. The JVM wakes a thread that waits for a monitor from a thread of its own,
+ * at a moment that no seed decides.
+ */
+public final class Monitors {
+    private static final Map<Object, ReentrantLock> HELD = new IdentityHashMap<>();
+
+    private Monitors() {}
+
+    public static void enter(Object monitor) {
+        HELD.computeIfAbsent(monitor, _ -> new ReentrantLock()).lock();
+    }
+
+    public static void exit(Object monitor) {
+        ReentrantLock lock = HELD.get(monitor);
+        lock.unlock();
+        if (!lock.isLocked() && !lock.hasQueuedThreads()) {
+            HELD.remove(monitor);
+        }
+    }
+
+    /** Killed processes never let go of theirs. */
+    public static void forgetAll() {
+        HELD.clear();
+    }
+}

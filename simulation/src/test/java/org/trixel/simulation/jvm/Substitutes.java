@@ -1,0 +1,59 @@
+package org.trixel.simulation.jvm;
+
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.job.group.Grouping;
+import org.trixel.model.federation.Federation;
+import org.trixel.simulation.world.Host;
+
+/** What the simulated code calls in place of these methods' namesakes. */
+public final class Substitutes {
+    /** Small, so that a few dozen cells are cut into several batches. */
+    private static final long HEAP_BYTES = 12_000;
+
+    private static final Map<Federation, TileMap> TILE_MAPS = new HashMap<>();
+    private static @Nullable FileStore fileStore;
+
+    private Substitutes() {}
+
+    public static UUID randomUUID() {
+        return Host.current().newId();
+    }
+
+    public static long currentTimeMillis() {
+        return Host.current().wallClockMillis();
+    }
+
+    public static int availableProcessors(Runtime unused) {
+        return Host.current().world().knobs().cores();
+    }
+
+    public static long maxMemory(Runtime unused) {
+        return HEAP_BYTES;
+    }
+
+    public static int groupsPerChunk(Grouping grouping) {
+        return Math.min(
+                grouping.groupsPerChunk(), Host.current().world().knobs().groupsPerChunk());
+    }
+
+    /** The real one, remembered: building it for every node would take most of a schedule's time. */
+    public static TileMap of(Federation federation) {
+        return TILE_MAPS.computeIfAbsent(federation, TileMap::of);
+    }
+
+    /** Likewise. */
+    public static FileStore getFileStore(Path path) throws IOException {
+        if (fileStore == null) {
+            fileStore = Files.getFileStore(path);
+        }
+        return fileStore;
+    }
+}

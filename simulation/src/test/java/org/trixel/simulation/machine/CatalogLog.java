@@ -1,0 +1,110 @@
+package org.trixel.simulation.machine;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.trixel.catalog.CatalogView;
+import org.trixel.catalog.placement.Voters;
+import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Entry;
+import org.trixel.catalog.v1.Proposal;
+import org.trixel.model.federation.Federation;
+import org.trixel.simulation.network.Links;
+import org.trixel.simulation.world.Dice;
+import org.trixel.simulation.world.Host;
+
+/**
+ * Stands in for Raft, and promises only what Raft does: one order, and no committed entry lost. A proposal may be lost,
+ * come late or enter twice, and a node without a majority in reach can neither write nor follow.
+ */
+public final class CatalogLog {
+    private final Host director;
+    private final Dice dice;
+    private final Links links;
+    private final int majority;
+    private final List<Entry> entries = new ArrayList<>();
+    private final Map<String, Host> voters = new HashMap<>();
+    private final Map<String, Semaphore> followers = new TreeMap<>();
+    /** Is never behind. */
+    private final Replica truth;
+
+    private Consumer<Command> onNewVersion = _ -> {};
+    private int elections;
+
+    public CatalogLog(Host director, Links links, Federation federation) {
+        this.director = director;
+        this.dice = director.world().dice();
+        this.links = links;
+        majority = Voters.of(federation).size() / 2 + 1;
+        truth = new Replica(Path.of(""), new MemoryStore(), federation, 1, () -> {});
+    }
+
+    public CatalogView view() {
+        return truth.view();
+    }
+
+    /** Calls back at the moment when an ingest or a delete takes effect. */
+    public void onNewVersion(Consumer<Command> listener) {
+        onNewVersion = listener;
+    }
+
+    /** Leaves the log without a leader. Returns what undoes it. */
+    public Runnable stall() {
+        elections++;
+        return () -> elections--;
+    }
+
+    /** Returns what is released at each new entry. */
+    Semaphore join(Host voter) {
+        voters.put(voter.name(), voter);
+        followers.put(voter.name(), new Semaphore(1));
+        return followers.get(voter.name());
+    }
+
+    void propose(Host from, Proposal proposal) {
+        if (hasMajority(voter -> links.isOpen(from, voter)) && !links.breaks()) {
+            director.after(links.delay(from, director), () -> append(proposal));
+        }
+    }
+
+    boolean reaches(Host follower) {
+        return hasMajority(voter -> links.isOpen(voter, follower));
+    }
+
+    List<Entry> after(long index) {
+        return List.copyOf(entries.subList((int) index + 1, entries.size()));
+    }
+
+    private boolean hasMajority(Predicate<Host> inReach) {
+        return voters.values().stream().filter(Host::isRunning).filter(inReach).count() >= majority;
+    }
+
+    private void append(Proposal proposal) {
+        if (elections > 0) {
+            return;
+        }
+        Entry entry = Entry.newBuilder()
+                .setTerm(1)
+                .setIndex(entries.size())
+                .setProposal(proposal.toBuilder().setTimeMillis(director.wallClockMillis()))
+                .build();
+        entries.add(entry);
+        long before = view().version();
+        truth.apply(entry);
+        if (view().version() > before) {
+            onNewVersion.accept(Store.parse(proposal.getCommand().toByteArray(), Command.parser()));
+        }
+        followers.values().forEach(Semaphore::release);
+        if (dice.chance(0.03)) {
+            director.after(dice.millis(1, 20_000), () -> append(proposal));
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package org.trixel.simulation.machine;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.Calendar;
+import org.trixel.simulation.network.Links;
+import org.trixel.simulation.network.Sockets;
+import org.trixel.simulation.world.Host;
+import org.trixel.simulation.world.World;
+
+/** A simulated federation of three sites. */
+public final class Cluster {
+    private final World world;
+    private final Path folder;
+    private final Federation federation;
+    private final Links links;
+    private final Sockets sockets;
+    private final CatalogLog log;
+    private final List<Machine> machines;
+
+    /** @param folder for kept chunks, which are real files */
+    public Cluster(Host director, Path folder) {
+        this.world = director.world();
+        this.folder = folder;
+        int nodesPerSite = world.dice().pick(List.of(3, 5, 5));
+        federation = new Federation(
+                Stream.of("a", "b", "c")
+                        .flatMap(site -> IntStream.rangeClosed(1, nodesPerSite)
+                                .mapToObj(number -> new Member(site + number, site, site + number, 1, 2)))
+                        .toList(),
+                new Tiling(world.dice().pick(List.of(0, 0, 1)), Calendar.DAY_MILLIS));
+        links = new Links(world.dice());
+        sockets = new Sockets(world, links, federation);
+        log = new CatalogLog(director, links, federation);
+        machines = federation.members().stream()
+                .map(member -> new Machine(this, member))
+                .toList();
+    }
+
+    /** How many nodes the promise lets go together with a whole site: 2 of 3 x 5, and 1 of 3 x 3. */
+    public int spareNodes() {
+        return machines.size() == 15 ? 2 : 1;
+    }
+
+    /** As much as the promise allows to be lost: a site, and some other nodes. */
+    public List<Machine> drawWorstLoss() {
+        String site = world.dice().pick(federation.sites());
+        Stream<Machine> others = world.dice().shuffled(machines).stream()
+                .filter(machine -> !machine.member().site().equals(site));
+        return Stream.concat(machinesAt(site).stream(), others.limit(spareNodes()))
+                .toList();
+    }
+
+    public List<Machine> machinesAt(String site) {
+        return machines.stream()
+                .filter(machine -> machine.member().site().equals(site))
+                .toList();
+    }
+
+    public Optional<Machine> machineOf(Host host) {
+        return machines.stream().filter(machine -> machine.host() == host).findFirst();
+    }
+
+    public List<Machine> machines() {
+        return machines;
+    }
+
+    public World world() {
+        return world;
+    }
+
+    public Federation federation() {
+        return federation;
+    }
+
+    public Links links() {
+        return links;
+    }
+
+    public Sockets sockets() {
+        return sockets;
+    }
+
+    public CatalogLog log() {
+        return log;
+    }
+
+    Path folder() {
+        return folder;
+    }
+}

@@ -1,0 +1,152 @@
+package org.trixel.simulation.machine;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.simulation.world.Host;
+import org.trixel.simulation.world.World;
+import org.trixel.storage.disk.PieceStore;
+import org.trixel.storage.piece.PieceBytes;
+
+/** A node's pieces. It remembers what faults have taken, so that a check can tell that from what the code lost. */
+public final class Disk {
+    private final World world;
+    private final Map<PieceKey, byte[]> pieces = new LinkedHashMap<>();
+    private final Set<byte[]> rotten = Collections.newSetFromMap(new java.util.IdentityHashMap<>());
+    private final Map<PieceKey, byte[]> unsyncedDiscards = new LinkedHashMap<>();
+    private final Map<PieceKey, String> incarnationAtLoss = new HashMap<>();
+    private Consumer<PieceKey> onDrop = _ -> {};
+    private int fillers;
+
+    Disk(World world) {
+        this.world = world;
+    }
+
+    public List<PieceKey> keys() {
+        return List.copyOf(pieces.keySet());
+    }
+
+    public boolean isIntact(PieceKey key) {
+        return pieces.containsKey(key) && !rotten.contains(pieces.get(key));
+    }
+
+    /** If a fault took the piece and it has not come back: the incarnation that the disk had then. */
+    public Optional<String> lostAs(PieceKey key) {
+        return Optional.ofNullable(incarnationAtLoss.get(key));
+    }
+
+    /** Calls back after the node has given up a sound piece. */
+    public void onDrop(Consumer<PieceKey> listener) {
+        onDrop = listener;
+    }
+
+    /** Returns what undoes it. */
+    public Runnable fill() {
+        fillers++;
+        return () -> fillers--;
+    }
+
+    void rot(PieceKey key, String incarnation) {
+        if (isIntact(key)) {
+            byte[] bytes = pieces.get(key).clone();
+            bytes[world.dice().between(0, bytes.length - 1)] ^= (byte) (1 << world.dice().between(0, 7));
+            pieces.put(key, bytes);
+            rotten.add(bytes);
+            incarnationAtLoss.put(key, incarnation);
+        }
+    }
+
+    Map<PieceKey, byte[]> image() {
+        return new LinkedHashMap<>(pieces);
+    }
+
+    void restore(Map<PieceKey, byte[]> image, String incarnation) {
+        keys().stream().filter(this::isIntact).forEach(key -> incarnationAtLoss.put(key, incarnation));
+        pieces.clear();
+        pieces.putAll(image);
+        unsyncedDiscards.clear();
+        incarnationAtLoss.keySet().removeIf(this::isIntact);
+    }
+
+    void losePower() {
+        unsyncedDiscards.forEach(pieces::putIfAbsent);
+        unsyncedDiscards.clear();
+    }
+
+    PieceStore openedBy(Host host) {
+        return new Opened(host);
+    }
+
+    private void write(PieceKey key, byte[] bytes) {
+        pieces.put(key, bytes);
+        incarnationAtLoss.remove(key);
+    }
+
+    private final class Opened implements PieceStore {
+        private final Host host;
+
+        Opened(Host host) {
+            this.host = host;
+        }
+
+        /** Some pieces reach the disk before the others. The writing goes on if the caller is interrupted. */
+        @Override
+        public void put(Map<PieceKey, byte[]> given) {
+            Map<PieceKey, byte[]> all = new LinkedHashMap<>(given);
+            Duration time = world.dice().millis(1, 200);
+            CompletableFuture<Boolean> synced = new CompletableFuture<>();
+            host.after(time.dividedBy(2), () -> all.keySet().stream()
+                    .filter(_ -> world.dice().chance(0.5))
+                    .forEach(key -> write(key, all.get(key))));
+            host.after(time, () -> {
+                if (fillers > 0) {
+                    synced.completeExceptionally(new TrixelException(ErrorCode.IO_FAILURE, "The disk is full."));
+                } else {
+                    all.forEach(Disk.this::write);
+                    unsyncedDiscards.clear();
+                    synced.complete(true);
+                }
+            });
+            Waits.join(synced);
+        }
+
+        @Override
+        public boolean has(PieceKey key) {
+            return pieces.containsKey(key);
+        }
+
+        @Override
+        public Optional<PieceBytes> open(PieceKey key) {
+            return Optional.ofNullable(pieces.get(key)).map(PieceBytes::of);
+        }
+
+        @Override
+        public void discard(PieceKey key) {
+            boolean sound = isIntact(key);
+            Optional.ofNullable(pieces.remove(key)).ifPresent(bytes -> unsyncedDiscards.put(key, bytes));
+            world.count(sound ? "sound piece dropped" : "rotten piece dropped");
+            if (sound) {
+                onDrop.accept(key);
+            }
+        }
+
+        @Override
+        public long bytesStored() {
+            return pieces.values().stream().mapToLong(bytes -> bytes.length).sum();
+        }
+
+        @Override
+        public void close() {}
+    }
+}

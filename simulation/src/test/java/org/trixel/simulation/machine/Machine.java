@@ -1,0 +1,157 @@
+package org.trixel.simulation.machine;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import org.trixel.catalog.v1.Registration;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.node.Node;
+import org.trixel.node.Services;
+import org.trixel.node.job.KeptChunks;
+import org.trixel.node.job.Limits;
+import org.trixel.node.net.GrpcNetwork;
+import org.trixel.node.net.LinkBudget;
+import org.trixel.node.net.Routes;
+import org.trixel.simulation.world.Host;
+import org.trixel.simulation.world.World;
+
+/** A node's hardware, which outlives its processes. It starts the real {@link Services}, wired as {@link Node} does. */
+public final class Machine {
+    private static final double REPAIR_BYTES_A_SECOND = 1e5;
+
+    /** All that the disk held at some moment. */
+    public static final class Image {
+        private final Map<PieceKey, byte[]> pieces;
+        private final MemoryStore catalog;
+        private final String incarnation;
+        private final long starts;
+
+        private Image(Map<PieceKey, byte[]> pieces, MemoryStore catalog, String incarnation, long starts) {
+            this.pieces = pieces;
+            this.catalog = catalog;
+            this.incarnation = incarnation;
+            this.starts = starts;
+        }
+    }
+
+    private final Cluster cluster;
+    private final World world;
+    private final Member member;
+    private final Disk disk;
+    private MemoryStore catalog = new MemoryStore();
+    private String incarnation;
+    private long starts;
+    private Host host;
+    private int outages;
+    private int lags;
+
+    Machine(Cluster cluster, Member member) {
+        this.cluster = cluster;
+        this.world = cluster.world();
+        this.member = member;
+        disk = new Disk(world);
+        renewIncarnation();
+        boot();
+    }
+
+    public Member member() {
+        return member;
+    }
+
+    public Disk disk() {
+        return disk;
+    }
+
+    /** Its latest process. */
+    public Host host() {
+        return host;
+    }
+
+    /** Returns what starts it again, unless another outage lasts longer. */
+    public Runnable stop(boolean losesPower) {
+        if (outages++ == 0) {
+            cluster.sockets().kill(host, losesPower);
+            catalog = catalog.afterCrash(world.dice());
+            if (losesPower) {
+                disk.losePower();
+            }
+        }
+        return () -> {
+            if (--outages == 0) {
+                boot();
+            }
+        };
+    }
+
+    /** Keeps its view of the catalog where it is, while all else goes on. Returns what undoes it. */
+    public Runnable lag() {
+        lags++;
+        return () -> lags--;
+    }
+
+    public void rot(PieceKey key) {
+        disk.rot(key, incarnation);
+    }
+
+    public Image image() {
+        return new Image(disk.image(), catalog.afterCrash(world.dice()), incarnation, starts);
+    }
+
+    /** While it is stopped. */
+    public void restore(Image image) {
+        disk.restore(image.pieces, incarnation);
+        catalog = image.catalog.afterCrash(world.dice());
+        incarnation = image.incarnation;
+        starts = image.starts;
+    }
+
+    /** While it is stopped. */
+    public void wipe() {
+        restore(new Image(Map.of(), new MemoryStore(), "", 0));
+        renewIncarnation();
+    }
+
+    boolean isLagging() {
+        return lags > 0;
+    }
+
+    Registration.Builder registration() {
+        return Registration.newBuilder().setNode(member.name()).setDisk(incarnation).setStarts(starts);
+    }
+
+    void renewIncarnation() {
+        incarnation = Long.toHexString(world.dice().next());
+    }
+
+    private void boot() {
+        starts++;
+        Host process = new Host(world, member.name(), member.site());
+        host = process;
+        process.start(() -> assemble(process));
+    }
+
+    private void assemble(Host process) {
+        Federation federation = cluster.federation();
+        Routes routes = new Routes();
+        try {
+            var _ = new Services(
+                    new GrpcNetwork(
+                            federation,
+                            member,
+                            cluster.sockets().dialerOf(process),
+                            routes,
+                            new LinkBudget(REPAIR_BYTES_A_SECOND)),
+                    federation,
+                    Limits.DEFAULT,
+                    new SimulatedCatalog(this, process, cluster.log(), catalog, federation),
+                    disk.openedBy(process),
+                    new KeptChunks(cluster.folder().resolve(member.name())),
+                    routes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        cluster.sockets().listen(process, routes);
+    }
+}

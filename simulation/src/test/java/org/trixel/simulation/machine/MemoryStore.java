@@ -1,0 +1,84 @@
+package org.trixel.simulation.machine;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.trixel.catalog.store.Changes;
+import org.trixel.catalog.store.Key;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.StatePage;
+import org.trixel.simulation.world.Dice;
+
+/** Stands in for RocksDB under a replica of the catalog. */
+final class MemoryStore implements Store {
+    private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+    private final List<Changes> journal = new ArrayList<>();
+    private int synced;
+
+    /** What a restart finds: all that was synced, and some of what followed. */
+    MemoryStore afterCrash(Dice dice) {
+        MemoryStore survivor = new MemoryStore();
+        journal.subList(0, dice.between(synced, journal.size())).forEach(survivor::write);
+        survivor.sync();
+        return survivor;
+    }
+
+    @Override
+    public Optional<byte[]> get(Key key) {
+        return Optional.ofNullable(rows.get(bytes(key)));
+    }
+
+    @Override
+    public void scan(Key from, Key to, Visitor visitor) {
+        for (Map.Entry<byte[], byte[]> row : new TreeMap<>(between(from, to)).entrySet()) {
+            if (!visitor.visit(Key.of(row.getKey()), row.getValue())) {
+                return;
+            }
+        }
+    }
+
+    @Override
+    public Optional<Key> firstKey(Key prefix) {
+        return Optional.ofNullable(between(prefix, prefix.end()).firstEntry()).map(row -> Key.of(row.getKey()));
+    }
+
+    @Override
+    public Optional<Key> lastKey(Key prefix) {
+        return Optional.ofNullable(between(prefix, prefix.end()).lastEntry()).map(row -> Key.of(row.getKey()));
+    }
+
+    @Override
+    public void write(Changes changes) {
+        journal.add(changes);
+        changes.list().forEach(change -> rows.compute(bytes(change.key()), (_, _) -> change.value()));
+    }
+
+    @Override
+    public void sync() {
+        synced = journal.size();
+    }
+
+    @Override
+    public void replaceWith(Iterator<StatePage.Row> replacement) {
+        throw new UnsupportedOperationException("The simulated log keeps every entry, so no state is ever copied");
+    }
+
+    @Override
+    public void close() {}
+
+    private NavigableMap<byte[], byte[]> between(Key from, Key to) {
+        return Arrays.compareUnsigned(bytes(from), bytes(to)) < 0
+                ? rows.subMap(bytes(from), true, bytes(to), false)
+                : Collections.emptyNavigableMap();
+    }
+
+    private static byte[] bytes(Key key) {
+        return key.toByteString().toByteArray();
+    }
+}

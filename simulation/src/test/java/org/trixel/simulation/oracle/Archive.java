@@ -1,0 +1,55 @@
+package org.trixel.simulation.oracle;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.time.Calendar;
+
+/** The datasets of every schedule. They all lie on one small grid, which spans several trixels, for three days. */
+public enum Archive {
+    RAIN,
+    CLOUD,
+    /** Timeless. */
+    LAND,
+    /** A swath, whose granules fall elsewhere each time they are replaced. */
+    TRACK;
+
+    static final int SPACING_DEGREES = 30;
+    static final List<Integer> LATITUDES = List.of(-10, 20, 50);
+    static final List<Integer> LONGITUDES = List.of(-20, 10, 40, 70);
+    static final int DAYS = 3;
+    static final int STEPS = 2 * DAYS;
+
+    public static final long STEP_MILLIS = 12 * Calendar.HOUR_MILLIS;
+    /** Reaches the diagonal neighbours. */
+    public static final long WIDE_HALO_MILLIMETRES = 4_800_000_000L;
+
+    public String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    public Dataset dataset() {
+        return new Dataset(label(), schema(), Halo.DEFAULT, Map.of());
+    }
+
+    Schema schema() {
+        return new Schema(
+                this == TRACK
+                        ? new Geometry.Swath()
+                        : new RectilinearGrid(microdegrees(LATITUDES.stream()), microdegrees(LONGITUDES.stream())),
+                this == LAND ? Schema.Timing.TIMELESS : Schema.Timing.INSTANTS,
+                Calendar.STANDARD,
+                List.of(new Variable("v", "", List.of())));
+    }
+
+    static int[] microdegrees(Stream<Integer> degrees) {
+        return degrees.mapToInt(degree -> degree * 1_000_000).toArray();
+    }
+}

@@ -1,0 +1,75 @@
+package org.trixel.simulation.oracle;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.trixel.catalog.CatalogView;
+import org.trixel.catalog.StoredBatch;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.simulation.machine.Cluster;
+import org.trixel.simulation.machine.Machine;
+
+/** Looks at what the disks really hold, whatever receipts and reports say. */
+public final class DiskAudit {
+    private final Cluster cluster;
+    private final CatalogView catalog;
+    private final Set<PieceKey> committed = new LinkedHashSet<>();
+
+    public DiskAudit(Cluster cluster) {
+        this.cluster = cluster;
+        catalog = cluster.log().view();
+        cluster.machines().forEach(machine -> machine.disk().onDrop(this::checkDrop));
+    }
+
+    /** A copy that a fault has taken still counts only while the catalog cannot know of that. */
+    public void checkNewestCommit() {
+        for (CatalogView.Ingest ingest : catalog.ingestsAfter(catalog.version() - 1, 1)) {
+            for (StoredBatch batch : ingest.batches()) {
+                for (Tile tile : batch.footprint()) {
+                    PieceKey key = new PieceKey(batch.id(), tile);
+                    committed.add(key);
+                    checkRule("commit", key, machine -> machine.disk().lostAs(key).equals(catalog.diskOf(machine.member())));
+                    if (!batch.standIns(tile).isEmpty()) {
+                        cluster.world().count("piece committed with a stand-in");
+                    }
+                }
+            }
+        }
+    }
+
+    private void checkDrop(PieceKey key) {
+        if (committed.contains(key)) {
+            checkRule("drop", key, _ -> true);
+        }
+    }
+
+    private void checkRule(String moment, PieceKey key, Predicate<Machine> lossIsExcused) {
+        List<Member> copies = cluster.machines().stream()
+                .filter(machine -> machine.disk().isIntact(key)
+                        || (machine.disk().lostAs(key).isPresent() && lossIsExcused.test(machine)))
+                .map(Machine::member)
+                .toList();
+        for (String site : cluster.federation().sites()) {
+            long outside = copies.stream().filter(copy -> !copy.site().equals(site)).count();
+            cluster.world()
+                    .check(outside > cluster.spareNodes(), "Too few copies: at its %s, only %s have %s", moment, copies, key);
+        }
+    }
+
+    /** Something that a holder should have intact, and has not. */
+    public Optional<String> anyGap() {
+        return committed.stream()
+                .flatMap(key -> cluster.machines().stream()
+                        .filter(machine -> isHolder(machine, key) && !machine.disk().isIntact(key))
+                        .map(machine -> machine.member() + " lacks " + key))
+                .findFirst();
+    }
+
+    private boolean isHolder(Machine machine, PieceKey key) {
+        return key.tile().isTimeless() || catalog.tileMap().holders(key.tile()).contains(machine.member());
+    }
+}

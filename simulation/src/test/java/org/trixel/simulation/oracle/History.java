@@ -1,0 +1,64 @@
+package org.trixel.simulation.oracle;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.trixel.catalog.v1.Command;
+import org.trixel.simulation.world.Host;
+import org.trixel.simulation.world.World;
+
+/** Which change took effect as which version, whether or not its client lived to hear of it. */
+public final class History {
+    private final World world;
+    private final Map<Host, Change> attempted = new LinkedHashMap<>();
+    private final List<Host> authors = new ArrayList<>();
+    private long acknowledged;
+
+    public History(World world) {
+        this.world = world;
+    }
+
+    public void attempts(Host client, Change change) {
+        attempted.put(client, change);
+    }
+
+    public void tookEffect(Command command) {
+        String id = command.hasCommit()
+                ? command.getCommit().getIngest()
+                : command.getDelete().getId();
+        Host author = attempted.keySet().stream()
+                .filter(client -> client.drew(id))
+                .findFirst()
+                .orElseThrow();
+        world.check(!authors.contains(author), "%s took effect twice", attempted.get(author));
+        authors.add(author);
+        world.note("version", authors.size(), "is", attempted.get(author));
+    }
+
+    public void acknowledged(Host client, long version) {
+        long actual = authors.indexOf(client) + 1;
+        world.check(actual > 0 && version == actual, "%s was told version %d, but made %d", client, version, actual);
+        acknowledged = Math.max(acknowledged, version);
+    }
+
+    /** The newest version that any client has been told of. */
+    public long newestAcknowledged() {
+        return acknowledged;
+    }
+
+    public long newest() {
+        return authors.size();
+    }
+
+    List<Cell> cells(Archive archive, long version) {
+        Map<Integer, List<Cell>> units = new TreeMap<>();
+        authors.stream()
+                .limit(version)
+                .map(attempted::get)
+                .filter(change -> change.archive() == archive)
+                .forEach(change -> units.putAll(change.units()));
+        return units.values().stream().flatMap(List::stream).toList();
+    }
+}

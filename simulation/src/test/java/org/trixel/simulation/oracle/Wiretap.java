@@ -1,0 +1,42 @@
+package org.trixel.simulation.oracle;
+
+import com.google.protobuf.MessageLite;
+import io.grpc.StatusException;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.simulation.network.Sockets;
+import org.trixel.simulation.world.Host;
+import org.trixel.simulation.world.World;
+
+/** Traces every message, and checks those that must never be sent. */
+public record Wiretap(World world) implements Sockets.Tap {
+    @Override
+    public void sent(Host from, Host to, String method, Object message) {
+        switch (message) {
+            case StatusException failure -> {
+                world.note(from, "->", to, method, "fails:", failure);
+                world.check(
+                        !failure.getTrailers().toString().contains(ErrorCode.INTERNAL.name()),
+                        "%s met a bug in %s: %s",
+                        from,
+                        method,
+                        failure.getMessage());
+            }
+            case JobFrame frame -> {
+                world.note(from, "->", to, method, frame.getContentCase().name(), frame.getSerializedSize());
+                checkFrame(frame, !from.site().equals(to.site()));
+            }
+            case MessageLite other ->
+                world.note(from, "->", to, other.getClass().getSimpleName(), other.getSerializedSize());
+            default -> {}
+        }
+    }
+
+    private void checkFrame(JobFrame frame, boolean crosses) {
+        boolean raw = frame.getPartial().getRawBytes() > 0;
+        world.check(!raw || !crosses, "Raw cells crossed between sites");
+        if (frame.hasPartial() || frame.hasHalo()) {
+            world.count((raw ? "raw" : frame.hasHalo() ? "rim" : "partial") + (crosses ? " across sites" : " within a site"));
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package org.trixel.simulation.scenario;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.simulation.machine.Cluster;
+import org.trixel.simulation.machine.Machine;
+import org.trixel.simulation.world.Dice;
+import org.trixel.simulation.world.Host;
+
+/**
+ * Causes faults. Any node may stop, and any link fail, in any combination. Data is destroyed only on machines that the
+ * promise allows to be lost together, but on those again and again.
+ */
+final class Nemesis {
+    /** Faults that come at random would seldom fall within the milliseconds that these calls take. */
+    private static final List<String> AMBUSHED = List.of(
+            "Replicate", "Relay", "Store", "Commit", "Submit", "Fetch", "Merge", "Scan", "Extract", "Copy", "Backfill");
+
+    private static final Duration LONGEST_AMBUSH = Duration.ofSeconds(4);
+
+    enum Fault {
+        CRASH,
+        CRASH_SITE,
+        BLACKOUT,
+        FREEZE,
+        SLOW_DOWN,
+        LAG,
+        KILL_CLIENT,
+        CUT_NODE,
+        CUT_SITE,
+        CUT_AT_RANDOM,
+        BREAK_CALLS,
+        STALL_CALLS,
+        ELECTION,
+        FILL_DISKS,
+        ROT,
+        WIPE,
+        WIPE_ALL_DOOMED,
+        ROLL_BACK
+    }
+
+    private final Cluster cluster;
+    private final Users users;
+    private final Dice dice;
+    private final List<Machine> doomed;
+    private final Map<Machine, Machine.Image> backups = new HashMap<>();
+    /** A few kinds in each schedule, so that they pile up. */
+    private final List<Fault> kinds;
+
+    Nemesis(Cluster cluster, Users users) {
+        this.cluster = cluster;
+        this.users = users;
+        dice = cluster.world().dice();
+        doomed = cluster.drawWorstLoss();
+        doomed.forEach(machine -> backups.put(machine, machine.image()));
+        kinds = dice.shuffled(List.of(Fault.values())).subList(0, dice.between(2, 8));
+    }
+
+    /** Returns when the fault has come and gone. */
+    void strike() {
+        Host victim = dice.chance(0.6) ? ambush() : anyNode();
+        Fault fault = dice.pick(kinds);
+        cluster.world().note("FAULT", fault.name(), "near", victim);
+        cluster.world().count("fault " + fault);
+        Runnable undo = begin(fault, victim);
+        Waits.sleep(dice.millis(30, 30_000));
+        cluster.world().note("END OF", fault.name(), "near", victim);
+        undo.run();
+    }
+
+    private Host ambush() {
+        String wanted = dice.pick(AMBUSHED);
+        BlockingQueue<Host> seen = new LinkedBlockingQueue<>();
+        Runnable untap = cluster.sockets().tap((from, to, method, _) -> {
+            if (method.equals(wanted) && dice.chance(0.4)) {
+                seen.add(dice.chance(0.5) ? from : to);
+            }
+        });
+        Host victim = Waits.poll(seen, LONGEST_AMBUSH);
+        untap.run();
+        Waits.sleep(dice.millis(0.05, 100));
+        return victim == null ? anyNode() : victim;
+    }
+
+    private Host anyNode() {
+        return dice.pick(cluster.machines()).host();
+    }
+
+    private Runnable begin(Fault fault, Host victim) {
+        Machine machine = cluster.machineOf(victim).orElseGet(() -> dice.pick(cluster.machines()));
+        Machine mortal = doomed.contains(machine) ? machine : dice.pick(doomed);
+        List<Machine> site = cluster.machinesAt(victim.site());
+        List<Machine> some = dice.chance(0.5) ? List.of(machine) : dice.shuffled(site).subList(0, dice.between(1, site.size()));
+        return switch (fault) {
+            case CRASH -> machine.stop(dice.chance(0.5));
+            case CRASH_SITE -> all(site, each -> each.stop(dice.chance(0.5)));
+            case BLACKOUT -> all(cluster.machines(), each -> each.stop(true));
+            case FREEZE -> dice.chance(0.7) ? victim.freeze() : all(some, each -> each.host().freeze());
+            case SLOW_DOWN -> victim.slowDown(dice.millis(5, 1500));
+            case LAG -> all(some, Machine::lag);
+            case KILL_CLIENT -> killClient();
+            case CUT_NODE -> isolate(host -> host.name().equals(victim.name()));
+            case CUT_SITE -> isolate(host -> host.site().equals(victim.site()));
+            case CUT_AT_RANDOM -> cutAtRandom();
+            case BREAK_CALLS -> cluster.links().breakSome(dice.pick(List.of(0.01, 0.05, 0.2)));
+            case STALL_CALLS -> cluster.links().stallSome(dice.pick(List.of(0.01, 0.05, 0.3)));
+            case ELECTION -> cluster.log().stall();
+            case FILL_DISKS -> all(some, each -> each.disk().fill());
+            case ROT -> all(dice.chance(0.5) ? List.of(mortal) : doomed, this::rot);
+            case WIPE -> wipe(mortal);
+            case WIPE_ALL_DOOMED -> all(doomed, this::wipe);
+            case ROLL_BACK -> rollBack(mortal);
+        };
+    }
+
+    private Runnable killClient() {
+        dice.shuffled(users.clients()).stream().limit(1).forEach(users::kill);
+        return () -> {};
+    }
+
+    private Runnable isolate(Predicate<Host> inside) {
+        BiPredicate<Host, Host> outward = (from, to) -> inside.test(from) && !inside.test(to);
+        BiPredicate<Host, Host> inward = (from, to) -> outward.test(to, from);
+        return cluster.links().cut(dice.pick(List.of(outward, inward, outward.or(inward), outward.or(inward))));
+    }
+
+    private Runnable cutAtRandom() {
+        Map<String, Boolean> cut = new HashMap<>();
+        return cluster.links().cut((from, to) -> cut.computeIfAbsent(from + ">" + to, _ -> dice.chance(0.15)));
+    }
+
+    private Runnable rot(Machine machine) {
+        machine.disk().keys().stream().filter(_ -> dice.chance(0.4)).forEach(machine::rot);
+        return () -> {};
+    }
+
+    private Runnable wipe(Machine machine) {
+        Runnable restart = machine.stop(dice.chance(0.5));
+        machine.wipe();
+        return restart;
+    }
+
+    private Runnable rollBack(Machine machine) {
+        Runnable restart = machine.stop(dice.chance(0.5));
+        machine.restore(backups.put(machine, machine.image()));
+        return restart;
+    }
+
+    static Runnable all(List<Machine> machines, Function<Machine, Runnable> fault) {
+        List<Runnable> undos = machines.stream().map(fault).toList();
+        return () -> undos.forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,45 @@
+package org.trixel.simulation.world;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** All the chance in one schedule. */
+public final class Dice {
+    private final SplittableRandom random;
+
+    Dice(long seed) {
+        random = new SplittableRandom(seed);
+    }
+
+    public long next() {
+        return random.nextLong();
+    }
+
+    /** Both included. */
+    public int between(int least, int most) {
+        return random.nextInt(least, most + 1);
+    }
+
+    public boolean chance(double probability) {
+        return random.nextDouble() < probability;
+    }
+
+    /** As likely in one order of magnitude as in another. */
+    public Duration millis(double least, double most) {
+        return Duration.ofNanos((long) (1e6 * least * StrictMath.pow(most / least, random.nextDouble())));
+    }
+
+    public <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    public <T> List<T> shuffled(Collection<T> items) {
+        List<T> list = new ArrayList<>(items);
+        Collections.shuffle(list, random);
+        return list;
+    }
+}

@@ -1,0 +1,150 @@
+package org.trixel.simulation.world;
+
+import com.google.errorprone.annotations.FormatMethod;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.simulation.clock.Clock;
+
+/** One schedule's time and order of events. Everything runs on the thread that calls {@link #run}, a step at a time. */
+public final class World {
+    /** An odd multiplier that stirs all bits. */
+    private static final long STIR = 0x9E3779B97F4A7C15L;
+
+    private static final long MOST_STEPS = 20_000_000;
+
+    /** @param order breaks ties */
+    record Event(long time, long order, Host host, Runnable action) implements Comparable<Event> {
+        @Override
+        public int compareTo(Event other) {
+            return time == other.time ? Long.compare(order, other.order) : Long.compare(time, other.time);
+        }
+    }
+
+    private final Thread carrier = Thread.currentThread();
+    private final Queue<Event> events = new PriorityQueue<>();
+    private final Map<Runnable, Long> threadNumbers = new IdentityHashMap<>();
+    private final Map<String, Integer> tally = new TreeMap<>();
+    private final Dice dice;
+    private final Knobs knobs;
+    private final long salt;
+    private final boolean verbose;
+    private long posted;
+    private long steps;
+    private long traceHash;
+    private volatile @Nullable Throwable failure;
+
+    public World(long seed, boolean verbose) {
+        this.dice = new Dice(seed);
+        this.knobs = Knobs.draw(dice);
+        this.salt = dice.next();
+        this.verbose = verbose;
+        Clock.nanos = 0;
+    }
+
+    public Dice dice() {
+        return dice;
+    }
+
+    public Knobs knobs() {
+        return knobs;
+    }
+
+    /** Runs until the script ends, or anything fails. Returns the failure. */
+    public Optional<Throwable> run(Consumer<Host> script) {
+        Thread.setDefaultUncaughtExceptionHandler((_, e) -> fail(e));
+        Host director = new Host(this, "director", "");
+        Thread main = director.start(() -> script.accept(director));
+        while (failure == null && main.isAlive()) {
+            Event event = events.poll();
+            if (event == null || ++steps > MOST_STEPS) {
+                fail(new AssertionError("The schedule never ends"));
+                break;
+            }
+            Clock.nanos = event.time();
+            record(event.time() + event.host().name().hashCode());
+            try {
+                event.host().take(event);
+            } catch (RuntimeException | AssertionError e) {
+                fail(e);
+            }
+        }
+        return Optional.ofNullable(failure);
+    }
+
+    /** Ends the schedule. Unlike a throw, the code under test cannot catch it. */
+    @FormatMethod
+    public void check(boolean promise, String broken, Object... arguments) {
+        if (!promise) {
+            fail(new AssertionError(broken.formatted(arguments)));
+        }
+    }
+
+    /** Adds a line to the trace. */
+    public void note(Object... words) {
+        for (Object word : words) {
+            record(word instanceof String || word instanceof Number ? word.hashCode() : 0);
+        }
+        if (verbose) {
+            System.out.printf(
+                    "%11.6f %s%n",
+                    Clock.nanos / 1e9, Stream.of(words).map(String::valueOf).collect(Collectors.joining(" ")));
+        }
+    }
+
+    /** Counts something that schedules should reach, so that a test can tell if they no longer do. */
+    public void count(String what) {
+        tally.merge(what, 1, Integer::sum);
+    }
+
+    public Map<String, Integer> tally() {
+        return tally;
+    }
+
+    public long steps() {
+        return steps;
+    }
+
+    /** Of every step's time and process, and of every note. */
+    public long traceHash() {
+        return traceHash;
+    }
+
+    void post(Host host, long delayNanos, Runnable action) {
+        events.add(new Event(Clock.nanos + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 2), ++posted, host, action));
+    }
+
+    /**
+     * Has a thread go on after a random delay. That is a hash rather than a throw of the dice, since the JDK wakes
+     * several threads in the order of their addresses.
+     */
+    void wake(Host host, Runnable thread, long mostNanos) {
+        Thread waker = Thread.currentThread();
+        check(waker.isVirtual() || waker == carrier, "%s woke a thread from outside the simulation", waker);
+        long number = threadNumbers.computeIfAbsent(thread, _ -> threadNumbers.size() + 1L);
+        long delay = Math.floorMod(stir(stir(salt + number) + Clock.nanos), mostNanos);
+        events.add(new Event(Clock.nanos + 1 + delay, -number, host, thread));
+    }
+
+    public void fail(Throwable cause) {
+        if (failure == null) {
+            failure = cause;
+        }
+    }
+
+    private void record(long fact) {
+        traceHash = stir(traceHash + fact);
+    }
+
+    private static long stir(long bits) {
+        long product = bits * STIR;
+        return product ^ (product >>> Integer.SIZE);
+    }
+}
