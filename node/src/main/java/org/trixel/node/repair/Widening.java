@@ -46,13 +46,7 @@ public final class Widening {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         String name = request.getDataset();
         catalog.sync(timeout);
-        Halo old = datasets.require(name, timeout).halo();
-        catalog.beginWidening(
-                name,
-                new Halo(
-                        request.hasHaloMillimetres() ? request.getHaloMillimetres() : old.millimetres(),
-                        request.hasHaloMillis() ? request.getHaloMillis() : old.millis()),
-                timeout);
+        begin(request, timeout);
         // Wider than asked for, if another widening is under way: one set of rims then serves both.
         Halo halo = datasets.require(name, timeout).ingestHalo();
         BackfillRequest backfill = BackfillRequest.newBuilder()
@@ -70,6 +64,25 @@ public final class Widening {
             }
         });
         catalog.finishWidening(name, halo, timeout);
+    }
+
+    /** What the request leaves out stays as it is, even if another widening changes that meanwhile. */
+    private void begin(AlterRequest request, Duration timeout) {
+        String name = request.getDataset();
+        Halo old = datasets.require(name, timeout).halo();
+        try {
+            catalog.beginWidening(
+                    name,
+                    new Halo(
+                            request.hasHaloMillimetres() ? request.getHaloMillimetres() : old.millimetres(),
+                            request.hasHaloMillis() ? request.getHaloMillis() : old.millis()),
+                    timeout);
+        } catch (TrixelException e) {
+            if (!e.code().isRefusal() || datasets.require(name, timeout).halo().equals(old)) {
+                throw e;
+            }
+            begin(request, timeout);
+        }
     }
 
     private void askToBackfill(Member member, BackfillRequest request) {

@@ -29,10 +29,13 @@ final class RimCutter {
     private final Schema schema;
     private final Tile target;
     private final HaloRule rule;
-    private final FrameEncoder encoder = new FrameEncoder(Patch.MAX_CELLS);
-    private final double[] values = new double[Patch.MAX_CELLS];
+    private final FrameEncoder encoder;
+    private final double[] values;
 
-    RimCutter(Schema schema, Tile target, HaloRule rule) {
+    /** @param mostCells in any patch that it will be given */
+    RimCutter(Schema schema, Tile target, HaloRule rule, int mostCells) {
+        encoder = new FrameEncoder(mostCells);
+        values = new double[mostCells];
         this.schema = schema;
         this.target = target;
         this.rule = rule;

@@ -61,9 +61,11 @@ public final class Rims {
      * patches. Its units keep their indexes, hidden ones too.
      */
     public static Optional<byte[]> extract(Piece source, Dataset dataset, Tile target, Halo halo) {
-        RimCutter cutter = new RimCutter(dataset.schema(), target, new HaloRule(halo));
+        List<Patch> patches = source.patches(dataset, _ -> true);
+        int mostCells = patches.stream().mapToInt(Patch::cellCount).max().orElse(0);
+        RimCutter cutter = new RimCutter(dataset.schema(), target, new HaloRule(halo), mostCells);
         PieceWriter rim = new PieceWriter();
-        for (Patch patch : source.patches(dataset, _ -> true)) {
+        for (Patch patch : patches) {
             if (patch.isOwned()) {
                 cutter.cut(patch).ifPresent(rim::add);
             }
