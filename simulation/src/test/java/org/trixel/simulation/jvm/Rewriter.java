@@ -38,6 +38,7 @@ final class Rewriter {
             "java/lang/System.currentTimeMillis",
             "java/lang/Runtime.availableProcessors",
             "java/lang/Runtime.maxMemory",
+            "java/util/stream/IntStream.parallel",
             "java/nio/file/Files.getFileStore",
             "org/trixel/job/group/Grouping.groupsPerChunk",
             "org/trixel/catalog/placement/TileMap.of");

@@ -38,6 +38,8 @@ public final class SimulatedJvm {
                 // Otherwise the threads of killed processes would never be collected.
                 "-Djdk.trackAllThreads=false",
                 "-XX:+UseSerialGC",
+"-XX:CICompilerCount=2",
+"-Xmn256m",
                 "-Xmx512m",
                 "--class-path=" + classes + File.pathSeparator + System.getProperty("java.class.path")));
         command.addAll(options);

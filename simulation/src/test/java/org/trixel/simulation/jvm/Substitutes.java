@@ -1,5 +1,6 @@
 package org.trixel.simulation.jvm;
 
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -16,7 +17,7 @@ import org.trixel.simulation.world.Host;
 /** What the simulated code calls in place of these methods' namesakes. */
 public final class Substitutes {
     /** Small, so that a few dozen cells are cut into several batches. */
-    private static final long HEAP_BYTES = 12_000;
+    private static final long HEAP_BYTES = 24_000;
 
     private static final Map<Federation, TileMap> TILE_MAPS = new HashMap<>();
     private static @Nullable FileStore fileStore;
@@ -37,6 +38,10 @@ public final class Substitutes {
 
     public static long maxMemory(Runtime unused) {
         return HEAP_BYTES;
+    }
+
+    public static IntStream parallel(IntStream stream) {
+        return stream;
     }
 
     public static int groupsPerChunk(Grouping grouping) {

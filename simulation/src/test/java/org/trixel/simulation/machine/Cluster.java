@@ -28,13 +28,13 @@ public final class Cluster {
     public Cluster(Host director, Path folder) {
         this.world = director.world();
         this.folder = folder;
-        int nodesPerSite = world.dice().pick(List.of(3, 5, 5));
+        int nodesPerSite = world.dice().pick(List.of(3, 5));
         federation = new Federation(
                 Stream.of("a", "b", "c")
                         .flatMap(site -> IntStream.rangeClosed(1, nodesPerSite)
                                 .mapToObj(number -> new Member(site + number, site, site + number, 1, 2)))
                         .toList(),
-                new Tiling(world.dice().pick(List.of(0, 0, 1)), Calendar.DAY_MILLIS));
+                new Tiling(world.dice().pick(List.of(0, 0, 0, 0, 1)), Calendar.DAY_MILLIS));
         links = new Links(world.dice());
         sockets = new Sockets(world, links, federation);
         log = new CatalogLog(director, links, federation);

@@ -1,5 +1,10 @@
 package org.trixel.simulation.machine;
 
+import java.util.IdentityHashMap;
+import java.util.stream.Stream;
+import java.util.UUID;
+import java.util.Collection;
+import java.util.ArrayList;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,7 +28,7 @@ import org.trixel.storage.piece.PieceBytes;
 public final class Disk {
     private final World world;
     private final Map<PieceKey, byte[]> pieces = new LinkedHashMap<>();
-    private final Set<byte[]> rotten = Collections.newSetFromMap(new java.util.IdentityHashMap<>());
+    private final Set<byte[]> rotten = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Map<PieceKey, byte[]> unsyncedDiscards = new LinkedHashMap<>();
     private final Map<PieceKey, String> incarnationAtLoss = new HashMap<>();
     private Consumer<PieceKey> onDrop = _ -> {};
@@ -93,8 +98,20 @@ public final class Disk {
         incarnationAtLoss.remove(key);
     }
 
+    private Optional<byte[]> drop(PieceKey key) {
+        boolean sound = isIntact(key);
+        Optional<byte[]> bytes = Optional.ofNullable(pieces.remove(key));
+        if (sound) {
+            onDrop.accept(key);
+        } else if (bytes.isPresent()) {
+            world.count("rotten piece dropped");
+        }
+        return bytes;
+    }
+
     private final class Opened implements PieceStore {
         private final Host host;
+        private final List<Listener> listeners = new ArrayList<>();
 
         Opened(Host host) {
             this.host = host;
@@ -111,12 +128,13 @@ public final class Disk {
                     .forEach(key -> write(key, all.get(key))));
             host.after(time, () -> {
                 if (fillers > 0) {
-                    synced.completeExceptionally(new TrixelException(ErrorCode.IO_FAILURE, "The disk is full."));
+                    synced.completeExceptionally(new TrixelException(ErrorCode.DISK_FULL, "The disk is full."));
                 } else {
                     all.forEach(Disk.this::write);
                     unsyncedDiscards.clear();
                     synced.complete(true);
                 }
+                all.keySet().forEach(key -> listeners.forEach(listener -> listener.added(key.batch().ingest())));
             });
             Waits.join(synced);
         }
@@ -133,13 +151,38 @@ public final class Disk {
 
         @Override
         public void discard(PieceKey key) {
-            boolean sound = isIntact(key);
-            Optional.ofNullable(pieces.remove(key)).ifPresent(bytes -> unsyncedDiscards.put(key, bytes));
-            world.count(sound ? "sound piece dropped" : "rotten piece dropped");
-            if (sound) {
-                onDrop.accept(key);
-            }
+            drop(key).ifPresent(bytes -> unsyncedDiscards.put(key, bytes));
         }
+
+        @Override
+        public void remove(Collection<PieceKey> keys) {
+            Waits.sleep(world.dice().millis(1, 200));
+            keys.forEach(Disk.this::drop);
+            unsyncedDiscards.clear();
+        }
+
+        @Override
+        public boolean hasRoom() {
+            return fillers == 0;
+        }
+
+        @Override
+        public Stream<UUID> ingests() {
+            return keys().stream().map(key -> key.batch().ingest()).distinct();
+        }
+
+        @Override
+        public Stream<PieceKey> keysOf(UUID ingest) {
+            return keys().stream().filter(key -> key.batch().ingest().equals(ingest));
+        }
+
+        @Override
+        public void listen(Listener listener) {
+            listeners.add(listener);
+        }
+
+        @Override
+        public void tidy() {}
 
         @Override
         public long bytesStored() {

@@ -145,6 +145,7 @@ public final class Machine {
                             new LinkBudget(REPAIR_BYTES_A_SECOND)),
                     federation,
                     Limits.DEFAULT,
+ world.knobs().sweepAfter(),
                     new SimulatedCatalog(this, process, cluster.log(), catalog, federation),
                     disk.openedBy(process),
                     new KeptChunks(cluster.folder().resolve(member.name())),

@@ -1,5 +1,7 @@
 package org.trixel.simulation.oracle;
 
+import java.util.stream.Stream;
+import org.trixel.model.dataset.Halo;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -43,7 +45,10 @@ public final class DiskAudit {
 
     private void checkDrop(PieceKey key) {
         if (committed.contains(key)) {
+            cluster.world().count("committed piece dropped");
             checkRule("drop", key, _ -> true);
+        } else if (key.rim().equals(Halo.NONE)) {
+            cluster.world().count("uncommitted piece swept");
         }
     }
 
@@ -60,12 +65,17 @@ public final class DiskAudit {
         }
     }
 
-    /** Something that a holder should have intact, and has not. */
-    public Optional<String> anyGap() {
-        return committed.stream()
-                .flatMap(key -> cluster.machines().stream()
-                        .filter(machine -> isHolder(machine, key) && !machine.disk().isIntact(key))
-                        .map(machine -> machine.member() + " lacks " + key))
+    /** A piece that a holder does not have intact, or that lies where nobody needs it. */
+    public Optional<String> anyDisorder() {
+        return cluster.machines().stream()
+                .flatMap(machine -> Stream.concat(
+                        committed.stream()
+                                .filter(key -> isHolder(machine, key) && !machine.disk().isIntact(key))
+                                .map(key -> machine.member() + " lacks " + key),
+                        machine.disk().keys().stream()
+                                .filter(key -> key.rim().equals(Halo.NONE))
+                                .filter(key -> !committed.contains(key) || !isHolder(machine, key))
+                                .map(key -> machine.member() + " still has " + key)))
                 .findFirst();
     }
 

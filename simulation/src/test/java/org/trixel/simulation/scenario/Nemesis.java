@@ -22,7 +22,7 @@ import org.trixel.simulation.world.Host;
 final class Nemesis {
     /** Faults that come at random would seldom fall within the milliseconds that these calls take. */
     private static final List<String> AMBUSHED = List.of(
-            "Replicate", "Relay", "Store", "Commit", "Submit", "Fetch", "Merge", "Scan", "Extract", "Copy", "Backfill");
+            "Replicate", "Relay", "Store", "Commit", "Submit", "Fetch", "Merge", "Scan", "Extract", "Copy", "Backfill", "Vouch", "Renew");
 
     private static final Duration LONGEST_AMBUSH = Duration.ofSeconds(4);
 

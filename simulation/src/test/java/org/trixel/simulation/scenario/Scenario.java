@@ -21,7 +21,7 @@ import org.trixel.simulation.world.World;
 /** What happens in one schedule: a calm start, a storm, recovery, and then the worst loss that is promised to be borne. */
 final class Scenario {
     private static final int USERS = 3;
-    private static final int REQUESTS_EACH = 4;
+    private static final int REQUESTS_EACH = 3;
     private static final Duration LONGEST_RECOVERY = Duration.ofMinutes(3);
 
     private final Cluster cluster;
@@ -69,9 +69,16 @@ final class Scenario {
             for (int user = 0; user < USERS; user++) {
                 crew.start(this::useForAWhile);
             }
+            // In few schedules, since rims take more steps than all the rest.
+            for (int widenings = dice.pick(List.of(0, 0, 0, 0, 0, 0, 0, 0, 1, 2)); widenings > 0; widenings--) {
+                crew.start(() -> {
+                    Waits.sleep(Duration.ofMillis(dice.between(0, 3000)));
+                    users.widen();
+                });
+            }
             for (int faults = dice.between(2, 10); faults > 0; faults--) {
                 crew.start(() -> {
-                    Waits.sleep(Duration.ofMillis(dice.between(0, 6000)));
+                    Waits.sleep(Duration.ofMillis(dice.between(0, 5000)));
                     nemesis.strike();
                 });
             }
@@ -87,12 +94,12 @@ final class Scenario {
         }
     }
 
-    /** Rot is found only by the scrub, so the disks may take longer than {@code status} does. */
+    /** The disks may take longer than {@code status} does: rot is found by the scrub, and leftovers by the sweep. */
     private void awaitRecovery() {
         world.note("HEALED");
         Patience patience = new Patience(LONGEST_RECOVERY);
-        while (audit.anyGap().isPresent() || !users.isFullyReplicated()) {
-            world.check(!patience.isOver(), "No recovery: %s", audit.anyGap().orElse("status says so"));
+        while (audit.anyDisorder().isPresent() || !users.isFullyReplicated()) {
+            world.check(!patience.isOver(), "No recovery: %s", audit.anyDisorder().orElse("status says so"));
             Waits.sleep(Duration.ofSeconds(2));
         }
     }

@@ -1,5 +1,6 @@
 package org.trixel.simulation.scenario;
 
+import org.trixel.simulation.jvm.NodeLogs;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,9 +44,7 @@ public final class Schedules {
     private List<Outcome> playInOneJvm(List<Long> seeds, boolean verbose, Path output) {
         List<String> arguments = new ArrayList<>(List.of(folder.resolve(UUID.randomUUID().toString()).toString(), String.valueOf(verbose)));
         seeds.forEach(seed -> arguments.add(seed.toString()));
-        List<String> options = List.of(
-                "-Dorg.slf4j.simpleLogger.defaultLogLevel=" + (verbose ? "debug" : "off"),
-                "-Dorg.slf4j.simpleLogger.logFile=System.out");
+        List<String> options = List.of("-Dslf4j.provider=" + NodeLogs.class.getName());
         try {
             Process process = jvm.command(Player.class, options, arguments)
                     .redirectErrorStream(true)

@@ -1,5 +1,6 @@
 package org.trixel.simulation.scenario;
 
+import org.trixel.protocol.rpc.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -73,12 +74,14 @@ final class Users {
     }
 
     void doAnything() {
-        switch (dice.between(0, 11)) {
+        switch (dice.between(0, 10)) {
             case 0, 1, 2, 3 -> change(Change.drawIngest(dice.pick(List.of(Archive.values())), dice));
             case 4 -> change(Change.drawDelete(dice));
-            case 5 -> widen();
-            case 6 -> submit(Question.draw(dice));
-            case 7 -> fetchAny();
+            case 5, 6 -> {
+                submit(Question.draw(dice));
+                Waits.sleep(dice.millis(1, 3000));
+                fetchAny();
+            }
             default -> run(Question.draw(dice));
         }
     }
@@ -107,7 +110,6 @@ final class Users {
 
     void fetchAny() {
         if (submitted.isEmpty()) {
-            submit(Question.draw(dice));
             return;
         }
         Submitted job = dice.pick(submitted);
@@ -138,7 +140,7 @@ final class Users {
         }));
     }
 
-    private void widen() {
+    void widen() {
         OptionalLong none = OptionalLong.empty();
         OptionalLong space = dice.chance(0.7) ? OptionalLong.of(Archive.WIDE_HALO_MILLIMETRES) : none;
         OptionalLong time = space.isEmpty() || dice.chance(0.5) ? OptionalLong.of(Archive.STEP_MILLIS) : none;
@@ -174,7 +176,7 @@ final class Users {
             } catch (TrixelException e) {
                 world.note(host, "fails:", e.code().name(), e);
                 world.count(kind + " failed");
-                world.check(mayFail && e.code().exitStatus() == 3, "The %s of %s failed: %s", kind, host, e);
+                world.check(mayFail && (e.code().exitStatus() == 3 || e.code() == ErrorCode.STALE_INGEST), "The %s of %s failed: %s", kind, host, e);
             }
             cluster.sockets().kill(host, false);
             ended.complete(true);

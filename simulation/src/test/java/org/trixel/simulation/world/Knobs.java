@@ -1,10 +1,11 @@
 package org.trixel.simulation.world;
 
+import java.time.Duration;
 import java.util.List;
 
 /** Sizes that differ from schedule to schedule, so that tiny jobs take the paths of large ones. */
-public record Knobs(int cores, int groupsPerChunk) {
+public record Knobs(int cores, int groupsPerChunk, Duration sweepAfter) {
     static Knobs draw(Dice dice) {
-        return new Knobs(dice.between(1, 3), dice.pick(List.of(4, 8, 8, Integer.MAX_VALUE)));
+        return new Knobs(dice.between(1, 3), dice.pick(List.of(4, 8, 8, Integer.MAX_VALUE)), dice.millis(5000, 30_000));
     }
 }

@@ -99,6 +99,10 @@ public final class World {
         }
     }
 
+    public boolean isVerbose() {
+        return verbose;
+    }
+
     /** Counts something that schedules should reach, so that a test can tell if they no longer do. */
     public void count(String what) {
         tally.merge(what, 1, Integer::sum);
