@@ -1,18 +1,13 @@
 package org.trixel.node.sweep;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.placement.TileMap;
@@ -36,21 +31,14 @@ final class HandBack {
     private final Network network;
     private final TileMap tileMap;
     private final Custody custody;
-    private final Consumer<UUID> onRelease;
 
-    /** A hand-back that timed out may still happen, so these are watched until they have ended. */
-    private final Set<Custody.Loan> proposed = new HashSet<>();
-
-    /** @param onRelease told of each ingest of which some pieces may now be removed */
-    HandBack(Network network, TileMap tileMap, Custody custody, Consumer<UUID> onRelease) {
+    HandBack(Network network, TileMap tileMap, Custody custody) {
         this.network = network;
         this.tileMap = tileMap;
         this.custody = custody;
-        this.onRelease = onRelease;
     }
 
     void run() {
-        announceReleases();
         for (List<Custody.Loan> loans = custody.loansTo(network.self(), Optional.empty(), TILES_AN_ENTRY);
                 !loans.isEmpty();
                 loans = custody.loansTo(network.self(), Optional.of(loans.getLast()), TILES_AN_ENTRY)) {
@@ -65,22 +53,8 @@ final class HandBack {
         List<Custody.Loan> present = withAllReceipts(reachable, ask(reachable, false));
         Map<Custody.Loan, List<Receipt>> receipts = ask(present, true);
         if (!withAllReceipts(present, receipts).isEmpty()) {
-            proposed.addAll(present);
             custody.handBack(network.self(), receipts, Sweeping.CATALOG_WAIT);
-            announceReleases();
         }
-    }
-
-    private void announceReleases() {
-        proposed.removeIf(loan -> {
-            onRelease.accept(loan.batch().ingest());
-            return Collections.disjoint(
-                    Set.copyOf(loan.tiles()),
-                    custody.lentTo(
-                            network.self(),
-                            new Custody.Committed(loan.version()),
-                            loan.batch().number()));
-        });
     }
 
     private Map<Custody.Loan, List<Receipt>> ask(List<Custody.Loan> loans, boolean verify) {

@@ -17,6 +17,7 @@ import org.trixel.catalog.state.Custody;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
 import org.trixel.storage.disk.PieceStore;
@@ -38,6 +39,9 @@ final class Sweeper implements PieceStore.Listener {
     private final Set<UUID> due = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean allAreDue = new AtomicBoolean(true);
     private final Map<String, Halo> halos = new HashMap<>();
+
+    /** The loans for whose sake pieces were kept. */
+    private final Set<Custody.Loan> loans = ConcurrentHashMap.newKeySet();
 
     Sweeper(Member self, CatalogView catalog, Custody custody, PieceStore store, Silence silence) {
         this.self = self;
@@ -75,6 +79,17 @@ final class Sweeper implements PieceStore.Listener {
         }
     }
 
+    /** A loan may end at any time, by a hand-back that timed out or that was proposed before a restart. */
+    void recheckLoans() {
+        loans.removeIf(loan -> {
+            boolean hasShrunk = !loan.equals(loanOf(new Custody.Committed(loan.version()), loan.batch()));
+            if (hasShrunk) {
+                due.add(loan.batch().ingest());
+            }
+            return hasShrunk;
+        });
+    }
+
     private boolean noteHalos() {
         boolean isWidened = false;
         for (Dataset dataset : catalog.datasets()) {
@@ -99,17 +114,28 @@ final class Sweeper implements PieceStore.Listener {
 
     private Predicate<PieceKey> spareOf(Custody.Committed ingest) {
         Halo usable = custody.datasetOf(ingest).map(halos::get).orElse(Halo.NONE);
-        Map<Integer, Set<Tile>> lent = new HashMap<>();
+        Map<BatchId, Set<Tile>> lent = new HashMap<>();
         return key -> {
             if (!key.rim().equals(Halo.NONE)) {
                 return usable.covers(key.rim()) && !usable.equals(key.rim());
             }
             return !key.tile().isTimeless()
                     && !catalog.tileMap().holders(key.tile()).contains(self)
-                    && !lent.computeIfAbsent(
-                                    key.batch().number(), batch -> Set.copyOf(custody.lentTo(self, ingest, batch)))
+                    && !lent.computeIfAbsent(key.batch(), batch -> watchLoan(ingest, batch))
                             .contains(key.tile());
         };
+    }
+
+    private Set<Tile> watchLoan(Custody.Committed ingest, BatchId batch) {
+        Custody.Loan loan = loanOf(ingest, batch);
+        if (!loan.tiles().isEmpty()) {
+            loans.add(loan);
+        }
+        return Set.copyOf(loan.tiles());
+    }
+
+    private Custody.Loan loanOf(Custody.Committed ingest, BatchId batch) {
+        return new Custody.Loan(ingest.version(), batch, custody.lentTo(self, ingest, batch.number()));
     }
 
     private void remove(List<PieceKey> keys) {

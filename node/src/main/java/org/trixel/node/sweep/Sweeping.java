@@ -33,11 +33,11 @@ public final class Sweeping implements AutoCloseable {
         Silence silence = new Silence(catalog.custody(), catalog::sync, patience);
         Sweeper sweeper = new Sweeper(network.self(), catalog.view(), catalog.custody(), store, silence);
         store.listen(sweeper);
-        HandBack handBack = new HandBack(network, catalog.view().tileMap(), catalog.custody(), sweeper::added);
+        HandBack handBack = new HandBack(network, catalog.view().tileMap(), catalog.custody());
         chores = List.of(
                 new Chore("sweep", SWEEP_PAUSE, sweeper::sweep, silence::lookIfDue),
                 new Chore("tidy", SWEEP_PAUSE, store::tidy),
-                new Chore("hand-back", patience.dividedBy(HAND_BACKS), handBack::run));
+                new Chore("hand-back", patience.dividedBy(HAND_BACKS), handBack::run, sweeper::recheckLoans));
     }
 
     public static void checkPatience(Duration patience) {

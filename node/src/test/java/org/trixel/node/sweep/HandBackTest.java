@@ -43,7 +43,7 @@ class HandBackTest implements Network {
         node = new OneNode(folder);
         returned = DiskPieceStore.open(folder.resolve("returned"));
         sweeper = node.newSweeper(self(), node.newSilence());
-        handBack = new HandBack(this, node.replica.view().tileMap(), node.custody, sweeper::added);
+        handBack = new HandBack(this, node.replica.view().tileMap(), node.custody);
         key = node.receive();
         node.commit(key, node.withStandIn());
         sweeper.sweep();
@@ -111,12 +111,21 @@ class HandBackTest implements Network {
         assertThat(node.store.has(key)).isTrue();
 
         node.catalogIsDown = false;
-        new HandBack(this, node.replica.view().tileMap(), node.custody, _ -> {}).run();
+        new HandBack(this, node.replica.view().tileMap(), node.custody).run();
+        assertThat(keepsItsCopy()).isFalse();
+    }
+
+    @Test
+    void aLoanThatAnEarlierProcessEndsIsNoticed() {
+        returned.put(Map.of(key, OneNode.PIECE));
+        new HandBack(this, node.replica.view().tileMap(), node.custody).run();
+
         assertThat(keepsItsCopy()).isFalse();
     }
 
     private boolean keepsItsCopy() {
         handBack.run();
+        sweeper.recheckLoans();
         sweeper.sweep();
         return node.store.has(key);
     }
