@@ -1,5 +1,7 @@
 package org.trixel.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,11 +15,21 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.simulation.scenario.Outcome;
 import org.trixel.simulation.scenario.Schedules;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** {@code -Dseeds=1-10000} plays other schedules than the usual, {@code -Djvms=6} on more cores; {@code -Dreplay=7} traces one. */
 class SimulationTest {
-    private static final int JVMS = Integer.getInteger("jvms", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
+    private static final int JVMS =
+            Integer.getInteger("jvms", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
+
+    private static final int USUAL_SCHEDULES = 300;
+
+    /** A simulation in which these no longer happen would pass, and show little. */
+    private static final String[] MUST_HAPPEN = {
+        "change failed", "job done after retries", "fetch done", "widening done", "piece handed back",
+                "committed piece dropped",
+        "uncommitted piece swept", "rotten piece dropped", "partial across sites", "rim across sites",
+                "raw within a site", "worst loss"
+    };
 
     private static Schedules schedules;
 
@@ -29,15 +41,20 @@ class SimulationTest {
     @Test
     @DisabledIfSystemProperty(named = "replay", matches = ".+")
     void everyScheduleKeepsThePromises() {
-        List<Outcome> outcomes = schedules.play(seeds(System.getProperty("seeds", "1-200")), JVMS);
+        List<Outcome> outcomes = schedules.play(seeds(System.getProperty("seeds", "1-" + USUAL_SCHEDULES)), JVMS);
 
         Map<String, Integer> tally = new TreeMap<>();
         outcomes.forEach(outcome -> outcome.tally().forEach((what, count) -> tally.merge(what, count, Integer::sum)));
-        System.out.printf("%d schedules, %d steps: %s%n", outcomes.size(), outcomes.stream().mapToLong(Outcome::steps).sum(), tally);
+        System.out.printf(
+                "%d schedules, %d steps: %s%n",
+                outcomes.size(), outcomes.stream().mapToLong(Outcome::steps).sum(), tally);
         assertThat(outcomes.stream()
                         .filter(outcome -> !outcome.failure().isEmpty())
                         .map(outcome -> "\n-Dreplay=%d %s".formatted(outcome.seed(), outcome.failure())))
                 .isEmpty();
+        if (outcomes.size() >= USUAL_SCHEDULES) {
+            assertThat(tally).as("what the schedules came to").containsKeys(MUST_HAPPEN);
+        }
     }
 
     @Test
@@ -56,11 +73,15 @@ class SimulationTest {
     void replay() {
         Path trace = Path.of("target", "trace.txt").toAbsolutePath();
 
-        assertThat(schedules.replay(Long.getLong("replay"), trace).failure()).as("See %s", trace).isEmpty();
+        assertThat(schedules.replay(Long.getLong("replay"), trace).failure())
+                .as("See %s", trace)
+                .isEmpty();
     }
 
     private static List<Long> seeds(String range) {
         String[] ends = range.split("-", 2);
-        return LongStream.rangeClosed(Long.parseLong(ends[0]), Long.parseLong(ends[ends.length - 1])).boxed().toList();
+        return LongStream.rangeClosed(Long.parseLong(ends[0]), Long.parseLong(ends[ends.length - 1]))
+                .boxed()
+                .toList();
     }
 }

@@ -1,6 +1,9 @@
 package org.trixel.simulation.jvm;
 
-import java.lang.classfile.Label;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_long;
+import static java.lang.constant.ConstantDescs.CD_void;
+
 import java.lang.classfile.AccessFlags;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -8,6 +11,7 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.Label;
 import java.lang.classfile.MethodBuilder;
 import java.lang.classfile.MethodElement;
 import java.lang.classfile.MethodModel;
@@ -20,9 +24,6 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.Set;
 import org.trixel.simulation.clock.Clock;
-import static java.lang.constant.ConstantDescs.CD_Object;
-import static java.lang.constant.ConstantDescs.CD_long;
-import static java.lang.constant.ConstantDescs.CD_void;
 
 /** Redirects what compiled code takes from outside, so that production needs no hooks for time, threads or chance. */
 final class Rewriter {
@@ -98,8 +99,8 @@ final class Rewriter {
             case MonitorInstruction monitor ->
                 code.invokestatic(MONITORS, monitor.opcode() == Opcode.MONITORENTER ? "enter" : "exit", TAKES_OBJECT);
             case InvokeInstruction call when SUBSTITUTED.contains(nameOf(call)) -> substitute(code, call);
-            case InvokeInstruction call when nameOf(call).matches("java/lang/Thread.*[oO]fPlatform.*") ->
-                makeVirtual(code, call);
+            case InvokeInstruction call
+            when nameOf(call).matches("java/lang/Thread.*[oO]fPlatform.*") -> makeVirtual(code, call);
             default -> retime(code, element);
         }
     }

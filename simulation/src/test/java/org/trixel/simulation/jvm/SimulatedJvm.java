@@ -1,5 +1,7 @@
 package org.trixel.simulation.jvm;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.reflect.ClassPath;
 import java.io.File;
 import java.io.IOException;
@@ -10,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.trixel.simulation.clock.Clock;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 /** Starts JVMs whose classes, the JDK's timed waits among them, have been through the {@link Rewriter}. */
 public final class SimulatedJvm {
@@ -38,8 +39,8 @@ public final class SimulatedJvm {
                 // Otherwise the threads of killed processes would never be collected.
                 "-Djdk.trackAllThreads=false",
                 "-XX:+UseSerialGC",
-"-XX:CICompilerCount=2",
-"-Xmn256m",
+                "-XX:CICompilerCount=2",
+                "-Xmn256m",
                 "-Xmx512m",
                 "--class-path=" + classes + File.pathSeparator + System.getProperty("java.class.path")));
         command.addAll(options);
@@ -67,9 +68,14 @@ public final class SimulatedJvm {
         if (name.equals(Clock.class.getName())) {
             write(jdk.resolve(type.getResourceName()), type.asByteSource().read());
         } else if (name.matches("org\\.trixel\\.(?!simulation\\.|.*\\.v1\\.).*")) {
-            write(classes.resolve(type.getResourceName()), Rewriter.simulated(type.asByteSource().read()));
-        } else if (name.matches("(io\\.grpc\\.Deadline|com\\.github\\.benmanes\\.|com\\.google\\.common\\.).*Ticker.*")) {
-            write(classes.resolve(type.getResourceName()), Rewriter.withVirtualTime(type.asByteSource().read()));
+            write(
+                    classes.resolve(type.getResourceName()),
+                    Rewriter.simulated(type.asByteSource().read()));
+        } else if (name.matches(
+                "(io\\.grpc\\.Deadline|com\\.github\\.benmanes\\.|com\\.google\\.common\\.).*Ticker.*")) {
+            write(
+                    classes.resolve(type.getResourceName()),
+                    Rewriter.withVirtualTime(type.asByteSource().read()));
         }
     }
 

@@ -1,6 +1,5 @@
 package org.trixel.simulation.jvm;
 
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.job.group.Grouping;

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.placement.Voters;
+import org.trixel.catalog.state.Custody;
 import org.trixel.catalog.state.Replica;
 import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.Command;
@@ -36,7 +37,7 @@ public final class CatalogLog {
     /** Is never behind. */
     private final Replica truth;
 
-    private Consumer<Command> onNewVersion = _ -> {};
+    private Consumer<Command> onEntry = _ -> {};
     private int elections;
 
     public CatalogLog(Host director, Links links, Federation federation) {
@@ -51,9 +52,16 @@ public final class CatalogLog {
         return truth.view();
     }
 
-    /** Calls back at the moment when an ingest or a delete takes effect. */
-    public void onNewVersion(Consumer<Command> listener) {
-        onNewVersion = listener;
+    /** For reading only. */
+    public Custody custody() {
+        return truth.custody((_, _) -> {
+            throw new UnsupportedOperationException();
+        });
+    }
+
+    /** Calls back at the moment when a command takes effect, or is refused. */
+    public void onEntry(Consumer<Command> listener) {
+        onEntry = listener;
     }
 
     /** Leaves the log without a leader. Returns what undoes it. */
@@ -97,11 +105,8 @@ public final class CatalogLog {
                 .setProposal(proposal.toBuilder().setTimeMillis(director.wallClockMillis()))
                 .build();
         entries.add(entry);
-        long before = view().version();
         truth.apply(entry);
-        if (view().version() > before) {
-            onNewVersion.accept(Store.parse(proposal.getCommand().toByteArray(), Command.parser()));
-        }
+        onEntry.accept(Store.parse(proposal.getCommand().toByteArray(), Command.parser()));
         followers.values().forEach(Semaphore::release);
         if (dice.chance(0.03)) {
             director.after(dice.millis(1, 20_000), () -> append(proposal));

@@ -1,20 +1,20 @@
 package org.trixel.simulation.machine;
 
-import java.util.IdentityHashMap;
-import java.util.stream.Stream;
-import java.util.UUID;
-import java.util.Collection;
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.PieceKey;
@@ -65,7 +65,8 @@ public final class Disk {
     void rot(PieceKey key, String incarnation) {
         if (isIntact(key)) {
             byte[] bytes = pieces.get(key).clone();
-            bytes[world.dice().between(0, bytes.length - 1)] ^= (byte) (1 << world.dice().between(0, 7));
+            bytes[world.dice().between(0, bytes.length - 1)] ^=
+                    (byte) (1 << world.dice().between(0, 7));
             pieces.put(key, bytes);
             rotten.add(bytes);
             incarnationAtLoss.put(key, incarnation);
@@ -123,9 +124,11 @@ public final class Disk {
             Map<PieceKey, byte[]> all = new LinkedHashMap<>(given);
             Duration time = world.dice().millis(1, 200);
             CompletableFuture<Boolean> synced = new CompletableFuture<>();
-            host.after(time.dividedBy(2), () -> all.keySet().stream()
-                    .filter(_ -> world.dice().chance(0.5))
-                    .forEach(key -> write(key, all.get(key))));
+            host.after(
+                    time.dividedBy(2),
+                    () -> all.keySet().stream()
+                            .filter(_ -> world.dice().chance(0.5))
+                            .forEach(key -> write(key, all.get(key))));
             host.after(time, () -> {
                 if (fillers > 0) {
                     synced.completeExceptionally(new TrixelException(ErrorCode.DISK_FULL, "The disk is full."));
@@ -134,7 +137,9 @@ public final class Disk {
                     unsyncedDiscards.clear();
                     synced.complete(true);
                 }
-                all.keySet().forEach(key -> listeners.forEach(listener -> listener.added(key.batch().ingest())));
+                all.keySet()
+                        .forEach(key -> listeners.forEach(
+                                listener -> listener.added(key.batch().ingest())));
             });
             Waits.join(synced);
         }

@@ -118,7 +118,10 @@ public final class Machine {
     }
 
     Registration.Builder registration() {
-        return Registration.newBuilder().setNode(member.name()).setDisk(incarnation).setStarts(starts);
+        return Registration.newBuilder()
+                .setNode(member.name())
+                .setDisk(incarnation)
+                .setStarts(starts);
     }
 
     void renewIncarnation() {
@@ -145,7 +148,7 @@ public final class Machine {
                             new LinkBudget(REPAIR_BYTES_A_SECOND)),
                     federation,
                     Limits.DEFAULT,
- world.knobs().sweepAfter(),
+                    world.knobs().sweepAfter(),
                     new SimulatedCatalog(this, process, cluster.log(), catalog, federation),
                     disk.openedBy(process),
                     new KeptChunks(cluster.folder().resolve(member.name())),

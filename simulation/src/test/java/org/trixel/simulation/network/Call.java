@@ -42,7 +42,8 @@ final class Call<Q, R> extends ClientCall<Q, R> {
         this.options = options;
         requests = new Pipe(sockets.links, client, server);
         replies = new Pipe(sockets.links, server, client);
-        paced = !method.getType().serverSendsOneMessage() && sockets.world.dice().chance(0.25);
+        paced = !method.getType().serverSendsOneMessage()
+                && sockets.world.dice().chance(0.25);
     }
 
     @Override
@@ -162,7 +163,11 @@ final class Call<Q, R> extends ClientCall<Q, R> {
 
         @Override
         public void close(Status status, Metadata trailers) {
-            carry(server, client, status.isOk() ? status : status.asException(trailers), () -> closeClientEnd(status, trailers));
+            carry(
+                    server,
+                    client,
+                    status.isOk() ? status : status.asException(trailers),
+                    () -> closeClientEnd(status, trailers));
             serverIsDone = true;
             forgetIfOver();
         }

@@ -55,7 +55,9 @@ public record Question(Archive driver, Partners partners, boolean exchanges, boo
                 .collect(Collectors.groupingBy(this::groupOf))
                 .forEach((group, cells) -> groups.put(group, entries(cells, partnersOf)));
         return new Answer(
-                driving.size(), driving.stream().map(partnersOf).filter(List::isEmpty).count(), groups);
+                driving.size(),
+                driving.stream().map(partnersOf).filter(List::isEmpty).count(),
+                groups);
     }
 
     private String groupOf(Cell cell) {
@@ -75,6 +77,8 @@ public record Question(Archive driver, Partners partners, boolean exchanges, boo
     }
 
     private static double sum(List<Cell> cells) {
-        return cells.isEmpty() ? Double.NaN : cells.stream().mapToLong(Cell::value).sum();
+        return cells.isEmpty()
+                ? Double.NaN
+                : cells.stream().mapToLong(Cell::value).sum();
     }
 }

@@ -9,7 +9,6 @@ import org.trixel.client.JobReport;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultSink;
-import org.trixel.protocol.v1.Answer;
 import org.trixel.simulation.world.World;
 
 /** A result as a client receives it. Every block must be right, even one that a later block repeats. */
@@ -75,8 +74,8 @@ public final class Received implements ResultSink {
                 snapshot,
                 oldest,
                 newest);
-        Question.Answer got = new Question.Answer(
-                report.cellsScanned(), report.unmatched().getOrDefault("p", 0L), expected.groups());
+        Question.Answer got =
+                new Question.Answer(report.cellsScanned(), report.unmatched().getOrDefault("p", 0L), expected.groups());
         world.check(got.equals(expected), "Wrong counts: %s, not %s", got, expected);
         world.check(report.usage().getCrossSite().getRaw() == 0, "The job reports raw bytes across sites");
         if (report.usage().getRetriedTasks() > 0) {

@@ -7,11 +7,15 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.Receipts;
+import org.trixel.protocol.v1.VouchReply;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.machine.Machine;
+import org.trixel.simulation.network.Sockets;
 import org.trixel.simulation.world.Dice;
 import org.trixel.simulation.world.Host;
 
@@ -22,7 +26,19 @@ import org.trixel.simulation.world.Host;
 final class Nemesis {
     /** Faults that come at random would seldom fall within the milliseconds that these calls take. */
     private static final List<String> AMBUSHED = List.of(
-            "Replicate", "Relay", "Store", "Commit", "Submit", "Fetch", "Merge", "Scan", "Extract", "Copy", "Backfill", "Vouch", "Renew");
+            "Replicate",
+            "Relay",
+            "Store",
+            "Commit",
+            "Submit",
+            "Fetch",
+            "Merge",
+            "Scan",
+            "Extract",
+            "Copy",
+            "Backfill",
+            "Vouch",
+            "Renew");
 
     private static final Duration LONGEST_AMBUSH = Duration.ofSeconds(4);
 
@@ -44,7 +60,8 @@ final class Nemesis {
         ROT,
         WIPE,
         WIPE_ALL_DOOMED,
-        ROLL_BACK
+        ROLL_BACK,
+        VOID_RECEIPTS
     }
 
     private final Cluster cluster;
@@ -78,15 +95,33 @@ final class Nemesis {
 
     private Host ambush() {
         String wanted = dice.pick(AMBUSHED);
-        BlockingQueue<Host> seen = new LinkedBlockingQueue<>();
-        Runnable untap = cluster.sockets().tap((from, to, method, _) -> {
+        Host victim = awaitSighting(seen -> (from, to, method, _) -> {
             if (method.equals(wanted) && dice.chance(0.4)) {
-                seen.add(dice.chance(0.5) ? from : to);
+                seen.accept(dice.chance(0.5) ? from : to);
             }
         });
+        Waits.sleep(dice.millis(0.05, 100));
+        return victim;
+    }
+
+    /** Holds up whoever is about to show receipts to the catalog, and replaces the disks that gave them. */
+    private Runnable voidReceipts() {
+        Runnable thaw = awaitSighting(seen -> (_, to, method, message) -> {
+                    if ((message instanceof Receipts && method.equals("Replicate")) || message instanceof VouchReply) {
+                        seen.accept(to);
+                    }
+                })
+                .freeze();
+        Waits.sleep(dice.millis(1, 1000));
+        all(doomed, this::wipe).run();
+        return thaw;
+    }
+
+    private Host awaitSighting(Function<Consumer<Host>, Sockets.Tap> watcher) {
+        BlockingQueue<Host> seen = new LinkedBlockingQueue<>();
+        Runnable untap = cluster.sockets().tap(watcher.apply(seen::add));
         Host victim = Waits.poll(seen, LONGEST_AMBUSH);
         untap.run();
-        Waits.sleep(dice.millis(0.05, 100));
         return victim == null ? anyNode() : victim;
     }
 
@@ -98,12 +133,16 @@ final class Nemesis {
         Machine machine = cluster.machineOf(victim).orElseGet(() -> dice.pick(cluster.machines()));
         Machine mortal = doomed.contains(machine) ? machine : dice.pick(doomed);
         List<Machine> site = cluster.machinesAt(victim.site());
-        List<Machine> some = dice.chance(0.5) ? List.of(machine) : dice.shuffled(site).subList(0, dice.between(1, site.size()));
+        List<Machine> some =
+                dice.chance(0.5) ? List.of(machine) : dice.shuffled(site).subList(0, dice.between(1, site.size()));
         return switch (fault) {
             case CRASH -> machine.stop(dice.chance(0.5));
             case CRASH_SITE -> all(site, each -> each.stop(dice.chance(0.5)));
             case BLACKOUT -> all(cluster.machines(), each -> each.stop(true));
-            case FREEZE -> dice.chance(0.7) ? victim.freeze() : all(some, each -> each.host().freeze());
+            case FREEZE ->
+                dice.chance(0.7)
+                        ? victim.freeze()
+                        : all(some, each -> each.host().freeze());
             case SLOW_DOWN -> victim.slowDown(dice.millis(5, 1500));
             case LAG -> all(some, Machine::lag);
             case KILL_CLIENT -> killClient();
@@ -118,6 +157,7 @@ final class Nemesis {
             case WIPE -> wipe(mortal);
             case WIPE_ALL_DOOMED -> all(doomed, this::wipe);
             case ROLL_BACK -> rollBack(mortal);
+            case VOID_RECEIPTS -> voidReceipts();
         };
     }
 
@@ -154,7 +194,7 @@ final class Nemesis {
         return restart;
     }
 
-    static Runnable all(List<Machine> machines, Function<Machine, Runnable> fault) {
+    private static Runnable all(List<Machine> machines, Function<Machine, Runnable> fault) {
         List<Runnable> undos = machines.stream().map(fault).toList();
         return () -> undos.forEach(Runnable::run);
     }

@@ -17,7 +17,11 @@ public record Outcome(long seed, long traceHash, long steps, Map<String, Integer
     static Outcome parse(String line) {
         List<String> fields = Splitter.on('\t').splitToList(line.substring(PREFIX.length()));
         Map<String, Integer> tally = new TreeMap<>();
-        Splitter.on(',').omitEmptyStrings().withKeyValueSeparator('=').split(fields.get(3)).forEach((what, count) -> tally.put(what, Integer.parseInt(count)));
+        Splitter.on(',')
+                .omitEmptyStrings()
+                .withKeyValueSeparator('=')
+                .split(fields.get(3))
+                .forEach((what, count) -> tally.put(what, Integer.parseInt(count)));
         return new Outcome(
                 Long.parseLong(fields.get(0)),
                 Long.parseLong(fields.get(1)),

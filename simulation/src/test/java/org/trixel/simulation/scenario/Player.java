@@ -25,6 +25,11 @@ final class Player {
         if (verbose) {
             failure.ifPresent(cause -> cause.printStackTrace(System.out));
         }
-        return new Outcome(seed, world.traceHash(), world.steps(), world.tally(), failure.map(Throwable::toString).orElse(""));
+        return new Outcome(
+                seed,
+                world.traceHash(),
+                world.steps(),
+                world.tally(),
+                failure.map(Throwable::toString).orElse(""));
     }
 }

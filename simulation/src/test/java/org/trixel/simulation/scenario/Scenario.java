@@ -38,9 +38,13 @@ final class Scenario {
         users = new Users(cluster, history);
         audit = new DiskAudit(cluster);
         cluster.sockets().tap(new Wiretap(world));
-        cluster.log().onNewVersion(command -> {
-            history.tookEffect(command);
-            audit.checkNewestCommit();
+        cluster.log().onEntry(command -> {
+            if (cluster.log().view().version() > history.newest()) {
+                history.tookEffect(command);
+                audit.checkNewestCommit();
+            } else if (command.hasHandBack()) {
+                audit.checkEndedLoans();
+            }
         });
     }
 
@@ -99,7 +103,8 @@ final class Scenario {
         world.note("HEALED");
         Patience patience = new Patience(LONGEST_RECOVERY);
         while (audit.anyDisorder().isPresent() || !users.isFullyReplicated()) {
-            world.check(!patience.isOver(), "No recovery: %s", audit.anyDisorder().orElse("status says so"));
+            world.check(
+                    !patience.isOver(), "No recovery: %s", audit.anyDisorder().orElse("status says so"));
             Waits.sleep(Duration.ofSeconds(2));
         }
     }

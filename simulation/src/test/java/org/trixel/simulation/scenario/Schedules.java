@@ -1,6 +1,7 @@
 package org.trixel.simulation.scenario;
 
-import org.trixel.simulation.jvm.NodeLogs;
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,8 +14,8 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.rpc.Waits;
+import org.trixel.simulation.jvm.NodeLogs;
 import org.trixel.simulation.jvm.SimulatedJvm;
-import static com.google.common.base.Preconditions.checkState;
 
 /** Plays schedules in simulated JVMs. Each JVM plays one at a time, since its clock is that schedule's. */
 public final class Schedules {
@@ -42,7 +43,8 @@ public final class Schedules {
     }
 
     private List<Outcome> playInOneJvm(List<Long> seeds, boolean verbose, Path output) {
-        List<String> arguments = new ArrayList<>(List.of(folder.resolve(UUID.randomUUID().toString()).toString(), String.valueOf(verbose)));
+        List<String> arguments = new ArrayList<>(
+                List.of(folder.resolve(UUID.randomUUID().toString()).toString(), String.valueOf(verbose)));
         seeds.forEach(seed -> arguments.add(seed.toString()));
         List<String> options = List.of("-Dslf4j.provider=" + NodeLogs.class.getName());
         try {
@@ -53,8 +55,14 @@ public final class Schedules {
             try {
                 int status = Waits.join(process.onExit()).exitValue();
                 List<String> lines = Files.readAllLines(output);
-                checkState(status == 0, "The simulated JVM failed: %s", lines.subList(Math.max(0, lines.size() - 30), lines.size()));
-                return lines.stream().filter(line -> line.startsWith(Outcome.PREFIX)).map(Outcome::parse).toList();
+                checkState(
+                        status == 0,
+                        "The simulated JVM failed: %s",
+                        lines.subList(Math.max(0, lines.size() - 30), lines.size()));
+                return lines.stream()
+                        .filter(line -> line.startsWith(Outcome.PREFIX))
+                        .map(Outcome::parse)
+                        .toList();
             } finally {
                 process.destroyForcibly();
             }

@@ -1,6 +1,5 @@
 package org.trixel.simulation.scenario;
 
-import org.trixel.protocol.rpc.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +19,7 @@ import org.trixel.client.TrixelClient;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.oracle.Archive;
@@ -98,14 +98,18 @@ final class Users {
     }
 
     void run(Question question) {
-        request("job", question, client -> unlessTooNarrow(question, () -> {
-            long acknowledged = history.newestAcknowledged();
-            OptionalLong pinned =
-                    dice.chance(0.2) ? OptionalLong.of(dice.between(0, (int) acknowledged)) : OptionalLong.empty();
-            Received result = new Received(world, history, question);
-            JobReport report = client.run(question.text(), pinned, result, ProgressListener.NONE);
-            result.checkReport(report, pinned.orElse(acknowledged), pinned.orElse(history.newest()));
-        }));
+        request(
+                "job",
+                question,
+                client -> unlessTooNarrow(question, () -> {
+                    long acknowledged = history.newestAcknowledged();
+                    OptionalLong pinned = dice.chance(0.2)
+                            ? OptionalLong.of(dice.between(0, (int) acknowledged))
+                            : OptionalLong.empty();
+                    Received result = new Received(world, history, question);
+                    JobReport report = client.run(question.text(), pinned, result, ProgressListener.NONE);
+                    result.checkReport(report, pinned.orElse(acknowledged), pinned.orElse(history.newest()));
+                }));
     }
 
     void fetchAny() {
@@ -116,7 +120,8 @@ final class Users {
         request("fetch", job.question(), client -> {
             Received result = new Received(world, history, job.question());
             long snapshot = job.confirmation().getSnapshot();
-            result.checkReport(client.result(job.confirmation().getJob(), result, ProgressListener.NONE), snapshot, snapshot);
+            result.checkReport(
+                    client.result(job.confirmation().getJob(), result, ProgressListener.NONE), snapshot, snapshot);
         });
     }
 
@@ -127,17 +132,20 @@ final class Users {
     }
 
     private void submit(Question question) {
-        request("submit", question, client -> unlessTooNarrow(question, () -> {
-            long acknowledged = history.newestAcknowledged();
-            Confirmation confirmation = client.submit(question.text(), OptionalLong.empty());
-            long snapshot = confirmation.getSnapshot();
-            world.check(
-                    acknowledged <= snapshot && snapshot <= history.newest(),
-                    "Wrong snapshot: %d, after %d was acknowledged",
-                    snapshot,
-                    acknowledged);
-            submitted.add(new Submitted(question, confirmation));
-        }));
+        request(
+                "submit",
+                question,
+                client -> unlessTooNarrow(question, () -> {
+                    long acknowledged = history.newestAcknowledged();
+                    Confirmation confirmation = client.submit(question.text(), OptionalLong.empty());
+                    long snapshot = confirmation.getSnapshot();
+                    world.check(
+                            acknowledged <= snapshot && snapshot <= history.newest(),
+                            "Wrong snapshot: %d, after %d was acknowledged",
+                            snapshot,
+                            acknowledged);
+                    submitted.add(new Submitted(question, confirmation));
+                }));
     }
 
     void widen() {
@@ -152,7 +160,8 @@ final class Users {
     }
 
     private void unlessTooNarrow(Question question, Runnable job) {
-        boolean mayBeRefused = !question.exchanges() && !acknowledgedHalo.covers(question.partners().haloNeeded());
+        boolean mayBeRefused = !question.exchanges()
+                && !acknowledgedHalo.covers(question.partners().haloNeeded());
         try {
             job.run();
         } catch (TrixelException e) {
@@ -164,19 +173,26 @@ final class Users {
     }
 
     private void request(String kind, Object what, Consumer<TrixelClient> action) {
-        Host host = new Host(world, "user" + ++clients, dice.pick(cluster.federation().sites()));
+        Host host = new Host(
+                world, "user" + ++clients, dice.pick(cluster.federation().sites()));
         CompletableFuture<Boolean> ended = new CompletableFuture<>();
         running.put(host, ended);
         world.note(host, "at", host.site(), "begins", kind, what);
         host.start(() -> {
-            try (TrixelClient client = new TrixelClient(urlsFrom(host.site()), cluster.sockets().dialerOf(host), TIMEOUT)) {
+            try (TrixelClient client =
+                    new TrixelClient(urlsFrom(host.site()), cluster.sockets().dialerOf(host), TIMEOUT)) {
                 action.accept(client);
                 world.note(host, "is done");
                 world.count(kind + " done");
             } catch (TrixelException e) {
                 world.note(host, "fails:", e.code().name(), e);
                 world.count(kind + " failed");
-                world.check(mayFail && (e.code().exitStatus() == 3 || e.code() == ErrorCode.STALE_INGEST), "The %s of %s failed: %s", kind, host, e);
+                world.check(
+                        mayFail && (e.code().exitStatus() == 3 || e.code() == ErrorCode.STALE_INGEST),
+                        "The %s of %s failed: %s",
+                        kind,
+                        host,
+                        e);
             }
             cluster.sockets().kill(host, false);
             ended.complete(true);
