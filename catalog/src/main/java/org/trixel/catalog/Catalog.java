@@ -67,7 +67,10 @@ public interface Catalog extends AutoCloseable {
      */
     String disk();
 
-    /** Whether every voter's seat is held by its node's current disk. Says nothing of who is up. */
+    /**
+     * Whether every voter's seat is held by its node's current disk, and no seat's log has lagged for more than a few
+     * seconds. Says nothing of who is up.
+     */
     boolean votersHealthy();
 
     /** Says which pieces may be removed, and makes it so. */

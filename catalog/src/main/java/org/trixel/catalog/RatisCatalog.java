@@ -126,6 +126,11 @@ public final class RatisCatalog extends LoggedCatalog {
 
     @Override
     public boolean votersHealthy() {
+        return node.replica().head().getLaggingCount() == 0 && seatsAreHeld();
+    }
+
+    /** Whether each seat belongs to its node's current disk, however far its log has come. */
+    boolean seatsAreHeld() {
         List<String> seats = node.replica().head().getSeatsList();
         return view().voters().stream()
                 .allMatch(voter -> view().diskOf(voter)

@@ -152,7 +152,7 @@ final class TestFederation implements AutoCloseable {
         await(
                 name + " has its seat",
                 () -> catalog.isReady()
-                        && catalog.votersHealthy()
+                        && catalog.seatsAreHeld()
                         && !catalog.leader().isEmpty());
     }
 

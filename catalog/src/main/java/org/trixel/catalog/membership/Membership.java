@@ -34,6 +34,8 @@ public final class Membership implements AutoCloseable {
     private final Founder founder;
     private final VoterKeeper keeper;
     private final Seating seating;
+    private final Watchdog watchdog;
+    private final Stragglers stragglers = new Stragglers();
     private volatile boolean ready;
 
     /** @throws TrixelException if the node's disk belongs to a federation other than its configuration's */
@@ -44,6 +46,7 @@ public final class Membership implements AutoCloseable {
         this.founder = new Founder(node);
         this.keeper = new VoterKeeper(node, settings, logFolder);
         this.seating = new Seating(node, peers, settings.longestSilence());
+        this.watchdog = new Watchdog(node.replica());
         node.identity().founding().ifPresent(founder::checkFederation);
     }
 
@@ -86,13 +89,14 @@ public final class Membership implements AutoCloseable {
             keeper.close();
             return;
         }
-        if (!voter.isAlive()) {
-            LOG.warn("Ratis has stopped on {}. Starting it again.", node.self());
+        if (!voter.isAlive() || watchdog.findsStuck(voter)) {
+            LOG.warn("Ratis has stopped, or takes no more entries, on {}. Starting it again.", node.self());
             keeper.close();
             return;
         }
         voter.renewSilentConnections();
         if (voter.leads()) {
+            nameStragglers(voter);
             seating.tend(voter);
         }
         if (ready
@@ -103,6 +107,13 @@ public final class Membership implements AutoCloseable {
             node.offer().forget();
             keeper.removeOldLogs();
         }
+    }
+
+    private void nameStragglers(Voter leader) {
+        stragglers.check(node.replica().head(), leader.acknowledged()).ifPresent(seats -> {
+            LOG.info("The seats whose logs lag are now {}.", seats);
+            write(Command.newBuilder().setLagging(Command.Lagging.newBuilder().addAllSeats(seats)));
+        });
     }
 
     private void join() throws InterruptedException {

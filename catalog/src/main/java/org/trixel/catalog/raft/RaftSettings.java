@@ -49,7 +49,7 @@ public record RaftSettings(
                 .build();
     }
 
-    Parameters parameters(Seat seat) {
+    Parameters parameters(Seat seat, Turnstile turnstile) {
         Parameters parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(
                 parameters,
@@ -59,7 +59,7 @@ public record RaftSettings(
                         credentials.authority().toFile(),
                         true));
         GrpcConfigKeys.Server.setServicesCustomizer(
-                parameters, (server, _) -> server.intercept(new AddresseeGuard(seat)));
+                parameters, (server, _) -> server.intercept(turnstile).intercept(new AddresseeGuard(seat)));
         return parameters;
     }
 
@@ -107,6 +107,8 @@ public record RaftSettings(
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf(Math.min(retention.segmentBytes(), 1 << 20)));
         // By default a write torn by a crash bars every later start. LogFiles sees to it that no more is cut off.
         Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+        // By default each append is chained to the one before, so one failure fails all later ones. See Turnstile.
+        Log.setAppendEntriesComposeEnabled(properties, false);
         Log.setSegmentCacheNumMax(properties, 2);
         Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(32 << 20));
     }

@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -15,6 +16,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
@@ -53,6 +55,18 @@ final class ReplicaFeeder extends BaseStateMachine {
 
     boolean logFailed() {
         return logFailed;
+    }
+
+    /** Empty unless Ratis has it open. */
+    Optional<RaftLog> log() {
+        try {
+            RaftServer server = getServer().getNow(null);
+            return Optional.ofNullable(server == null ? null : server.getDivision(getGroupId()))
+                    .filter(division -> division.getInfo().isAlive())
+                    .map(RaftServer.Division::getRaftLog);
+        } catch (IOException | IllegalStateException e) {
+            return Optional.empty();
+        }
     }
 
     /** Ratis calls this before it listens or stands for election, so a log that has lost entries never votes. */

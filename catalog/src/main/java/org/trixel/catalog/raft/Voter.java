@@ -27,6 +27,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ExitUtils;
@@ -46,6 +47,9 @@ public final class Voter implements AutoCloseable {
         // Ratis would end the whole process for a port that is taken.
         ExitUtils.disableSystemExit();
     }
+
+    /** The indices up to which a voter's own log is on its disk, and known by it to be committed. */
+    public record Progress(long synced, long committed) {}
 
     private final RaftSettings settings;
     private final RaftServer server;
@@ -89,7 +93,7 @@ public final class Voter implements AutoCloseable {
                 .setServerId(RaftPeerId.valueOf(seat.id()))
                 .setGroup(RaftGroup.valueOf(group, isFounder ? founders : List.of()))
                 .setProperties(settings.properties(folder))
-                .setParameters(settings.parameters(seat))
+                .setParameters(settings.parameters(seat, new Turnstile(feeder::log)))
                 .setStateMachine(feeder)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
@@ -119,6 +123,16 @@ public final class Voter implements AutoCloseable {
         return Optional.ofNullable(division.getInfo().getLeaderId())
                 .filter(_ -> fed)
                 .map(id -> Seat.parse(id.toString()).node());
+    }
+
+    /** Whether it follows a leader, which should bring its log up to date. It need not have its seat yet. */
+    public boolean expectsEntries() {
+        return division.getInfo().isFollower() && division.getInfo().getLeaderId() != null && !feeder.awaitsCopy();
+    }
+
+    public Progress progress() {
+        RaftLog log = division.getRaftLog();
+        return new Progress(log.getFlushIndex(), log.getLastCommittedIndex());
     }
 
     public boolean leads() {

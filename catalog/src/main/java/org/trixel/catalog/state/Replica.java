@@ -94,7 +94,7 @@ public final class Replica implements AutoCloseable {
         }
         switch (outcome.kind()) {
             case CREATE, BEGIN_WIDENING, FINISH_WIDENING -> view.publishFromStore();
-            case COMMIT, DELETE, CONFIRM, REGISTER, RENEW, BAR, HAND_BACK, KIND_NOT_SET -> view.publish(outcome.head());
+            default -> view.publish(outcome.head());
         }
         CompletableFuture<Long> waiter = expected.get(entry.getProposal().getId());
         if (waiter != null && outcome.refusal() != null) {

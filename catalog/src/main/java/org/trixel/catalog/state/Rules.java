@@ -86,6 +86,12 @@ final class Rules {
             case RENEW -> Leases.renew(transition, command.getRenew());
             case BAR -> Leases.bar(transition, command.getBar());
             case HAND_BACK -> standIns.handBack(transition, command.getHandBack());
+            case LAGGING ->
+                transition
+                        .head()
+                        .clearLagging()
+                        .addAllLagging(command.getLagging().getSeatsList())
+                        .getVersion();
             case KIND_NOT_SET -> throw new IllegalArgumentException("it is of no known kind");
         };
     }

@@ -1,0 +1,67 @@
+package org.trixel.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trixel.catalog.TestFederation.await;
+
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.placement.Seat;
+
+/** A voter that hears its leader's heartbeats, but fails at every append. */
+class StuckLogTest {
+    @TempDir
+    Path root;
+
+    private final AtomicBoolean stuck = new AtomicBoolean(true);
+
+    @Test
+    void itRestartsRatisAndKeepsItsSeat() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            String leader = nodes.leaderKnownTo("a1");
+            String victim = nodes.allBut(leader).getFirst();
+            Seat seat = new Seat(victim, nodes.catalog(victim).disk());
+            try (RatisHook _ = failAppends(seat);
+                    RatisHook _ = new RatisHook(RatisHook.STARTED, seat, _ -> stuck.set(false))) {
+                nodes.ingest(leader, 0);
+                await("Ratis has started again", () -> !stuck.get());
+
+                nodes.stop(nodes.allBut(leader, victim).getFirst());
+                assertThat(nodes.ingest(victim, 1)).isEqualTo(2);
+                assertThat(nodes.catalog(victim).disk()).isEqualTo(seat.disk());
+            }
+        }
+    }
+
+    /** Nobody writes while the news comes and goes, and d1 has no seat. */
+    @Test
+    void everyNodeKnowsOfItUntilItHasCaughtUp() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1, 1)) {
+            nodes.found();
+            nodes.awaitSeated("a1");
+            String leader = nodes.leaderKnownTo("a1");
+            String victim = nodes.allBut(leader).getFirst();
+            try (RatisHook _ =
+                    failAppends(new Seat(victim, nodes.catalog(victim).disk()))) {
+                nodes.ingest(leader, 0);
+                for (String name : nodes.names()) {
+                    await(name + " knows of the lag", () -> !nodes.catalog(name).votersHealthy());
+                }
+            }
+            for (String name : nodes.names()) {
+                await(name + " knows that the lag is over", nodes.catalog(name)::votersHealthy);
+            }
+        }
+    }
+
+    private RatisHook failAppends(Seat seat) {
+        return new RatisHook(RatisHook.APPENDING, seat, arguments -> {
+            if (stuck.get() && ((AppendEntriesRequestProto) arguments[1]).getEntriesCount() > 0) {
+                throw new IllegalStateException("The log is stuck");
+            }
+        });
+    }
+}
