@@ -4,6 +4,7 @@ import java.util.List;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 
@@ -18,6 +19,9 @@ public interface StoredBatch {
 
     /** Holds every cell's time, and every step's bounds. */
     TimeRange times();
+
+    /** One for each period in which it owns cells. */
+    List<OwnedTimes> ownedTimes();
 
     long cells();
 

@@ -57,13 +57,12 @@ final class Upload implements AutoCloseable {
         this.lease = new Lease(nodes, id, renewalPeriod);
     }
 
-    IngestReport run(List<Function<Dataset, CellSource>> files, ProgressListener progress) {
-        Cutter cutter = new Cutter(dataset, tiling, BATCH_BYTES, this::send);
+    IngestReport run(List<Function<Dataset, CellSource>> files, ProgressListener listener) {
+        IngestProgress progress = new IngestProgress(listener, files.size());
+        Cutter cutter = new Cutter(dataset, tiling, BATCH_BYTES, batch -> send(batch, progress));
         for (int file = 0; file < files.size(); file++) {
-            int filesDone = file;
             try (CellSource source = files.get(file).apply(dataset)) {
-                cutter.add(
-                        new WatchedSource(source, fraction -> progress.reached((filesDone + fraction) / files.size())));
+                cutter.add(progress.watch(source, file));
             }
         }
         cutter.finish();
@@ -77,7 +76,7 @@ final class Upload implements AutoCloseable {
         return new IngestReport(commit.getVersion(), cutter.cells(), cutter.dropped());
     }
 
-    private void send(Batch batch) {
+    private void send(Batch batch, IngestProgress progress) {
         checkState(batch.number() == batches.size(), "Batches must come in order");
         lease.beforeSending();
         SentBatch sent = new SentBatch(batch);
@@ -91,10 +90,14 @@ final class Upload implements AutoCloseable {
             bytes += piece.getValue().length;
             if (bytes >= PARCEL_BYTES || piece.getKey().equals(batch.pieces().lastKey())) {
                 ReplicateRequest.Builder request = ReplicateRequest.newBuilder().setParcel(parcel.build());
-                senders.start(() -> sent.add(nodes.call(
-                        ClientsGrpc.getReplicateMethod(),
-                        millis -> request.setTimeoutMillis(millis).build(),
-                        timeout)));
+                double cells = (double) batch.cells() * bytes / sent.description.getBytes();
+                senders.start(() -> {
+                    sent.add(nodes.call(
+                            ClientsGrpc.getReplicateMethod(),
+                            millis -> request.setTimeoutMillis(millis).build(),
+                            timeout));
+                    progress.stored(cells);
+                });
                 parcel.clearPieces();
                 bytes = 0;
             }
@@ -133,6 +136,8 @@ final class Upload implements AutoCloseable {
                     .setFootprint(TileSetWire.encode(batch.pieces().keySet()))
                     .addAllUnits(Ints.asList(batch.units()))
                     .setTimes(ModelWire.encode(batch.times()))
+                    .addAllOwnedTimes(
+                            batch.ownedTimes().stream().map(ModelWire::encode).toList())
                     .setCells(batch.cells())
                     .setBytes(batch.pieces().values().stream()
                             .mapToLong(piece -> piece.length)

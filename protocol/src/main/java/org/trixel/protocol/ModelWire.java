@@ -4,11 +4,13 @@ import java.util.UUID;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.BatchIdProto;
 import org.trixel.protocol.v1.HaloProto;
+import org.trixel.protocol.v1.OwnedTimesProto;
 import org.trixel.protocol.v1.PieceKeyProto;
 import org.trixel.protocol.v1.TileProto;
 import org.trixel.protocol.v1.TimeRangeProto;
@@ -26,6 +28,17 @@ public final class ModelWire {
 
     public static TimeRange decode(TimeRangeProto range) {
         return new TimeRange(range.getStart(), range.getEnd());
+    }
+
+    public static OwnedTimesProto encode(OwnedTimes owned) {
+        return OwnedTimesProto.newBuilder()
+                .setPeriod(encode(owned.period()))
+                .setTimes(encode(owned.times()))
+                .build();
+    }
+
+    public static OwnedTimes decode(OwnedTimesProto owned) {
+        return new OwnedTimes(decode(owned.getPeriod()), decode(owned.getTimes()));
     }
 
     public static HaloProto encode(Halo halo) {

@@ -10,6 +10,7 @@ import org.trixel.catalog.v1.Head;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
@@ -21,6 +22,8 @@ import org.trixel.protocol.ModelWire;
 final class LoadedBatch implements StoredBatch {
     private static final int FIXED_HEAP_BYTES = 320;
 
+    private static final int OWNED_TIMES_HEAP_BYTES = 96;
+
     private record StandIn(Member member, TileRuns tiles) {}
 
     /** Has every hiding up to a version, and perhaps later ones. */
@@ -31,6 +34,7 @@ final class LoadedBatch implements StoredBatch {
     private final long version;
     private final Halo halo;
     private final TimeRange times;
+    private final List<OwnedTimes> ownedTimes;
     private final long cells;
     private final long bytes;
     private final TileRuns footprint;
@@ -47,6 +51,8 @@ final class LoadedBatch implements StoredBatch {
         this.version = version;
         this.halo = ModelWire.decode(record.getHalo());
         this.times = ModelWire.decode(record.getTimes());
+        this.ownedTimes =
+                record.getOwnedTimesList().stream().map(ModelWire::decode).toList();
         this.cells = record.getCells();
         this.bytes = record.getBytes();
         this.footprint = new TileRuns(record.getFootprint());
@@ -75,6 +81,11 @@ final class LoadedBatch implements StoredBatch {
     @Override
     public TimeRange times() {
         return times;
+    }
+
+    @Override
+    public List<OwnedTimes> ownedTimes() {
+        return ownedTimes;
     }
 
     @Override
@@ -123,6 +134,7 @@ final class LoadedBatch implements StoredBatch {
     int heapBytes() {
         return FIXED_HEAP_BYTES
                 + units.length * (Integer.BYTES + Long.BYTES)
+                + ownedTimes.size() * OWNED_TIMES_HEAP_BYTES
                 + footprint.heapBytes()
                 + standIns.stream()
                         .mapToInt(standIn -> standIn.tiles().heapBytes())

@@ -24,6 +24,7 @@ import org.trixel.catalog.v1.Registration;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -36,6 +37,7 @@ import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.IngestManifest;
+import org.trixel.protocol.v1.OwnedTimesProto;
 import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.TileSetProto;
 
@@ -137,7 +139,8 @@ final class ManifestCheck {
     }
 
     private void checkTile(Tile tile, Dataset dataset) {
-        TimeRange period = dataset.schema().isTimeless()
+        boolean hasLongSteps = tile.isTimeless() && dataset.schema().timing() == Schema.Timing.BOUNDED;
+        TimeRange period = dataset.schema().isTimeless() || hasLongSteps
                 ? TimeRange.ALWAYS
                 : tiling.bucketOf(tile.period().start());
         checkArgument(
@@ -154,12 +157,17 @@ final class ManifestCheck {
                 "a batch has the times %s",
                 times);
         checkArgument(batch.getCells() >= 0 && batch.getBytes() >= 0, "a batch has a negative size");
+        for (OwnedTimesProto owned : batch.getOwnedTimesList()) {
+            checkArgument(
+                    times.span(ModelWire.decode(owned).times()).equals(times), "a batch owns cells outside its times");
+        }
         SortedSet<Integer> units = new TreeSet<>(batch.getUnitsList());
         checkArgument(
                 !units.isEmpty() && units.first() >= 0 && units.last() < unitCount,
                 "a batch must have units, and only those of its ingest");
         return BatchRecord.newBuilder()
                 .setTimes(batch.getTimes())
+                .addAllOwnedTimes(batch.getOwnedTimesList())
                 .setCells(batch.getCells())
                 .setBytes(batch.getBytes())
                 .addAllUnits(units)

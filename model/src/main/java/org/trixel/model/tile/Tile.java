@@ -6,7 +6,8 @@ import org.trixel.model.time.TimeRange;
 
 /**
  * A trixel during a period: what is placed on nodes, with the cells of every dataset. The cells of timeless datasets
- * lie in tiles of their own, whose period is {@link TimeRange#ALWAYS}.
+ * lie in tiles of their own, whose period is {@link TimeRange#ALWAYS}; so does a second copy of steps with long
+ * bounds.
  */
 public record Tile(Trixel trixel, TimeRange period) implements Comparable<Tile> {
     private static final Comparator<Tile> ORDER = Comparator.<Tile>comparingLong(tile -> tile.period.start())

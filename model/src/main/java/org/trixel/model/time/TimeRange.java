@@ -11,6 +11,10 @@ public record TimeRange(long start, long end) {
         checkArgument(start <= end, "The range from %s to %s runs backwards", start, end);
     }
 
+    public long length() {
+        return end - start;
+    }
+
     public boolean contains(long time) {
         return time >= start && time < end;
     }

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.StoredBatch;
+import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
@@ -63,8 +64,11 @@ public final class RimExchange {
 
     /** The batch's other tiles that may own cells within the halo of a target. With none, its rim is empty. */
     public static Stream<Tile> sources(Dataset dataset, StoredBatch batch, Tile target, Halo halo) {
-        return batch.footprint().stream()
-                .filter(tile -> !tile.equals(target) && Rims.mayContribute(dataset, tile, target, halo));
+        List<Trixel> neighbours = Rims.neighbours(dataset, target.trixel(), halo);
+        return batch.ownedTimes().stream()
+                .filter(owned -> owned.mayReach(target.period(), halo))
+                .flatMap(owned -> neighbours.stream().map(trixel -> new Tile(trixel, owned.period())))
+                .filter(tile -> !tile.equals(target) && batch.has(tile));
     }
 
     /** Returns each batch's rim in parts, or fails with {@link ErrorCode#DATA_UNAVAILABLE}. */

@@ -13,6 +13,7 @@ import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 
@@ -50,9 +51,14 @@ public record Estimate(long cells, long resultBytes, long haloBytes) {
         ToDoubleFunction<StoredBatch> inRegion = regionShare(plan, dataset);
         double total = 0;
         for (StoredBatch batch : plan.batches(dataset, times)) {
+            // A batch's own times also hold bounds and halos, which may be far longer than its cells last.
+            TimeRange owned = batch.ownedTimes().stream()
+                    .map(OwnedTimes::times)
+                    .reduce(TimeRange::span)
+                    .orElse(batch.times());
             double inTime = dataset.schema().isTimeless()
                     ? 1
-                    : length(batch.times().intersection(times)) / length(batch.times());
+                    : (double) owned.intersection(times).length() / owned.length();
             total += quantity.applyAsLong(batch) * inTime * inRegion.applyAsDouble(batch);
         }
         return total;
@@ -96,9 +102,5 @@ public record Estimate(long cells, long resultBytes, long haloBytes) {
         double km = reach.millimetres() / 1e6;
         double reached = Math.min(SPHERE_SQUARE_KM, area + perimeter * km + Math.PI * km * km);
         return reached / area * (1 + 2.0 * reach.millis() / tiling.bucketMillis()) - 1;
-    }
-
-    private static double length(TimeRange range) {
-        return Math.max(1, range.end() - range.start());
     }
 }

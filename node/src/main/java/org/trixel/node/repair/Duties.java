@@ -5,7 +5,6 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.StoredBatch;
-import org.trixel.mesh.Cover;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.federation.Member;
@@ -14,6 +13,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 import org.trixel.node.data.RimExchange;
+import org.trixel.storage.cut.Rims;
 
 /** What a node should have on its disk, according to the catalog. */
 final class Duties {
@@ -71,13 +71,14 @@ final class Duties {
         if (batch.halo().covers(halo)) {
             return Stream.empty();
         }
-        List<TimeRange> periods = dataset.schema().isTimeless()
-                ? List.of(TimeRange.ALWAYS)
-                : tiling.bucketsOver(batch.times().widenedBy(halo.millis()));
+        List<TimeRange> periods = batch.ownedTimes().stream()
+                .flatMap(owned -> owned.periodsReached(halo, tiling).stream())
+                .distinct()
+                .toList();
         return batch.footprint().stream()
                 .map(Tile::trixel)
                 .distinct()
-                .flatMap(trixel -> Cover.near(trixel, halo.millimetres(), tiling.level()).stream())
+                .flatMap(trixel -> Rims.neighbours(dataset, trixel, halo).stream())
                 .distinct()
                 .flatMap(trixel -> periods.stream().map(period -> new Tile(trixel, period)))
                 .filter(tile -> isMine(tile)

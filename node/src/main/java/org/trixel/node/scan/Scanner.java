@@ -199,9 +199,9 @@ public final class Scanner {
 
         private List<Patch> partners(Join join, TileReading reading) {
             return reading.within(
+                    join,
                     catalog.dataset(join.dataset().name()).orElseThrow(),
                     chunk.times(),
-                    plan.reach(join),
                     (dataset, batches, target, halo) -> rims.gather(dataset, batches, target, halo, meter));
         }
     }

@@ -12,10 +12,11 @@ import java.util.function.Consumer;
 import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.compute.match.TrixelSummary;
+import org.trixel.job.join.Eligibility;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
 import org.trixel.mesh.Trixel;
-import org.trixel.model.dataset.Schema;
+import org.trixel.model.cells.Unit;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -87,20 +88,34 @@ public final class Summaries {
         return summaries;
     }
 
-    /** A step whose bounds hold a driving time may have its own time, and so its owner, anywhere in its batch. */
+    /** Unless it is long, a step whose bounds hold a driving time is owned in its batch's times, a few buckets away at most. */
     private static TimeRange partnerTimes(Plan plan, Join join, TimeRange drivingTimes) {
-        TimeRange reached = drivingTimes.widenedBy(plan.reach(join).millis());
-        return join.dataset().schema().timing() == Schema.Timing.BOUNDED
-                ? plan.batches(join.dataset(), reached).stream()
-                        .map(StoredBatch::times)
-                        .reduce(reached, TimeRange::span)
-                : reached;
+        if (!(join.eligibility() instanceof Eligibility.Bounds)) {
+            return drivingTimes.widenedBy(plan.reach(join).millis());
+        }
+        return plan.batches(join.dataset(), drivingTimes).stream()
+                .map(StoredBatch::times)
+                .reduce(drivingTimes, TimeRange::span)
+                .intersection(drivingTimes.widenedBy(
+                        Unit.Step.MOST_BUCKETS_SPANNED * plan.tiling().bucketMillis()));
     }
 
-    private List<byte[]> fetch(Plan plan, Join join, Key key, Meter meter) {
+    private static List<Tile> tilesToSummarise(Plan plan, Join join, Key key) {
         List<Trixel> inside = Trixel.all(plan.tiling().level()).stream()
                 .filter(trixel -> trixel.ancestor(key.trixel().level()).equals(key.trixel()))
                 .toList();
+        List<Tile> tiles = Lists.newArrayList(plan.tilesWithCells(join.dataset(), inside, key.times(), _ -> true));
+        if (join.eligibility() instanceof Eligibility.Bounds) {
+            List<StoredBatch> batches = plan.batches(join.dataset(), key.times());
+            inside.stream()
+                    .map(Tile::timeless)
+                    .filter(tile -> batches.stream().anyMatch(batch -> batch.has(tile)))
+                    .forEach(tiles::add);
+        }
+        return tiles;
+    }
+
+    private List<byte[]> fetch(Plan plan, Join join, Key key, Meter meter) {
         List<byte[]> summaries = new ArrayList<>();
         Scatter.Task<Tile> task = (node, tiles, answers) -> {
             SummariseRequest request = SummariseRequest.newBuilder()
@@ -117,10 +132,12 @@ public final class Summaries {
                             frame.getPartial().getItemsList(),
                             () -> summaries.add(frame.getPartial().getContent().toByteArray())));
         };
-        TileReplicas<Tile> replicas =
-                new TileReplicas<>(catalog, tile -> tile, tile -> plan.batches(join.dataset(), tile.period()));
+        TileReplicas<Tile> replicas = new TileReplicas<>(
+                catalog,
+                tile -> tile,
+                tile -> plan.batches(join.dataset(), key.times().intersection(tile.period())));
         List<Tile> lacking = new Scatter<>(network, replicas, task, new Patience(Duration.ZERO), meter::countRetry)
-                .run(Lists.newArrayList(plan.tilesWithCells(join.dataset(), inside, key.times(), _ -> true)));
+                .run(tilesToSummarise(plan, join, key));
         if (!lacking.isEmpty()) {
             throw new TrixelException(
                     ErrorCode.DATA_UNAVAILABLE, "No node has %s, for join '%s'.", lacking.getFirst(), join.alias());
@@ -141,7 +158,7 @@ public final class Summaries {
             Answer.Builder answer = Answer.newBuilder().addItems(item);
             reading.attempt(() -> cpu.compute(
                             plan.share(plan.estimate().cells()),
-                            () -> TrixelSummary.of(join, reading.owned(join.dataset(), times))))
+                            () -> TrixelSummary.of(join, reading.ownedPartners(join, times))))
                     .ifPresent(summary -> out.accept(JobFrame.newBuilder()
                             .setPartial(answer.setContent(UnsafeByteOperations.unsafeWrap(summary)))));
         }

@@ -5,9 +5,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.trixel.catalog.StoredBatch;
+import org.trixel.job.join.Eligibility;
+import org.trixel.job.join.Join;
+import org.trixel.mesh.Cover;
+import org.trixel.model.cells.Unit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
@@ -19,6 +24,7 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.RimExchange;
 import org.trixel.node.plan.Plan;
+import org.trixel.storage.cut.Rims;
 import org.trixel.storage.piece.Patch;
 import org.trixel.storage.piece.Piece;
 import org.trixel.storage.piece.PieceBytes;
@@ -28,6 +34,8 @@ import org.trixel.storage.piece.PieceBytes;
  * one is not here this fails with {@link ErrorCode#DATA_UNAVAILABLE}. That is a node's proof that its answer is whole.
  */
 final class TileReading {
+    private static final Predicate<Unit> EVERY_UNIT = _ -> true;
+
     private final Plan plan;
     private final Tile tile;
     private final LocalPieces pieces;
@@ -46,40 +54,48 @@ final class TileReading {
 
     /** The patches that the tile owns, of the batches that have cells at these times. */
     List<Patch> owned(Dataset dataset, TimeRange times) {
-        return plan.batches(dataset, times.intersection(tile.period())).stream()
-                .flatMap(batch -> stored(dataset, batch, tile))
-                .filter(Patch::isOwned)
-                .toList();
+        return owned(dataset, times, EVERY_UNIT);
+    }
+
+    /** The partners that the tile owns at these times. No other tile gives the same ones. */
+    List<Patch> ownedPartners(Join join, TimeRange times) {
+        return owned(join.dataset(), times, served(join, tile, times));
     }
 
     /**
-     * A dataset's patches within reach of the tile's cells at these times.
+     * A join's patches within reach of the tile's cells at these times.
      *
-     * @param dataset with its halos as they are now, which name the rims that may be stored
+     * @param dataset the join's, with its halos as they are now, which name the rims that may be stored
      */
-    List<Patch> within(Dataset dataset, TimeRange times, Halo reach, RimSource rims) {
+    List<Patch> within(Join join, Dataset dataset, TimeRange times, RimSource rims) {
+        Halo reach = plan.reach(join);
         Tile home = dataset.schema().isTimeless() ? Tile.timeless(tile.trixel()) : tile;
         TimeRange reached = dataset.schema().isTimeless()
                 ? TimeRange.ALWAYS
                 : times.intersection(tile.period()).widenedBy(reach.millis());
+        Predicate<Unit> wanted = served(join, home, reached);
         List<Patch> patches = new ArrayList<>();
         List<StoredBatch> withoutRim = new ArrayList<>();
         for (StoredBatch batch : plan.batches(dataset, reached)) {
+            if (join.eligibility() instanceof Eligibility.Bounds) {
+                longSteps(join, batch, reached).forEach(patches::add);
+            }
             if (batch.halo().covers(reach)) {
-                stored(dataset, batch, home).forEach(patches::add);
+                stored(dataset, batch, home, wanted).forEach(patches::add);
                 continue;
             }
             // A rim holds the narrower halo's cells too, and no partner may be seen twice.
-            stored(dataset, batch, home).filter(Patch::isOwned).forEach(patches::add);
+            stored(dataset, batch, home, wanted).filter(Patch::isOwned).forEach(patches::add);
             storedRim(dataset, batch, home, reach)
                     .ifPresentOrElse(
-                            key -> patches.addAll(visible(open(key), dataset, batch)), () -> withoutRim.add(batch));
+                            key -> patches.addAll(visible(open(key), dataset, batch, wanted)),
+                            () -> withoutRim.add(batch));
         }
         Map<BatchId, List<byte[]>> fetched =
                 withoutRim.isEmpty() ? Map.of() : rims.gather(dataset, withoutRim, home, reach);
         for (StoredBatch batch : withoutRim) {
             fetched.getOrDefault(batch.id(), List.of())
-                    .forEach(rim -> patches.addAll(visible(Piece.open(PieceBytes.of(rim)), dataset, batch)));
+                    .forEach(rim -> patches.addAll(visible(Piece.open(PieceBytes.of(rim)), dataset, batch, wanted)));
         }
         return patches;
     }
@@ -99,6 +115,36 @@ final class TileReading {
         }
     }
 
+    /** A join by bounds takes long steps from timeless tiles alone, though they are in their own buckets too. */
+    private Predicate<Unit> served(Join join, Tile from, TimeRange times) {
+        return join.eligibility() instanceof Eligibility.Bounds
+                ? unit -> unit instanceof Unit.Step step
+                        && step.bounds().overlaps(times)
+                        && step.isLong(plan.tiling().bucketMillis()) == from.isTimeless()
+                : EVERY_UNIT;
+    }
+
+    /** Every node has all timeless tiles, so a join that reaches past the halo reads the neighbours and needs no rim. */
+    private Stream<Patch> longSteps(Join join, StoredBatch batch, TimeRange times) {
+        Tile home = Tile.timeless(tile.trixel());
+        Predicate<Unit> wanted = served(join, home, times);
+        Halo reach = plan.reach(join);
+        if (batch.halo().covers(reach)) {
+            return stored(join.dataset(), batch, home, wanted);
+        }
+        return Rims.neighbours(join.dataset(), tile.trixel(), reach).stream()
+                .flatMap(trixel -> stored(join.dataset(), batch, Tile.timeless(trixel), wanted))
+                .filter(patch ->
+                        patch.isOwned() && Cover.mayBeWithin(tile.trixel(), patch.extent(), reach.millimetres()));
+    }
+
+    private List<Patch> owned(Dataset dataset, TimeRange times, Predicate<Unit> wanted) {
+        return plan.batches(dataset, times.intersection(tile.period())).stream()
+                .flatMap(batch -> stored(dataset, batch, tile, wanted))
+                .filter(Patch::isOwned)
+                .toList();
+    }
+
     private Optional<PieceKey> storedRim(Dataset dataset, StoredBatch batch, Tile home, Halo reach) {
         return Stream.of(dataset.halo(), dataset.ingestHalo())
                 .filter(halo -> halo.covers(reach))
@@ -107,14 +153,14 @@ final class TileReading {
                 .findFirst();
     }
 
-    private Stream<Patch> stored(Dataset dataset, StoredBatch batch, Tile home) {
+    private Stream<Patch> stored(Dataset dataset, StoredBatch batch, Tile home, Predicate<Unit> wanted) {
         return batch.has(home)
-                ? visible(open(new PieceKey(batch.id(), home)), dataset, batch).stream()
+                ? visible(open(new PieceKey(batch.id(), home)), dataset, batch, wanted).stream()
                 : Stream.empty();
     }
 
-    private List<Patch> visible(Piece piece, Dataset dataset, StoredBatch batch) {
-        return piece.patches(dataset, unit -> batch.isVisible(unit, plan.snapshot()));
+    private List<Patch> visible(Piece piece, Dataset dataset, StoredBatch batch, Predicate<Unit> wanted) {
+        return piece.patches(dataset, unit -> batch.isVisible(unit, plan.snapshot()), wanted);
     }
 
     private Piece open(PieceKey key) {

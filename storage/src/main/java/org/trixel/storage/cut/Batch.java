@@ -1,6 +1,8 @@
 package org.trixel.storage.cut;
 
+import java.util.List;
 import java.util.SortedMap;
+import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 
@@ -10,6 +12,13 @@ import org.trixel.model.time.TimeRange;
  * @param number counts the batches of an ingest from 0
  * @param units the indexes in {@link Cutter#units} of those that have cells here, ascending
  * @param times holds the time of every cell and the bounds of every step; {@link TimeRange#ALWAYS} if timeless
- * @param cells those that the pieces own, which leaves out halo copies
+ * @param ownedTimes one for each period in which it owns cells, earliest first
+ * @param cells those that the pieces own, which leaves out halo copies and the second copy of long steps
  */
-public record Batch(int number, SortedMap<Tile, byte[]> pieces, int[] units, TimeRange times, long cells) {}
+public record Batch(
+        int number,
+        SortedMap<Tile, byte[]> pieces,
+        int[] units,
+        TimeRange times,
+        List<OwnedTimes> ownedTimes,
+        long cells) {}

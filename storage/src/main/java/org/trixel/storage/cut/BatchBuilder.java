@@ -1,6 +1,7 @@
 package org.trixel.storage.cut;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.Unit;
+import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.storage.codec.Block;
@@ -32,6 +34,7 @@ final class BatchBuilder {
     private final boolean isTimeless;
     private final Consumer<Batch> sink;
     private final Map<Tile, PieceWriter> writers = new HashMap<>();
+    private final Map<TimeRange, TimeRange> ownedTimes = new TreeMap<>(Comparator.comparingLong(TimeRange::start));
     private final BitSet units = new BitSet();
 
     private @Nullable TimeRange times;
@@ -59,6 +62,9 @@ final class BatchBuilder {
         writer.add(patch);
         bytes += writer.size();
         note(patch);
+        if (patch.isOwned() && tile.isTimeless() == isTimeless) {
+            noteOwned(tile.period(), patch);
+        }
     }
 
     /** Hands the batch over unless it is so small that more should join it. */
@@ -76,8 +82,12 @@ final class BatchBuilder {
         // Letting go of each writer as its piece is made keeps the bytes from being held twice.
         List.copyOf(writers.keySet())
                 .forEach(tile -> pieces.put(tile, writers.remove(tile).toBytes()));
-        Batch batch =
-                new Batch(number++, pieces, units.stream().toArray(), isTimeless ? TimeRange.ALWAYS : times, cells);
+        List<OwnedTimes> owned = ownedTimes.entrySet().stream()
+                .map(entry -> new OwnedTimes(entry.getKey(), entry.getValue()))
+                .toList();
+        Batch batch = new Batch(
+                number++, pieces, units.stream().toArray(), isTimeless ? TimeRange.ALWAYS : times, owned, cells);
+        ownedTimes.clear();
         units.clear();
         times = null;
         lastNoted = null;
@@ -86,25 +96,34 @@ final class BatchBuilder {
         sink.accept(batch);
     }
 
-    private void note(EncodedPatch patch) {
-        List<Steps.Entry> entries = patch.steps().entries();
-        if (patch.isOwned()) {
-            cells += (long) patch.shape().cellCount() * entries.size();
+    private void noteOwned(TimeRange period, EncodedPatch patch) {
+        cells += (long) patch.shape().cellCount() * patch.steps().entries().size();
+        for (Steps.Entry entry : patch.steps().entries()) {
+            TimeRange reached = switch (entry.unit()) {
+                case Unit.Granule _ -> ((PointShape) patch.shape()).times();
+                case Unit.Step _ when isTimeless -> TimeRange.ALWAYS;
+                case Unit.Step step
+                when step.isLong(period.length()) -> Unit.Step.at(step.time()).span();
+                case Unit.Step step -> step.span();
+            };
+            ownedTimes.merge(period, reached, TimeRange::span);
         }
+    }
+
+    private void note(EncodedPatch patch) {
         if (patch.shape() instanceof PointShape points) {
             include(points.times());
         }
         if (!patch.steps().equals(lastNoted)) {
             lastNoted = patch.steps();
-            entries.forEach(this::note);
+            lastNoted.entries().forEach(this::note);
         }
     }
 
     private void note(Steps.Entry entry) {
         units.set(entry.index());
-        if (entry.unit() instanceof Unit.Step(long time, TimeRange bounds)) {
-            include(new TimeRange(time, time + 1));
-            include(bounds);
+        if (entry.unit() instanceof Unit.Step step) {
+            include(step.span());
         }
     }
 

@@ -54,30 +54,28 @@ record HaloRule(Halo halo) {
     }
 
     boolean reaches(TimeRange period, Unit.Step step) {
-        return reaches(period, step.time()) || period.overlaps(step.bounds());
+        return reaches(period, step.time()) || (period.overlaps(step.bounds()) && !step.isLong(period.length()));
     }
 
-    /** The buckets that a step reaches, its own included. */
+    /** The buckets that a step reaches, its own included, and the timeless period if it is long. */
     Set<TimeRange> bucketsOf(Unit.Step step, Tiling tiling) {
         Set<TimeRange> buckets = new HashSet<>(bucketsOf(step.time(), tiling));
-        if (step.bounds().start() < step.bounds().end()) {
-            buckets.addAll(bucketsOver(step.bounds(), tiling));
+        if (step.isLong(tiling.bucketMillis())) {
+            buckets.add(TimeRange.ALWAYS);
+        } else {
+            buckets.addAll(tiling.bucketsOver(step.bounds()));
         }
         return buckets;
     }
 
     /** The buckets that a time reaches, its own included, earliest first. */
     List<TimeRange> bucketsOf(long time, Tiling tiling) {
-        return bucketsOver(new TimeRange(time, time + 1).widenedBy(halo.millis()), tiling);
-    }
-
-    private static List<TimeRange> bucketsOver(TimeRange range, Tiling tiling) {
-        if ((range.end() - range.start()) / tiling.bucketMillis() > MAX_BUCKETS) {
+        TimeRange range = new TimeRange(time, time + 1).widenedBy(halo.millis());
+        if (range.length() / tiling.bucketMillis() > MAX_BUCKETS) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "A halo or a step's time bounds span %s, so cells would be copied to over %d buckets of %s."
-                            + " Use a narrower halo, or a file without such bounds.",
-                    Durations.format(range.end() - range.start()),
+                    "A halo spans %s, so cells would be copied to over %d buckets of %s. Use a narrower halo.",
+                    Durations.format(range.length()),
                     MAX_BUCKETS,
                     Durations.format(tiling.bucketMillis()));
         }

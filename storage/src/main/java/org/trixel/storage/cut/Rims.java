@@ -5,14 +5,13 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.trixel.mesh.Cover;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
-import org.trixel.model.dataset.Schema;
+import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
 import org.trixel.storage.piece.Patch;
 import org.trixel.storage.piece.Piece;
@@ -22,38 +21,30 @@ import org.trixel.storage.piece.PieceWriter;
 /**
  * Gathers a halo after the ingest, from the pieces that own its cells: to widen a dataset's halo, or for one job. The
  * rims from all other pieces of a batch hold just the cells that the {@link Cutter} would have put in that halo.
+ * The second copy of long steps has no rims and gives to none, since every node has all of it.
  */
 public final class Rims {
-    private record Vicinity(Trixel trixel, long millimetres, int level) {
-        Set<Trixel> trixels() {
-            return Set.copyOf(Cover.near(trixel, millimetres, level));
+    private record Vicinity(Trixel trixel, long millimetres) {
+        List<Trixel> trixels() {
+            return List.copyOf(Cover.near(trixel, millimetres, trixel.level()));
         }
     }
 
-    /** Callers ask about every tile of every batch, for few targets. */
-    private static final LoadingCache<Vicinity, Set<Trixel>> NEIGHBOURS =
+    /** Callers ask about few trixels, again for every batch. */
+    private static final LoadingCache<Vicinity, List<Trixel>> NEIGHBOURS =
             CacheBuilder.newBuilder().maximumSize(256).build(CacheLoader.from(Vicinity::trixels));
 
     private Rims() {}
 
     /**
-     * False only if {@link #extract} can find nothing. The time bounds of steps may reach any bucket, so a caller
-     * should also leave out the batches whose times lie farther than the halo from the target's period.
+     * The trixels whose cells may lie in the halo of this one, itself included; and so those in whose halo its cells may
+     * lie. {@link OwnedTimes} says the same of periods.
      */
-    public static boolean mayContribute(Dataset dataset, Tile source, Tile target, Halo halo) {
-        Schema schema = dataset.schema();
-        boolean isNearInTime = schema.timing() == Schema.Timing.BOUNDED
-                || source.period().overlaps(target.period().widenedBy(halo.millis()));
-        if (source.equals(target) || !isNearInTime) {
-            return false;
-        }
-        long millimetres = schema.geometry() instanceof RectilinearGrid grid
+    public static List<Trixel> neighbours(Dataset dataset, Trixel trixel, Halo halo) {
+        long millimetres = dataset.schema().geometry() instanceof RectilinearGrid grid
                 ? Math.max(halo.millimetres(), GridExtents.of(grid).largestRadiusMillimetres())
                 : halo.millimetres();
-        return NEIGHBOURS
-                .getUnchecked(new Vicinity(
-                        target.trixel(), millimetres, source.trixel().level()))
-                .contains(source.trixel());
+        return NEIGHBOURS.getUnchecked(new Vicinity(trixel, millimetres));
     }
 
     /**

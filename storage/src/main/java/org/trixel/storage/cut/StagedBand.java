@@ -24,7 +24,7 @@ final class StagedBand {
         }
     }
 
-    /** A bucket, and whether it holds the steps' times or only has them in its halo. */
+    /** A bucket or the timeless period, and whether it holds the steps' times or only has them in its halo. */
     private record Destination(TimeRange bucket, boolean isHome) {}
 
     private static final Comparator<Destination> ORDER =

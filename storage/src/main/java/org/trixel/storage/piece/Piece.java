@@ -3,7 +3,9 @@ package org.trixel.storage.piece;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.trixel.model.cells.Unit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -40,10 +42,16 @@ public final class Piece {
      * @param unitIsVisible takes a unit's index among the units of its ingest
      */
     public List<Patch> patches(Dataset dataset, IntPredicate unitIsVisible) {
+        return patches(dataset, unitIsVisible, _ -> true);
+    }
+
+    /** Leaves out the steps that are not wanted, too. */
+    public List<Patch> patches(Dataset dataset, IntPredicate unitIsVisible, Predicate<Unit> wanted) {
         Schema schema = dataset.schema();
         int layers = schema.layerCount();
         List<VisibleSteps> stepLists = header.stepLists().stream()
-                .map(steps -> VisibleSteps.of(steps, schema, unitIsVisible))
+                .map(steps -> VisibleSteps.of(
+                        steps, schema, step -> wanted.test(step.unit()) && unitIsVisible.test(step.index())))
                 .toList();
         List<Patch> patches = new ArrayList<>(header.patches().size());
         for (PatchEntry entry : header.patches()) {

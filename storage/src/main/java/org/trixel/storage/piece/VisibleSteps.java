@@ -3,7 +3,7 @@ package org.trixel.storage.piece;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.trixel.model.cells.Unit;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.TimeRange;
@@ -15,12 +15,12 @@ import org.trixel.model.time.TimeRange;
  * @param times holds the time of each step of a grid
  */
 record VisibleSteps(List<Steps.Entry> entries, int[] frames, int frameCount, TimeRange times) {
-    static VisibleSteps of(Steps steps, Schema schema, IntPredicate unitIsVisible) {
+    static VisibleSteps of(Steps steps, Schema schema, Predicate<Steps.Entry> isVisible) {
         List<Steps.Entry> all = steps.entries();
         List<Steps.Entry> entries = new ArrayList<>(all.size());
         int[] frames = new int[all.size()];
         for (int frame = 0; frame < frames.length; frame++) {
-            if (unitIsVisible.test(all.get(frame).index())) {
+            if (isVisible.test(all.get(frame))) {
                 frames[entries.size()] = frame;
                 entries.add(all.get(frame));
             }

@@ -3,6 +3,7 @@ package org.trixel.storage.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multisets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,7 @@ import net.jqwik.api.PropertyDefaults;
 import net.jqwik.api.ShrinkingMode;
 import org.trixel.model.cells.Unit;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.tile.Tile;
 import org.trixel.storage.piece.Patch;
 import org.trixel.storage.piece.Piece;
 import org.trixel.storage.piece.PieceBytes;
@@ -26,12 +28,18 @@ class CutterPropertiesTest {
     void everyCellIsOwnedOnceByItsTileWithItsValues(@ForAll long seed) {
         Scenario scenario = Scenario.random(seed);
         List<Cell> owned = new ArrayList<>();
+        List<Cell> secondCopies = new ArrayList<>();
         scenario.storedCells(Patch::isOwned).forEach((tile, cells) -> {
-            assertThat(cells)
-                    .allMatch(cell -> tile.equals(scenario.tileOf(cell.latitude(), cell.longitude(), cell.time())));
-            owned.addAll(cells);
+            boolean isSecond = scenario.isSecondCopy(tile);
+            assertThat(cells).allMatch(cell -> {
+                Tile own = scenario.tileOf(cell.latitude(), cell.longitude(), cell.time());
+                return tile.equals(isSecond ? Tile.timeless(own.trixel()) : own);
+            });
+            (isSecond ? secondCopies : owned).addAll(cells);
         });
         assertSameCells(owned, scenario.cells());
+        assertSameCells(
+                secondCopies, scenario.cells().stream().filter(scenario::isLong).toList());
     }
 
     @Property(tries = 50)
@@ -70,7 +78,8 @@ class CutterPropertiesTest {
                 .flatMap(source -> source.units().stream())
                 .toList();
         List<Cell> visible = scenario.cut().stream()
-                .flatMap(batch -> batch.pieces().values().stream())
+                .flatMap(batch ->
+                        Maps.filterKeys(batch.pieces(), tile -> !scenario.isSecondCopy(tile)).values().stream())
                 .flatMap(piece -> Piece.open(PieceBytes.of(piece)).patches(dataset, unit -> unit % 2 == 1).stream())
                 .filter(Patch::isOwned)
                 .peek(patch -> assertThat(patch.stepCount()).isPositive())

@@ -61,6 +61,7 @@ class HaloPropertiesTest {
         List<Batch> narrow = wide.withHalo(Halo.NONE).cut();
         Map<Tile, List<Cell>> halos = wide.storedCells(patch -> !patch.isOwned());
         List<Tile> targets = new ArrayList<>(new TreeSet<>(halos.keySet()));
+        targets.removeIf(wide::isSecondCopy);
         Collections.shuffle(targets, new Random(seed));
         for (Tile target : targets.subList(0, Math.min(8, targets.size()))) {
             byte[] rim = gather(narrow, wide.dataset(), target);
@@ -74,7 +75,13 @@ class HaloPropertiesTest {
         List<byte[]> rims = new ArrayList<>();
         for (Batch batch : batches) {
             batch.pieces().forEach((source, piece) -> {
-                if (Rims.mayContribute(dataset, source, target, dataset.halo())) {
+                boolean isNearInTime = batch.ownedTimes().stream()
+                        .anyMatch(owned -> owned.period().equals(source.period())
+                                && owned.mayReach(target.period(), dataset.halo()));
+                if (isNearInTime
+                        && !source.equals(target)
+                        && Rims.neighbours(dataset, target.trixel(), dataset.halo())
+                                .contains(source.trixel())) {
                     Rims.extract(Piece.open(PieceBytes.of(piece)), dataset, target, dataset.halo())
                             .ifPresent(rims::add);
                 }
@@ -93,9 +100,12 @@ class HaloPropertiesTest {
             int[] place = scenario.dataset().schema().geometry() instanceof RectilinearGrid grid && random.nextBoolean()
                     ? placeInExtent(GridExtents.of(grid), partner, random)
                     : placeInReach(partner, reach.millimetres(), random);
-            long time = timeInReach(partner, reach.millis(), random);
-            if (!stored.getOrDefault(scenario.tileOf(place[0], place[1], time), Set.of())
-                    .contains(partner)) {
+            boolean byBounds =
+                    partner.unit() instanceof Unit.Step step && step.bounds().length() > 0 && random.nextBoolean();
+            long time = timeInReach(partner, byBounds, reach.millis(), random);
+            Tile tile = scenario.tileOf(place[0], place[1], time);
+            Tile read = byBounds && scenario.isLong(partner) ? Tile.timeless(tile.trixel()) : tile;
+            if (!stored.getOrDefault(read, Set.of()).contains(partner)) {
                 misses.add(new Miss(partner, place[0], place[1], time));
             }
         }
@@ -130,11 +140,8 @@ class HaloPropertiesTest {
         return place;
     }
 
-    private static long timeInReach(Cell cell, long millis, Random random) {
-        boolean useBounds = cell.unit() instanceof Unit.Step step
-                && step.bounds().start() < step.bounds().end()
-                && random.nextBoolean();
-        TimeRange range = useBounds
+    private static long timeInReach(Cell cell, boolean byBounds, long millis, Random random) {
+        TimeRange range = byBounds
                 ? ((Unit.Step) cell.unit()).bounds()
                 : new TimeRange(cell.time() - millis, cell.time() + millis + 1);
         return switch (random.nextInt(3)) {

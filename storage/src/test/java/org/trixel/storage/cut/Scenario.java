@@ -95,6 +95,15 @@ public record Scenario(Dataset dataset, Tiling tiling, long budgetBytes, List<Ce
         return stored;
     }
 
+    /** Whether a tile is for the second copy of long steps. */
+    boolean isSecondCopy(Tile tile) {
+        return tile.isTimeless() && !dataset.schema().isTimeless();
+    }
+
+    boolean isLong(Cell cell) {
+        return cell.unit() instanceof Unit.Step step && step.isLong(tiling.bucketMillis());
+    }
+
     Tile tileOf(int latitude, int longitude, long time) {
         Trixel trixel = Htm.trixelOf(latitude, longitude, tiling.level());
         return dataset.schema().isTimeless() ? Tile.timeless(trixel) : new Tile(trixel, tiling.bucketOf(time));
@@ -181,7 +190,7 @@ public record Scenario(Dataset dataset, Tiling tiling, long budgetBytes, List<Ce
         for (long time :
                 LongStream.generate(() -> time(random)).distinct().limit(5).toArray()) {
             TimeRange bounds = new TimeRange(
-                    time - pick(random, 0, 1, 2) * DAY_MILLIS / 2, time + pick(random, 0, 6, 24) * HOUR_MILLIS);
+                    time - pick(random, 0, 1, 2) * DAY_MILLIS / 2, time + pick(random, 0, 6, 24, 744) * HOUR_MILLIS);
             steps.add(schema.timing() == Schema.Timing.BOUNDED ? new Unit.Step(time, bounds) : Unit.Step.at(time));
         }
         return List.of(steps.subList(0, 2), steps.subList(2, 5));

@@ -1,0 +1,24 @@
+package org.trixel.model.tile;
+
+import java.util.List;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.time.TimeRange;
+
+/**
+ * When the cells lie that a batch owns in one period. It tells which other periods a wider halo would give them to.
+ *
+ * @param times holds those cells' times, and their steps' bounds unless they are {@linkplain Unit.Step#isLong long}
+ */
+public record OwnedTimes(TimeRange period, TimeRange times) {
+    public static final OwnedTimes TIMELESS = new OwnedTimes(TimeRange.ALWAYS, TimeRange.ALWAYS);
+
+    public boolean mayReach(TimeRange other, Halo halo) {
+        return times.widenedBy(halo.millis()).overlaps(other);
+    }
+
+    /** Every period that {@link #mayReach} admits. */
+    public List<TimeRange> periodsReached(Halo halo, Tiling tiling) {
+        return equals(TIMELESS) ? List.of(period) : tiling.bucketsOver(times.widenedBy(halo.millis()));
+    }
+}
