@@ -18,6 +18,7 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
 import org.trixel.simulation.network.Links;
 import org.trixel.simulation.world.Dice;
 import org.trixel.simulation.world.Host;
@@ -34,6 +35,7 @@ public final class CatalogLog {
     private final List<Entry> entries = new ArrayList<>();
     private final Map<String, Host> voters = new HashMap<>();
     private final Map<String, Semaphore> followers = new TreeMap<>();
+    private final Map<String, Long> knownBoots = new HashMap<>();
     /** Is never behind. */
     private final Replica truth;
 
@@ -50,6 +52,11 @@ public final class CatalogLog {
 
     public CatalogView view() {
         return truth.view();
+    }
+
+    /** Which of a node's processes the catalog takes for its latest. */
+    public long knownBootOf(Member node) {
+        return knownBoots.getOrDefault(node.name(), 0L);
     }
 
     /** For reading only. */
@@ -106,7 +113,12 @@ public final class CatalogLog {
                 .build();
         entries.add(entry);
         truth.apply(entry);
-        onEntry.accept(Store.parse(proposal.getCommand().toByteArray(), Command.parser()));
+        Command command = Store.parse(proposal.getCommand().toByteArray(), Command.parser());
+        if (command.hasRegister() && truth.isRegistered(command.getRegister())) {
+            knownBoots.put(
+                    command.getRegister().getNode(), command.getRegister().getNonce());
+        }
+        onEntry.accept(command);
         followers.values().forEach(Semaphore::release);
         if (dice.chance(0.03)) {
             director.after(dice.millis(1, 20_000), () -> append(proposal));

@@ -30,7 +30,7 @@ public final class Disk {
     private final Map<PieceKey, byte[]> pieces = new LinkedHashMap<>();
     private final Set<byte[]> rotten = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Map<PieceKey, byte[]> unsyncedDiscards = new LinkedHashMap<>();
-    private final Map<PieceKey, String> incarnationAtLoss = new HashMap<>();
+    private final Map<PieceKey, Long> lastBootBeforeLoss = new HashMap<>();
     private Consumer<PieceKey> onDrop = _ -> {};
     private int fillers;
 
@@ -46,9 +46,14 @@ public final class Disk {
         return pieces.containsKey(key) && !rotten.contains(pieces.get(key));
     }
 
-    /** If a fault took the piece and it has not come back: the incarnation that the disk had then. */
-    public Optional<String> lostAs(PieceKey key) {
-        return Optional.ofNullable(incarnationAtLoss.get(key));
+    /** Whether a fault has taken the piece, and a node's start that is known as its latest gives no hint of that. */
+    public boolean isLostUnnoticed(PieceKey key, long knownBoot) {
+        return rotten.contains(pieces.get(key)) || lastBootBeforeLoss.getOrDefault(key, -1L) >= knownBoot;
+    }
+
+    /** Whether a fault has taken the piece, and it has not come back. */
+    public boolean isLost(PieceKey key) {
+        return isLostUnnoticed(key, 0);
     }
 
     /** Calls back after the node has given up a sound piece. */
@@ -62,14 +67,14 @@ public final class Disk {
         return () -> fillers--;
     }
 
-    void rot(PieceKey key, String incarnation) {
+    public void rot(PieceKey key) {
         if (isIntact(key)) {
             byte[] bytes = pieces.get(key).clone();
             bytes[world.dice().between(0, bytes.length - 1)] ^=
                     (byte) (1 << world.dice().between(0, 7));
             pieces.put(key, bytes);
             rotten.add(bytes);
-            incarnationAtLoss.put(key, incarnation);
+            lastBootBeforeLoss.put(key, Long.MAX_VALUE);
         }
     }
 
@@ -77,12 +82,12 @@ public final class Disk {
         return new LinkedHashMap<>(pieces);
     }
 
-    void restore(Map<PieceKey, byte[]> image, String incarnation) {
-        keys().stream().filter(this::isIntact).forEach(key -> incarnationAtLoss.put(key, incarnation));
+    void restore(Map<PieceKey, byte[]> image, long lastBoot) {
+        keys().stream().filter(this::isIntact).forEach(key -> lastBootBeforeLoss.put(key, lastBoot));
         pieces.clear();
         pieces.putAll(image);
         unsyncedDiscards.clear();
-        incarnationAtLoss.keySet().removeIf(this::isIntact);
+        lastBootBeforeLoss.keySet().removeIf(this::isIntact);
     }
 
     void losePower() {
@@ -96,7 +101,7 @@ public final class Disk {
 
     private void write(PieceKey key, byte[] bytes) {
         pieces.put(key, bytes);
-        incarnationAtLoss.remove(key);
+        lastBootBeforeLoss.remove(key);
     }
 
     private Optional<byte[]> drop(PieceKey key) {

@@ -43,6 +43,9 @@ public final class Machine {
     private MemoryStore catalog = new MemoryStore();
     private String incarnation;
     private long starts;
+    /** Unlike the count of starts, it is not on the disk. */
+    private long boots;
+
     private Host host;
     private int outages;
     private int lags;
@@ -91,17 +94,13 @@ public final class Machine {
         return () -> lags--;
     }
 
-    public void rot(PieceKey key) {
-        disk.rot(key, incarnation);
-    }
-
     public Image image() {
         return new Image(disk.image(), catalog.afterCrash(world.dice()), incarnation, starts);
     }
 
     /** While it is stopped. */
     public void restore(Image image) {
-        disk.restore(image.pieces, incarnation);
+        disk.restore(image.pieces, boots);
         catalog = image.catalog.afterCrash(world.dice());
         incarnation = image.incarnation;
         starts = image.starts;
@@ -117,11 +116,14 @@ public final class Machine {
         return lags > 0;
     }
 
-    Registration.Builder registration() {
+    /** Its nonce tells the checks which process it is from. */
+    Registration registration() {
         return Registration.newBuilder()
                 .setNode(member.name())
                 .setDisk(incarnation)
-                .setStarts(starts);
+                .setStarts(starts)
+                .setNonce(boots)
+                .build();
     }
 
     void renewIncarnation() {
@@ -130,6 +132,7 @@ public final class Machine {
 
     private void boot() {
         starts++;
+        boots++;
         Host process = new Host(world, member.name(), member.site());
         host = process;
         process.start(() -> assemble(process));

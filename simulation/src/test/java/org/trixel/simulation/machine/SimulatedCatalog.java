@@ -65,14 +65,18 @@ final class SimulatedCatalog extends LoggedCatalog {
         }
     }
 
+    /** As {@code Membership} does. A registration that an earlier process proposed may yet displace this one's. */
     private void register() {
-        long nonce = host.world().dice().next();
-        while (!ready) {
-            Registration start = machine.registration().setNonce(nonce).build();
+        while (true) {
+            Registration start = machine.registration();
             write(Command.newBuilder().setRegister(start).build(), Duration.ofDays(1));
             ready = replica.isRegistered(start);
             if (!ready) {
                 machine.renewIncarnation();
+            }
+            while (ready) {
+                Waits.sleep(LOOK_AGAIN);
+                ready = replica.isRegistered(start);
             }
         }
     }

@@ -68,8 +68,8 @@ public final class DiskAudit {
 
     /** A copy that a fault has taken still counts only while the catalog cannot know of that. */
     private boolean countsForCatalog(Machine machine, PieceKey key) {
-        Optional<String> lostAs = machine.disk().lostAs(key);
-        return machine.disk().isIntact(key) || (lostAs.isPresent() && lostAs.equals(catalog.diskOf(machine.member())));
+        return machine.disk().isIntact(key)
+                || machine.disk().isLostUnnoticed(key, cluster.log().knownBootOf(machine.member()));
     }
 
     private void checkDrop(PieceKey key) {
@@ -78,8 +78,7 @@ public final class DiskAudit {
             checkRule(
                     "drop",
                     key,
-                    machine -> machine.disk().isIntact(key)
-                            || machine.disk().lostAs(key).isPresent());
+                    machine -> machine.disk().isIntact(key) || machine.disk().isLost(key));
         } else if (key.rim().equals(Halo.NONE)) {
             cluster.world().count("uncommitted piece swept");
         }

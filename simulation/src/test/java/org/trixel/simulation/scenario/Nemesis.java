@@ -178,7 +178,7 @@ final class Nemesis {
     }
 
     private Runnable rot(Machine machine) {
-        machine.disk().keys().stream().filter(_ -> dice.chance(0.4)).forEach(machine::rot);
+        machine.disk().keys().stream().filter(_ -> dice.chance(0.4)).forEach(machine.disk()::rot);
         return () -> {};
     }
 
