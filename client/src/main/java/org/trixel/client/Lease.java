@@ -49,6 +49,12 @@ final class Lease implements AutoCloseable {
         hasPieces = false;
     }
 
+    /** Returns once the ingest is barred, unless it has committed. */
+    void abandon(Duration timeout) {
+        call(ClientsGrpc.getAbandonMethod(), timeout);
+        hasPieces = false;
+    }
+
     private boolean renew(Duration timeout) {
         try {
             call(ClientsGrpc.getRenewMethod(), timeout);
@@ -73,7 +79,7 @@ final class Lease implements AutoCloseable {
         boolean wasInterrupted = Thread.interrupted();
         try {
             if (hasPieces) {
-                call(ClientsGrpc.getAbandonMethod(), ABANDON_WAIT);
+                abandon(ABANDON_WAIT);
             }
         } catch (TrixelException _) {
             // The lease runs out instead.

@@ -14,6 +14,8 @@ import java.util.function.Function;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.Unit;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
@@ -23,7 +25,6 @@ import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.CommitRequest;
-import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.Parcel;
 import org.trixel.protocol.v1.Receipt;
@@ -67,13 +68,38 @@ final class Upload implements AutoCloseable {
         }
         cutter.finish();
         senders.awaitAll();
-        CommitRequest.Builder request = CommitRequest.newBuilder().setManifest(manifest(cutter.units()));
-        Committed commit = nodes.call(
-                ClientsGrpc.getCommitMethod(),
-                millis -> request.setTimeoutMillis(millis).build(),
-                timeout);
+        long version = commitOrBar(manifest(cutter.units()));
         lease.committed();
-        return new IngestReport(commit.getVersion(), cutter.cells(), cutter.dropped());
+        return new IngestReport(version, cutter.cells(), cutter.dropped());
+    }
+
+    /**
+     * A refusal is not final: an earlier try, held up at another node, may yet commit with renewed receipts. Were the
+     * ingest started again before this attempt is barred, it could take effect twice, and undo a later one.
+     */
+    private long commitOrBar(IngestManifest manifest) {
+        try {
+            return commit(manifest);
+        } catch (TrixelException refusal) {
+            if (refusal.code() != ErrorCode.STALE_INGEST) {
+                throw refusal;
+            }
+            lease.abandon(timeout);
+            try {
+                return commit(manifest);
+            } catch (TrixelException e) {
+                throw e.code() == ErrorCode.STALE_INGEST ? refusal : e;
+            }
+        }
+    }
+
+    private long commit(IngestManifest manifest) {
+        CommitRequest.Builder request = CommitRequest.newBuilder().setManifest(manifest);
+        return nodes.call(
+                        ClientsGrpc.getCommitMethod(),
+                        millis -> request.setTimeoutMillis(millis).build(),
+                        timeout)
+                .getVersion();
     }
 
     private void send(Batch batch, IngestProgress progress) {

@@ -1,0 +1,172 @@
+package org.trixel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.trixel.model.cells.ArraySource;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.Packing;
+import org.trixel.model.cells.Positions;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.Values;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.Calendar;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.Failures;
+import org.trixel.protocol.v1.CommitRequest;
+import org.trixel.protocol.v1.Committed;
+import org.trixel.protocol.v1.DatasetDescription;
+import org.trixel.protocol.v1.DatasetList;
+import org.trixel.protocol.v1.DescribeRequest;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.LeaseRequest;
+import org.trixel.protocol.v1.Pong;
+import org.trixel.protocol.v1.Receipts;
+import org.trixel.protocol.v1.ReplicateRequest;
+
+/** The federation refuses the first commit that it hears of, while an earlier try at it may still be under way. */
+class UploadTest {
+    private static final Schema SCHEMA = new Schema(
+            new Geometry.Swath(), Schema.Timing.INSTANTS, Calendar.STANDARD, List.of(new Variable("v", "", List.of())));
+
+    private final List<String> committed = new ArrayList<>();
+    private @Nullable String refused;
+    private boolean earlierTryBeatsTheBar;
+    private boolean canBar = true;
+
+    @Test
+    void aBarredAttemptIsFollowedByAnother() {
+        assertThat(ingest().version()).isEqualTo(1);
+        assertThat(committed).hasSize(1).doesNotContain(refused);
+    }
+
+    @Test
+    void anAttemptThatCommitsAfterItsRefusalIsNotRepeated() {
+        earlierTryBeatsTheBar = true;
+
+        assertThat(ingest().version()).isEqualTo(1);
+        assertThat(committed).containsExactly(refused);
+    }
+
+    @Test
+    void noAttemptBeginsWhileTheLastMayStillCommit() {
+        canBar = false;
+
+        assertThatThrownBy(this::ingest).hasMessageContaining("No catalog");
+        assertThat(committed).isEmpty();
+    }
+
+    private IngestReport ingest() {
+        CellSource file = ArraySource.ofPoints(
+                SCHEMA,
+                List.of(new Unit.Granule("g")),
+                new Positions(new int[1], new int[1], new long[1]),
+                List.of(List.of(new Values.Doubles(new double[1], Packing.NONE))));
+        Dialer dialer = (_, _) -> new ScriptedLine();
+        try (TrixelClient client = new TrixelClient(List.of("node:1"), dialer, Duration.ofMillis(100))) {
+            return client.ingest("track", List.of(_ -> file), ProgressListener.NONE);
+        }
+    }
+
+    private synchronized Object answer(Object request) {
+        return switch (request) {
+            case DescribeRequest _ ->
+                DatasetList.newBuilder()
+                        .addDatasets(DatasetDescription.newBuilder()
+                                .setDataset(DatasetWire.encode(new Dataset("track", SCHEMA, Halo.NONE, Map.of()))))
+                        .setBucketMillis(Calendar.DAY_MILLIS)
+                        .setRenewalMillis(Calendar.DAY_MILLIS)
+                        .build();
+            case ReplicateRequest _ -> Receipts.getDefaultInstance();
+            case CommitRequest commit -> commit(commit.getManifest().getIngest());
+            case LeaseRequest abandon -> bar(abandon.getIngest());
+            default -> Pong.newBuilder().setReady(true).build();
+        };
+    }
+
+    private Committed commit(String ingest) {
+        refused = Objects.requireNonNullElse(refused, ingest);
+        if (!committed.contains(ingest)) {
+            if (ingest.equals(refused)) {
+                throw new TrixelException(ErrorCode.STALE_INGEST, "Too few receipts.");
+            }
+            committed.add(ingest);
+        }
+        return Committed.newBuilder().setVersion(committed.indexOf(ingest) + 1).build();
+    }
+
+    private Empty bar(String ingest) {
+        if (!canBar) {
+            throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "No catalog.");
+        }
+        if (earlierTryBeatsTheBar) {
+            committed.add(ingest);
+        }
+        return Empty.getDefaultInstance();
+    }
+
+    private final class ScriptedLine extends Dialer.Line {
+        @Override
+        public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+            return new ScriptedCall<>();
+        }
+
+        @Override
+        public String authority() {
+            return "node";
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    private final class ScriptedCall<Q, R> extends ClientCall<Q, R> {
+        private Listener<R> caller;
+
+        @Override
+        public void start(Listener<R> listener, Metadata headers) {
+            caller = listener;
+        }
+
+        @Override
+        @SuppressWarnings("unchecked") // Each request is answered with its method's reply.
+        public void sendMessage(Q request) {
+            try {
+                caller.onMessage((R) answer(request));
+                caller.onClose(Status.OK, new Metadata());
+            } catch (TrixelException e) {
+                StatusRuntimeException failure = Failures.encode(e);
+                caller.onClose(failure.getStatus(), failure.getTrailers());
+            }
+        }
+
+        @Override
+        public void request(int more) {}
+
+        @Override
+        public void cancel(String message, Throwable cause) {}
+
+        @Override
+        public void halfClose() {}
+    }
+}
