@@ -99,6 +99,8 @@ and reseating) lost and repeated none of 4,107 writes.
 - **Rot before the checkpoint was forgiven**, since the replica has all that. But the log was cut at the rot, and with it went
   any entries past the checkpoint: ones that a leader had counted towards a commit, and that no witness knew this voter to
   hold. Found in review. Such a voter now gives up its seat.
+- **A damaged checkpoint counts as lost**, which we thought was enough. With a purged log it is not: the voter never came
+  back. A log that begins past its checkpoint now costs the seat.
 - **A newcomer must start with an empty group.** With the founders' it failed to start, took that for a bad disk, and drew
   new incarnations without end. A failure on an unused seat now stops the node.
 - **Caffeine turned away the answer for ten years** when the cache was full, so asking again took 148 ms. It admits by
@@ -107,6 +109,30 @@ and reseating) lost and repeated none of 4,107 writes.
   lack the cells that are far in both.
 - From the source: gRPC waits up to two minutes before it reconnects to a voter that was long down (`Reconnector`), and
   Ratis shuts down after a pause of a minute (turned off).
+
+## A log that wedged, and looked well
+
+When a partition healed in a chaos run, a voter got appends on an old and a new stream at once, and failed every append from
+then on. Five minutes later it held 2,437 of 3,826 entries. Its replica was fed by the fallback above, so status said
+`fully_replicated`, with a vote less than promised.
+
+Ratis 3.3.0 chains each append to the one before, inside `AtomicReference.updateAndGet` (`NavigableIndices.append`). Under
+contention that function runs twice, so two appends enter the log together and one throws. The chain then holds a failed
+future for good. The options were argued from the source:
+
+| option | why not, or why |
+|---|---|
+| Keep the chain, and serialise the streams | Any other failure still poisons it. And it takes a request for a repeat by its first index alone, so it can acknowledge entries that it never wrote. |
+| Turn the chain off (`append-entries.compose.enabled`) | Appends still collide. Each is checked under Ratis's lock but added outside it, so a vote can come between. And a repeat is acknowledged before the first copy is synced. |
+| **Turn it off, and let messages in one at a time** | `Turnstile` closes those three gaps: it also holds a repeat back until the log is synced. The price is that a heartbeat waits while an append is queued. |
+
+**Check this again with every new Ratis**: `Turnstile` relies on an append entering the log on the thread that received it.
+`RacingAppendsTest` has a case for the chain and for each gap.
+
+In case there are other causes, `Watchdog` restarts a Ratis that follows a leader, lacks committed entries, and has not
+moved for 10 s. And the leader names in the log the seats that lack what was committed 5 s ago (`Stragglers`), which makes
+`fully_replicated` false. The acknowledged indices on the entries would not do: they are a round trip old, and in an idle
+federation no later entry corrects them. So a lag shows only after 5 s, and only once there is an entry to lack.
 
 ## Limits
 

@@ -3,7 +3,7 @@ package org.trixel.catalog.raft;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.LongSummaryStatistics;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
@@ -19,7 +19,12 @@ final class LogFiles {
      */
     static void prepare(RaftStorage storage, long checkpoint, long acknowledged) throws IOException {
         List<LogSegmentPath> segments = LogSegmentPath.getLogSegmentPaths(storage);
-        long last = lastIndexIn(segments, checkpoint);
+        LongSummaryStatistics indices = indicesIn(segments, checkpoint);
+        long last = Math.max(-1, indices.getMax());
+        // Ratis would start, and give up when it came to apply the first entry.
+        if (indices.getCount() > 0 && indices.getMin() > checkpoint + 1) {
+            throw new IOException("Its log begins at entry %d, and its checkpoint is lost".formatted(indices.getMin()));
+        }
         if (Math.max(last, checkpoint) < acknowledged) {
             throw new IOException(
                     "Its log ends at entry %d, but it has acknowledged entry %d".formatted(last, acknowledged));
@@ -36,8 +41,8 @@ final class LogFiles {
      * Only the last segment can end in a write that a crash tore, and only past the checkpoint. Other damage is rot, and
      * is thrown: it hides the entries after it, which a leader may have counted although nobody remembers that.
      */
-    private static long lastIndexIn(List<LogSegmentPath> segments, long checkpoint) throws IOException {
-        AtomicLong last = new AtomicLong(-1);
+    private static LongSummaryStatistics indicesIn(List<LogSegmentPath> segments, long checkpoint) throws IOException {
+        LongSummaryStatistics indices = new LongSummaryStatistics();
         for (LogSegmentPath segment : segments) {
             try {
                 LogSegment.readSegmentFile(
@@ -46,13 +51,13 @@ final class LogFiles {
                         RaftSettings.LARGEST_ENTRY,
                         CorruptionPolicy.EXCEPTION,
                         null,
-                        entry -> last.set(entry.getIndex()));
+                        entry -> indices.accept(entry.getIndex()));
             } catch (IOException damage) {
-                if (!segment.equals(segments.getLast()) || last.get() < checkpoint) {
+                if (!segment.equals(segments.getLast()) || Math.max(-1, indices.getMax()) < checkpoint) {
                     throw damage;
                 }
             }
         }
-        return last.get();
+        return indices;
     }
 }

@@ -37,20 +37,30 @@ final class Turnstile implements ServerInterceptor {
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+            private boolean refused;
+
             @Override
             public void onMessage(Q message) {
-                inTurn(() -> {
-                    if (message instanceof AppendEntriesRequestProto append && append.getEntriesCount() > 0) {
-                        log.get().ifPresent(open -> awaitSyncOfRepeats(open, append));
-                    }
+                if (!refused) {
+                    inTurn(() -> admit(message));
+                }
+            }
+
+            private void admit(Q message) {
+                refused = message instanceof AppendEntriesRequestProto append && !awaitSyncOfRepeats(append);
+                if (refused) {
+                    call.close(Status.UNAVAILABLE.withDescription("The log is not synced yet"), new Metadata());
+                } else {
                     super.onMessage(message);
-                });
+                }
             }
 
             /** This is where a call of one message, such as a request for a vote, is served. */
             @Override
             public void onHalfClose() {
-                inTurn(super::onHalfClose);
+                if (!refused) {
+                    inTurn(super::onHalfClose);
+                }
             }
         };
     }
@@ -64,20 +74,27 @@ final class Turnstile implements ServerInterceptor {
         }
     }
 
-    /** Ratis acknowledges at once the entries that it is sent again, even if they are still on their way to the disk. */
-    private static void awaitSyncOfRepeats(RaftLog log, AppendEntriesRequestProto append) {
-        TermIndex last = log.getLastEntryTermIndex();
+    /**
+     * Ratis acknowledges at once the entries that it is sent again, even if they are still on their way to the disk.
+     *
+     * @return false if they do not get there in time
+     */
+    private boolean awaitSyncOfRepeats(AppendEntriesRequestProto append) {
+        RaftLog open = append.getEntriesCount() == 0 ? null : log.get().orElse(null);
+        if (open == null) {
+            return true;
+        }
+        TermIndex last = open.getLastEntryTermIndex();
         if (last == null || append.getEntries(0).getIndex() > last.getIndex()) {
-            return;
+            return true;
         }
         long start = System.nanoTime();
-        while (log.getFlushIndex() < last.getIndex()) {
+        while (open.getFlushIndex() < last.getIndex()) {
             if (System.nanoTime() - start > SYNC_TIMEOUT.toNanos()) {
-                throw Status.UNAVAILABLE
-                        .withDescription("The log is not synced up to " + last)
-                        .asRuntimeException();
+                return false;
             }
             Uninterruptibles.sleepUninterruptibly(SYNC_POLL);
         }
+        return true;
     }
 }

@@ -1,0 +1,140 @@
+package org.trixel.catalog;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.MetadataProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.io.grpc.ChannelCredentials;
+import org.apache.ratis.thirdparty.io.grpc.Grpc;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.TlsChannelCredentials;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.raft.RaftSettings;
+import org.trixel.catalog.raft.Retention;
+import org.trixel.catalog.raft.Voter;
+import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.v1.Founding;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.security.Credentials;
+
+/** Starts one real voter of three, and speaks Raft to it in the name of the other two. Nothing is ever committed. */
+final class FakeLeader implements AutoCloseable {
+    static final long TERM = 5;
+
+    private static final Seat LEADER = new Seat("a2", "disk");
+    private static final Seat RIVAL = new Seat("a3", "disk");
+
+    private final UUID group = UUID.randomUUID();
+    private final Seat seat;
+    private final Replica replica;
+    private final Voter voter;
+    private final ManagedChannel channel;
+
+    FakeLeader(Path root, Seat seat) throws IOException, InterruptedException {
+        Federation federation = new TestFederation(root, 3).federation;
+        Member member = federation.member(seat.node());
+        Credentials keys = TestNode.credentials(root);
+        Founding founding = Founding.newBuilder()
+                .setId(group.toString())
+                .addSeats(seat.id())
+                .addSeats(LEADER.id())
+                .addSeats(RIVAL.id())
+                .build();
+        RaftSettings settings = new RaftSettings(
+                federation, member, keys, TestNode.LOOPBACK, Retention.DEFAULT, RaftSettings.LONGEST_SILENCE);
+        ChannelCredentials tls = TlsChannelCredentials.newBuilder()
+                .keyManager(keys.certificate().toFile(), keys.key().toFile())
+                .trustManager(keys.authority().toFile())
+                .build();
+        this.seat = seat;
+        this.replica = new Replica(root.resolve("replica"), federation, 100, () -> {});
+        this.voter = Voter.start(settings, founding, seat, root.resolve("raft"), replica, -1);
+        this.channel = Grpc.newChannelBuilderForAddress(member.host(), member.raftPort(), tls)
+                .build();
+    }
+
+    /** Sends the entries from {@code first} to {@code last}, of the given term, on a stream of their own. */
+    CompletableFuture<AppendEntriesReplyProto> append(long first, long last, long term) {
+        AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(from(LEADER))
+                .setLeaderTerm(TERM)
+                .setLeaderCommit(-1);
+        if (first > 0) {
+            request.setPreviousLog(TermIndexProto.newBuilder().setTerm(TERM).setIndex(first - 1));
+        }
+        for (long index = first; index <= last; index++) {
+            request.addEntries(LogEntryProto.newBuilder()
+                    .setTerm(term)
+                    .setIndex(index)
+                    .setMetadataEntry(MetadataProto.getDefaultInstance()));
+        }
+        Reply<AppendEntriesReplyProto> reply = new Reply<>();
+        RaftServerProtocolServiceGrpc.newStub(channel).appendEntries(reply).onNext(request.build());
+        return reply.orTimeout(TestFederation.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+    }
+
+    /** Asks for a vote in the next term, for a rival whose log ends at {@code last}. */
+    CompletableFuture<RequestVoteReplyProto> askForVote(long last) {
+        Reply<RequestVoteReplyProto> reply = new Reply<>();
+        RaftServerProtocolServiceGrpc.newStub(channel)
+                .requestVote(
+                        RequestVoteRequestProto.newBuilder()
+                                .setServerRequest(from(RIVAL))
+                                .setCandidateTerm(TERM + 1)
+                                .setCandidateLastEntry(TermIndexProto.newBuilder()
+                                        .setTerm(TERM)
+                                        .setIndex(last))
+                                .build(),
+                        reply);
+        return reply.orTimeout(TestFederation.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+    }
+
+    long lastSynced() {
+        return voter.progress().synced();
+    }
+
+    @Override
+    public void close() {
+        channel.shutdownNow();
+        voter.close();
+        replica.close();
+    }
+
+    private RaftRpcRequestProto.Builder from(Seat sender) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(ByteString.copyFromUtf8(sender.id()))
+                .setReplyId(ByteString.copyFromUtf8(seat.id()))
+                .setRaftGroupId(RaftGroupIdProto.newBuilder()
+                        .setId(RaftGroupId.valueOf(group).toByteString()));
+    }
+
+    private static final class Reply<T> extends CompletableFuture<T> implements StreamObserver<T> {
+        @Override
+        public void onNext(T reply) {
+            complete(reply);
+        }
+
+        @Override
+        public void onError(Throwable failure) {
+            completeExceptionally(failure);
+        }
+
+        @Override
+        public void onCompleted() {}
+    }
+}

@@ -1,0 +1,94 @@
+package org.trixel.catalog;
+
+import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.catalog.FakeLeader.TERM;
+import static org.trixel.catalog.TestFederation.PATIENCE;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.placement.Seat;
+
+/** What a healed network delivers to a voter: the messages of old and new streams, all at once. */
+class RacingAppendsTest {
+    /** Long enough for an answer that should not come. */
+    private static final Duration CHANCE = Duration.ofSeconds(2);
+
+    @TempDir
+    Path root;
+
+    private final Seat seat = new Seat("a1", UUID.randomUUID().toString());
+
+    @Test
+    void overlappingAppendsOnManyStreamsAllSucceed() throws Exception {
+        try (FakeLeader leader = new FakeLeader(root, seat)) {
+            for (long first = 0; first < 2000; first += 200) {
+                long start = first;
+                IntStream.range(0, 8)
+                        .mapToObj(stream -> leader.append(start, start + 192 + stream, TERM))
+                        .toList()
+                        .forEach(reply -> assertAcknowledged(leader, reply));
+            }
+        }
+    }
+
+    @Test
+    void oneFailedAppendDoesNotFailTheNext() throws Exception {
+        try (FakeLeader leader = new FakeLeader(root, seat)) {
+            assertAcknowledged(leader, leader.append(0, 0, TERM));
+            // Only the log itself notices a term that goes back.
+            assertThatThrownBy(leader.append(1, 1, TERM - 1)::join).hasMessageContaining("term");
+            assertAcknowledged(leader, leader.append(1, 1, TERM));
+        }
+    }
+
+    @Test
+    void aVoteWaitsForTheAppendThatIsUnderWay() throws Exception {
+        CountDownLatch entered = new CountDownLatch(1);
+        CountDownLatch voted = new CountDownLatch(1);
+        try (FakeLeader leader = new FakeLeader(root, seat)) {
+            assertAcknowledged(leader, leader.append(0, 0, TERM));
+            try (RatisHook _ = new RatisHook(RatisHook.APPENDING, seat, _ -> {
+                entered.countDown();
+                var _ = awaitUninterruptibly(voted, CHANCE);
+            })) {
+                CompletableFuture<AppendEntriesReplyProto> append = leader.append(1, 1, TERM);
+                assertThat(awaitUninterruptibly(entered, PATIENCE)).isTrue();
+                boolean granted = leader.askForVote(0).join().getServerReply().getSuccess();
+                voted.countDown();
+
+                assertAcknowledged(leader, append);
+                assertThat(granted).isFalse();
+            }
+        }
+    }
+
+    @Test
+    void entriesThatComeTwiceAreNotAcknowledgedBeforeTheyAreSynced() throws Exception {
+        CountDownLatch disk = new CountDownLatch(1);
+        try (RatisHook _ = new RatisHook(RatisHook.WRITER_STARTING, seat, _ -> awaitUninterruptibly(disk));
+                FakeLeader leader = new FakeLeader(root, seat)) {
+            try {
+                CompletableFuture<?> either =
+                        CompletableFuture.anyOf(leader.append(0, 3, TERM), leader.append(0, 3, TERM));
+                assertThatThrownBy(either::join).hasMessageContaining("not synced");
+            } finally {
+                disk.countDown();
+            }
+        }
+    }
+
+    private static void assertAcknowledged(FakeLeader leader, CompletableFuture<AppendEntriesReplyProto> reply) {
+        assertThat(reply.join().getResult()).isEqualTo(AppendResult.SUCCESS);
+        assertThat(leader.lastSynced()).isGreaterThanOrEqualTo(reply.join().getMatchIndex());
+    }
+}
