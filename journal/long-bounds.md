@@ -55,7 +55,12 @@ higher in the runs before than in those after, so trust the counts more than the
 | sum and count by 10 degrees | 86 s | 6 s |
 | self-join by bounds, by year | 39 s | 7 s |
 
-The results were the same byte for byte.
+The results were the same byte for byte. On 3 sites of 5 nodes, the ingest took 18 s and 70 MB a node in an earlier trial,
+and now 5 s and 16 MB.
+
+To see what waves cost, the sum over those 159,104 tiles ran five times on 15 nodes (load average about 35). In ten waves it
+took 3.5, 3.9, 2.3, 1.8 and 1.9 s; in one, 2.5, 1.7, 1.7, 1.8 and 1.9 s. Once warm there is no difference. Whether the slower
+start came from the waves or from the machine is not known.
 
 What remains is a piece for each trixel at each step, some 200 bytes for one or two cells. Widening this dataset to 300 km
 still took 246 s, since each of those tiles gathers a rim of its own.

@@ -71,3 +71,14 @@ def test_a_long_step_has_tiles_only_at_its_own_time(mirror, tmp_path, random):
     job = {"from": "normal", "time": ["2000-01-01", "2030-01-01"], "compute": {"x": "sum(normal.x)"}}
     assert 0 < mirror.cluster.json("explain", mirror.write(job))["tiles"] <= 128
     assert mirror.check(job)["cells_scanned"] == 12 * 18
+
+
+def test_decades_of_months_take_a_merger_more_than_one_wave(mirror, tmp_path, random):
+    starts = np.arange(160) * 30 * 24
+    lat, lon, x = np.arange(-85, 90, 10), np.arange(5, 360, 10), random.random((160, 18, 36))
+    bounds = np.add.outer(starts, [0, 30 * 24])
+    mirror.load("months", write_grid(tmp_path / "a.nc", lat, lon, starts + 12, {"x": x}, bounds=bounds))
+    job = {"from": "months", "time": ["2016-01-01", "2030-01-01"]}
+    job["compute"] = {"x": "sum(months.x)", "median": "quantile(months.x, 0.5)"}
+    assert mirror.cluster.json("explain", mirror.write(job))["tiles"] > 16_384
+    assert mirror.check(job)["cells_scanned"] == x.size
