@@ -58,7 +58,7 @@ public interface Catalog extends AutoCloseable {
     /** Returns when the view has reached a version, without a write. */
     void awaitVersion(long version, Duration timeout);
 
-    /** Whether this node has caught up since it started, and its disk is registered. */
+    /** Whether this node has caught up since it started, and its disk is registered and not completely full. */
     boolean isReady();
 
     /**

@@ -50,9 +50,12 @@ public final class Membership implements AutoCloseable {
         node.identity().founding().ifPresent(founder::checkFederation);
     }
 
-    /** Whether the replica has applied this start's registration, and so all that was acknowledged before the start. */
+    /**
+     * Whether the replica has applied this start's registration, and so all that was acknowledged before the start. Not
+     * while its disk has no room for the log, so that clients go to another node.
+     */
     public boolean isReady() {
-        return ready;
+        return ready && !keeper.isOutOfRoom();
     }
 
     /**
@@ -86,6 +89,11 @@ public final class Membership implements AutoCloseable {
         // The log stays, with all that it promised: the same seat may be offered again.
         if (!hasClaim() && catalogWorks() && !hasClaim()) {
             LOG.info("{} has no seat, and follows the log without voting.", node.self());
+            keeper.close();
+            return;
+        }
+        if (keeper.isOutOfRoom()) {
+            LOG.warn("The disk of {} is full. It will not vote until there is room.", node.self());
             keeper.close();
             return;
         }

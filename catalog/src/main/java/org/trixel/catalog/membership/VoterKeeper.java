@@ -29,8 +29,13 @@ final class VoterKeeper implements AutoCloseable {
     /** A port may be held for a moment by the process that this one replaces. */
     private static final int MOST_TRIES_TO_BIND = 40;
 
+    /** Ratis sets aside a megabyte for its log at each start. */
+    private static final long FREE_BYTES_TO_START = 2 << 20;
+
+    private static final long FREE_BYTES_TO_GO_ON = 256 << 10;
+
     enum Verdict {
-        /** Too few peers have said what they remember. */
+        /** Too few peers have said what they remember, or the disk is full. */
         UNDECIDED,
         SOUND,
         /** It has forgotten something that it promised, or cannot read it. It needs a new seat. */
@@ -69,7 +74,7 @@ final class VoterKeeper implements AutoCloseable {
         long acknowledged = witnesses.stream()
                 .mapToLong(Description::getAskerAcknowledged)
                 .reduce(node.replica().head().getAcknowledgedOrDefault(seat.id(), -1), Math::max);
-        if (node.replica().index() < Voter.indexNeeded(seatFolder) || !canBind()) {
+        if (node.replica().index() < Voter.indexNeeded(seatFolder) || freeBytes() < FREE_BYTES_TO_START || !canBind()) {
             return Verdict.UNDECIDED;
         }
         try {
@@ -78,6 +83,9 @@ final class VoterKeeper implements AutoCloseable {
             seatIsUnused = false;
             return Verdict.SOUND;
         } catch (IOException e) {
+            if (freeBytes() < FREE_BYTES_TO_START) {
+                return Verdict.UNDECIDED;
+            }
             String reason = Throwables.getRootCause(e).getMessage();
             if (seatIsUnused) {
                 throw new TrixelException(
@@ -90,6 +98,11 @@ final class VoterKeeper implements AutoCloseable {
             }
             return distrust(reason);
         }
+    }
+
+    /** Ratis must not run on a full disk: asked for a vote, it would replace the file of its term with an empty one. */
+    boolean isOutOfRoom() {
+        return freeBytes() < FREE_BYTES_TO_GO_ON;
     }
 
     /** Forgets the verdict, since the node has a new disk incarnation. */
@@ -121,6 +134,10 @@ final class VoterKeeper implements AutoCloseable {
         }
         unfit = true;
         return Verdict.UNFIT;
+    }
+
+    private long freeBytes() {
+        return folder.resolveSibling(".").toFile().getUsableSpace();
     }
 
     private boolean canBind() {

@@ -25,6 +25,7 @@ import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.store.StoreFailure;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.Proposal;
@@ -123,11 +124,16 @@ final class ReplicaFeeder extends BaseStateMachine {
         updateLastAppliedTermIndex(term, index);
     }
 
+    /** Ratis calls this as it stops too, and would repeat it without a pause for ever after any but an IOException. */
     @Override
-    public long takeSnapshot() {
+    public long takeSnapshot() throws IOException {
         TermIndex applied = getLastAppliedTermIndex();
-        replica.sync();
-        checkpoint.advanceTo(applied);
+        try {
+            replica.sync();
+            checkpoint.advanceTo(applied);
+        } catch (StoreFailure e) {
+            throw new IOException(e.getMessage(), e);
+        }
         return applied.getIndex();
     }
 

@@ -79,6 +79,7 @@ public final class Replica implements AutoCloseable {
     }
 
     public synchronized void apply(Entry entry) {
+        resumeAfterFullDisk();
         if (entry.getIndex() <= index()) {
             return;
         }
@@ -156,6 +157,7 @@ public final class Replica implements AutoCloseable {
 
     /** Does nothing if this replica has come as far by itself. */
     public synchronized void install(StateCopy copy) throws IOException {
+        resumeAfterFullDisk();
         if (copy.index() > index()) {
             copy.replace(store);
             view.publishFromStore();
@@ -181,6 +183,13 @@ public final class Replica implements AutoCloseable {
     @Override
     public void close() {
         store.close();
+    }
+
+    private void resumeAfterFullDisk() {
+        if (store.resume(() -> view.storedHead().getIndex() >= index())) {
+            view.publishFromStore();
+            announce(true);
+        }
     }
 
     private void announce(boolean changed) {

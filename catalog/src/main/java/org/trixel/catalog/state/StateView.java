@@ -236,7 +236,7 @@ final class StateView implements CatalogView {
                 .reduce(TimeRange::span);
     }
 
-    private Head storedHead() {
+    Head storedHead() {
         return store.get(Table.HEAD.key, Head.parser())
                 .orElse(Head.newBuilder().setIndex(-1).build());
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -41,9 +42,11 @@ public final class RocksStore implements Store {
 
     private final Path folder;
     private final Options options;
-    private final RocksDB database;
     /** Closing takes the write lock, since a native call on a closed database would crash the process. */
     private final ReadWriteLock use = new ReentrantReadWriteLock();
+
+    private RocksDB database;
+    private volatile boolean wasFull;
 
     public RocksStore(Path folder) {
         RocksDB.loadLibrary();
@@ -170,6 +173,32 @@ public final class RocksStore implements Store {
         });
     }
 
+    /** After one failed write to its log, RocksDB refuses all others until it is opened again. */
+    @Override
+    public boolean resume(BooleanSupplier isWhole) {
+        if (!wasFull || folder.toFile().getUsableSpace() < WRITE_BUFFER_BYTES) {
+            return false;
+        }
+        use.writeLock().lock();
+        try {
+            if (!options.isOwningHandle()) {
+                return false;
+            }
+            database.close();
+            database = RocksDB.open(options, folder.toString());
+            wasFull = false;
+            if (!isWhole.getAsBoolean()) {
+                database.close();
+                throw new IOException("The catalog's state lost writes while the disk was full. Restart the node");
+            }
+            return true;
+        } catch (RocksDBException | IOException e) {
+            throw new StoreFailure(e);
+        } finally {
+            use.writeLock().unlock();
+        }
+    }
+
     @Override
     public void close() {
         use.writeLock().lock();
@@ -203,7 +232,12 @@ public final class RocksStore implements Store {
                 throw new IOException("The catalog is closed");
             }
             return action.run();
-        } catch (RocksDBException | IOException e) {
+        } catch (RocksDBException e) {
+            if (e.getStatus() != null && e.getStatus().getSubCode() == Status.SubCode.NoSpace) {
+                wasFull = true;
+            }
+            throw new StoreFailure(e);
+        } catch (IOException e) {
             throw new StoreFailure(e);
         } finally {
             use.readLock().unlock();

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.Iterator;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.trixel.catalog.v1.StatePage;
 
 /**
@@ -49,6 +50,16 @@ public interface Store extends AutoCloseable {
 
     /** Makes these rows, which must be in order, the only ones: atomically and durably. No write may run meanwhile. */
     void replaceWith(Iterator<StatePage.Row> rows);
+
+    /**
+     * Makes a store that a full disk has stopped take writes again, if there is room by now. Returns whether it did; the
+     * write that failed may then have happened after all.
+     *
+     * @param isWhole asked before any other thread can read. If it finds earlier writes lost, the store stays closed.
+     */
+    default boolean resume(BooleanSupplier isWhole) {
+        return false;
+    }
 
     @Override
     void close();

@@ -1,0 +1,155 @@
+"""What nobody needs leaves the disks, and a full disk costs ingests but no answer and no data."""
+
+import os
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+import yaml
+
+from harness.cluster import REPOSITORY, Cluster, eventually
+from harness.disks import MIB, SmallDisks
+from harness.mirror import Mirror
+from harness.weather import MAIN_JOB
+
+SWEEP_AFTER_SECONDS = 8
+
+
+@pytest.fixture
+def federation(request, tmp_path):
+    """Full-size; or one site of five on small disks, for a test that asks for `disks`."""
+    shape = {"sites": 1, "nodes_per_site": 5} if "disks" in request.fixturenames else {}
+    with Cluster(tmp_path / "cluster", bucket="6h", sweep_after=f"{SWEEP_AFTER_SECONDS}s", **shape) as cluster:
+        yield Mirror(cluster, tmp_path)
+
+
+@pytest.fixture
+def disks(federation):
+    with SmallDisks(federation.cluster) as disks:
+        yield disks
+
+
+def segment_bytes(cluster):
+    """As the operating system counts them. A segment may go while it is being counted."""
+    total = 0
+    for node in cluster.nodes():
+        for segment in Path(node["dir"], "pieces", "segments").iterdir():
+            try:
+                total += segment.stat().st_size
+            except FileNotFoundError:
+                continue
+    return total
+
+
+def logged(cluster, text):
+    return any(text in log.read_text() for log in (cluster.folder / "logs").glob("*.log"))
+
+
+def test_a_killed_clients_pieces_are_never_seen_and_are_swept(federation, weather):
+    cluster = federation.cluster
+    home, *others = cluster.sites()
+    away = [name for site in others for name in cluster.names(site)]
+    before, version = segment_bytes(cluster), cluster.status()["version"]
+    files = [weather.rain(day) for day in range(40)]
+
+    command = [REPOSITORY / "trixel", "ingest", "rain", *files]
+    with subprocess.Popen(command, env=os.environ | cluster.env(home), stderr=subprocess.DEVNULL) as client:
+        try:
+            eventually(lambda: segment_bytes(cluster) > before, "the first pieces are stored", pause=0.005)
+            # Without its other sites the ingest cannot commit, however long the next lines take.
+            cluster.freeze(*away)
+            eventually(lambda: segment_bytes(cluster) > 2 * before, "many pieces are stored")
+        finally:
+            client.kill()
+    cluster.thaw(*away)
+
+    assert federation.check(MAIN_JOB)["snapshot"] == version
+    eventually(lambda: segment_bytes(cluster) == before, "the space is back")
+    assert sum(node["bytes_stored"] for node in cluster.status()["nodes"]) == before
+    assert federation.check(MAIN_JOB)["snapshot"] == version
+
+
+def test_stand_ins_hand_back_once_the_holders_have_their_copies(federation, weather):
+    cluster = federation.cluster
+    first, second, third = cluster.sites()
+    files = [weather.rain(day) for day in range(2)]
+    before = segment_bytes(cluster)
+    federation.ingest("rain", *files)
+    six_copies = segment_bytes(cluster) - before
+
+    cluster.kill(*cluster.names(third))
+    federation.ingest("rain", *files, site=first)
+    # A site that is asked for a third copy stores the first two again, which leaves dead bytes for a moment.
+    eventually(lambda: segment_bytes(cluster) == before + 2 * six_copies, "two sites have three copies each")
+    cluster.start(*cluster.names(third))
+    cluster.await_full_replication()
+    # The holders have their six now, so without a hand-back there would be eight.
+    eventually(lambda: segment_bytes(cluster) == before + 2 * six_copies, "the stand-ins' space is back")
+
+    cluster.wipe(*cluster.names(first), *cluster.names(second)[:2])
+    federation.check(MAIN_JOB, site=second)
+
+
+def test_full_disks_refuse_ingests_until_there_is_room(federation, disks, weather):
+    cluster = federation.cluster
+    names = cluster.names()
+    disks.fill(names[0], leave=20 * MIB)
+    federation.ingest("rain", weather.rain(day=1))
+    federation.check(MAIN_JOB)
+
+    disks.fill(*names[1:3], leave=20 * MIB)
+    before = segment_bytes(cluster)
+    files = [weather.rain(day) for day in range(8)]
+    message = cluster.call("ingest", "rain", *files, timeout="10s", json=True).failed(3)
+    assert f"The disks of [{', '.join(names[:3])}] are full" in message
+    federation.check(MAIN_JOB)
+    eventually(lambda: segment_bytes(cluster) == before, "the refused ingest's space is back")
+
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(federation.ingest, "rain", weather.rain(day=0), timeout="10m")
+        time.sleep(2 * SWEEP_AFTER_SECONDS)
+        assert not waiting.done()
+        disks.empty(*names[:3])
+        waiting.result()
+    assert not logged(cluster, "Proposing to bar"), "one client abandoned its ingest, and the other kept its lease"
+    federation.check(MAIN_JOB)
+    cluster.await_full_replication()
+
+
+def test_disks_that_another_program_fills_to_the_last_byte(federation, disks, weather):
+    cluster = federation.cluster
+    names = cluster.names()
+    disks.fill(*names)
+    federation.check(MAIN_JOB)
+
+    # Now the other program also takes the room that two of the nodes have made for themselves.
+    eventually(lambda: all(map(disks.free, names[:2])), "the nodes have dropped their ballast")
+    disks.fill(*names[:2])
+    eventually(lambda: all(map(disks.free, names[:2])), "they have stopped voting, which frees some more")
+    disks.fill(*names[:2])
+    cluster.call("ingest", "rain", weather.rain(day=1), timeout="1s").failed(3)
+    for _ in range(4):
+        federation.delete("rain", time=["2016-01-05", "2016-01-06"])
+        federation.check(MAIN_JOB)
+
+    # Those entries may all have fitted into a page that was in use already.
+    federation.check(f"# {'x' * 10_000}\n{yaml.safe_dump(MAIN_JOB)}")
+    eventually(lambda: logged(cluster, f"{names[1]}/catalog/state/"), "a write to the catalog's state has failed", 60)
+
+    cluster.kill(names[0])
+    disks.fill(names[0])
+    cluster.start(names[0])
+    federation.check(MAIN_JOB, node=names[0])
+
+    # With no room anywhere no job can be confirmed, but no voter may lose its seat over that.
+    disks.fill(*names)
+    eventually(lambda: all(logged(cluster, f"The disk of {name} is full") for name in names), "the voters have stopped")
+    cluster.call("submit", federation.write(MAIN_JOB), timeout="5s").failed(3)
+
+    disks.empty(*names)
+    federation.ingest("rain", weather.rain(day=1), node=names[1])
+    cluster.await_full_replication()
+    cluster.kill(*names[3:])
+    federation.check(MAIN_JOB, node=names[1])

@@ -1,0 +1,61 @@
+"""Small disks under a cluster's nodes, which a test can fill as another program would."""
+
+import contextlib
+import errno
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+MIB = 1 << 20
+
+
+class SmallDisks:
+    """Use it in `with`, inside the cluster's. Skips the test where file systems cannot be mounted."""
+
+    SIZE = 96 * MIB
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.folders = {node["name"]: Path(node["dir"]) for node in cluster.nodes()}
+        self._mounts = contextlib.ExitStack()
+
+    def __enter__(self):
+        self.cluster.wipe(*self.folders)
+        with contextlib.ExitStack() as mounts:
+            for folder in self.folders.values():
+                _mount(folder, self.SIZE)
+                mounts.callback(subprocess.run, ["umount", "--lazy", folder], check=True)
+            self.cluster.start(*self.folders)
+            self._mounts = mounts.pop_all()
+        return self
+
+    def __exit__(self, *_):
+        with self._mounts:
+            self.cluster.kill(*self.folders)
+
+    def fill(self, *names, leave=0):
+        for name in names:
+            with open(self.folders[name] / "filler", "ab", buffering=0) as filler:
+                try:
+                    while (room := self.free(name) - leave) > 0:
+                        filler.write(bytes(min(room, MIB)))
+                except OSError as error:
+                    if error.errno != errno.ENOSPC:
+                        raise
+
+    def empty(self, *names):
+        for name in names:
+            (self.folders[name] / "filler").unlink()
+
+    def free(self, name):
+        return shutil.disk_usage(self.folders[name]).free
+
+
+def _mount(folder, size):
+    done = subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", folder], capture_output=True, text=True
+    )
+    if done.returncode != 0:
+        pytest.skip(f"this needs to mount a tmpfs, which is not allowed here: {done.stderr.strip()}")
