@@ -1,0 +1,84 @@
+# Simulating the real code
+
+## The problem
+
+Tests against real processes try few histories, and cannot repeat one. The races that matter here last
+milliseconds: a disk replaced between its receipt and the commit, a presumed-dead node answering late. We wanted
+thousands of schedules, each replayable, of the code that ships. That code blocks, on virtual threads, and reads the
+clock in many places.
+
+## Options
+
+| option | runs | cost |
+|---|---|---|
+| A model of the protocols | none of the real code | Finds no bug of the implementation; all three below are such. |
+| Protocols rewritten as state machines | the real code | Gives up plain blocking code everywhere. |
+| Clock, threads and ids handed in | the real code | Seams all over, and one forgotten call breaks replay. Waits inside the JDK and Caffeine stay in real time. |
+| **Compiled classes rewritten for the test** | the real code | Leans on two internals of JDK 25, and needs JVMs of its own. |
+
+Only the last was built. It leaves production with three plain interfaces and no hook: `Dialer` (sockets), `Store`
+(RocksDB under the catalog) and `LoggedCatalog` (who orders the log), beside the existing `PieceStore`.
+
+- Each simulated process has its own scheduler for virtual threads, and all feed one queue of events. A crash drops a
+  process's events, so its threads stop wherever they are; a freeze holds them.
+- `System.nanoTime` is redirected, in our classes and in `java.util.concurrent`, so every timed wait is virtual.
+- `synchronized` becomes a lock, since the JVM hands monitors over from a thread of its own.
+- The delay before a thread goes on is a hash of its number and the time. With dice, it would follow the order in which
+  an executor interrupts its threads, which is that of their identity hashes.
+- Batches and chunks are shrunk, so that a few dozen cells make several of each.
+
+Sockets are replaced below gRPC's call interfaces, so pings, suspicion, hedging, cancellation and the client's failover
+are real, and wrong suspicion arises by itself.
+
+## Results
+
+At `fda669a`, seeds 1 to 10,000 were clean: 223 million steps in 229 s, in five JVMs on a shared machine. They held
+60,370 faults, 77,121 acknowledged changes, over 59,000 checked results and 150,070 pieces handed back; 1,366 requests failed
+clearly. A test plays twelve seeds forwards in one JVM and backwards in another, and compares hashes of their traces.
+
+Bugs were planted at the same commit, one at a time, and seeds played from 1:
+
+| planted | first caught at seed | as |
+|---|---|---|
+| A hedged partial is merged twice (and the merger's own count is off) | 35 | a wrong group |
+| The client counts a repeated chunk twice | 27 | wrong `cells_scanned` |
+| A receipt is given before the write | 2 | too few copies at a commit |
+| A missing piece reads as empty | 2 | missing groups |
+| The snapshot is taken from the node's own view | 4 | a stale snapshot |
+| Quantiles share values across sites (and the meter's guard is off) | 14 | raw cells on the wire |
+| Receipts of a replaced disk are honoured | 128 | too few copies at a commit |
+| One holder's receipt suffices for a hand-back | 3 | too few copies at a hand-back |
+| A barred ingest may commit | 118 | too few copies at a removal |
+
+## Bugs that it found
+
+A seed changes its meaning with the code, so each has a test of its own.
+
+1. **Two widenings at once**, one in space and one in time. The slower had read the other dimension before the faster
+   changed it, and was refused for "narrowing". It now reads again (`1669360`, `WideningTest`). Seen once in 60 schedules
+   of an earlier workload.
+2. **A stand-in kept its copies until its next restart** if its loan was ended by a hand-back that an earlier process had
+   proposed. Only the proposer watched for the entry; now the sweeper watches each loan for which it keeps pieces
+   (`7c9275e`, `HandBackTest`). Three of 9,850 schedules.
+3. **An ingest could take effect twice.** This one was found by reading, while explaining another failure; no schedule hit
+   it. Since nodes renew lapsed receipts, a refused commit may still succeed from an earlier try at another node, even
+   after the client's next attempt. The client now has the attempt barred first (`fda669a`, `UploadTest`).
+
+## Wrong guesses
+
+- We expected a few dozen cells never to reach a parallel stream. They did, and one schedule in eight was not
+  repeatable. The scheduler now fails a schedule in which a foreign thread wakes one of ours.
+- Random faults missed the replaced disk's receipts in 200 schedules. That race now has a fault of its own, and six faults
+  in ten wait in ambush for a chosen call.
+- The stand-in for Raft registered a disk once. The real node also notices when an earlier process's late registration
+  displaces its own. Seven of 4,009 schedules failed, and none has since the stand-in does the same.
+- Rims took most of the time: a schedule with a widening had 48,000 steps, one without 19,000, since each of a tile's six
+  holders gathers its rims by itself. One schedule in five now widens.
+
+## Limits
+
+- Raft, the catalog's membership and forwarding, TLS and the real disk format are not in it. They have their own tests,
+  and `./trixel chaos` runs them all together.
+- Threads switch only where they block, so a data race between two plain statements goes unseen.
+- Raw cells are recognised by the sender's own label, not by their bytes.
+- Data is destroyed only within the promise. What happens beyond it is not simulated.
