@@ -61,9 +61,9 @@ final class BruteForceJoin {
                             .thenComparing(Cell::granule)
                             .thenComparingInt(Cell::index))
                     .stream();
-            case Match.Radius(long reach, _) -> eligible.filter(cell -> distance.applyAsLong(cell) <= reach);
+            case Match.Radius(long reach, var _) -> eligible.filter(cell -> distance.applyAsLong(cell) <= reach);
             case Match.InTrixel _ -> eligible.filter(cell -> cell.trixel == trixel);
-            case Match.Window(int rows, int columns, _) ->
+            case Match.Window(int rows, int columns, var _) ->
                 eligible.filter(inRectangle(latitude, longitude, -rows, rows, -columns, columns));
             case Match.Offset(int rows, int columns) ->
                 eligible.filter(inRectangle(latitude, longitude, rows, rows, columns, columns));
