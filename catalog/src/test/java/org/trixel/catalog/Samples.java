@@ -40,6 +40,7 @@ public final class Samples {
     public static final Dataset RAIN =
             dataset("rain", new RectilinearGrid(new int[] {0, 1}, new int[] {0, 1}), Schema.Timing.INSTANTS);
     public static final Dataset SWATH = dataset("swath", new Geometry.Swath(), Schema.Timing.INSTANTS);
+    public static final Dataset MONTHLY = dataset("monthly", RAIN.schema().geometry(), Schema.Timing.BOUNDED);
     public static final Dataset LAND = dataset("land", RAIN.schema().geometry(), Schema.Timing.TIMELESS);
 
     private Samples() {}

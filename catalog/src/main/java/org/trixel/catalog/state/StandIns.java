@@ -1,5 +1,6 @@
 package org.trixel.catalog.state;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,8 +15,6 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
-import org.trixel.model.time.TimeRange;
-import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.TileSetProto;
@@ -26,16 +25,19 @@ record StandIns(Federation federation, TileMap tileMap, CopyRule copyRule) {
         return Table.STAND_INS.key.and(node).and(version).and(number);
     }
 
-    /** Every node keeps timeless tiles for good, so those are not listed. */
+    /** Every node keeps timeless tiles for good, so those are not listed. A batch of long steps has both kinds. */
     static void list(Changes changes, BatchRecordOrBuilder batch) {
         for (BatchRecord.StandIn standIn : batch.getStandInsList()) {
-            if (!ModelWire.decode(standIn.getTiles().getPeriods(0).getPeriod()).equals(TimeRange.ALWAYS)) {
+            List<Tile> lent = TileSetWire.decode(standIn.getTiles()).stream()
+                    .filter(tile -> !tile.isTimeless())
+                    .toList();
+            if (!lent.isEmpty()) {
                 changes.put(
                         keyOf(
                                 standIn.getNode(),
                                 batch.getVersion(),
                                 batch.getId().getNumber()),
-                        standIn.getTiles());
+                        TileSetWire.encode(lent));
             }
         }
     }
@@ -83,16 +85,24 @@ record StandIns(Federation federation, TileMap tileMap, CopyRule copyRule) {
         BatchRecord before =
                 transition.store().get(batchKey, BatchRecord.parser()).orElseThrow();
         BatchRecord.Builder after = before.toBuilder().clearStandIns();
-        before.getStandInsList().stream()
-                .filter(standIn -> !standIn.getNode().equals(node))
-                .forEach(after::addStandIns);
+        List<Tile> held = new ArrayList<>(kept);
+        for (BatchRecord.StandIn standIn : before.getStandInsList()) {
+            if (standIn.getNode().equals(node)) {
+                TileSetWire.decode(standIn.getTiles()).stream()
+                        .filter(Tile::isTimeless)
+                        .forEach(held::add);
+            } else {
+                after.addStandIns(standIn);
+            }
+        }
+        if (!held.isEmpty()) {
+            after.addStandInsBuilder().setNode(node).setTiles(TileSetWire.encode(held));
+        }
         Key key = keyOf(node, batch.getVersion(), batch.getNumber());
         if (kept.isEmpty()) {
             transition.changes().remove(key);
         } else {
-            TileSetProto tiles = TileSetWire.encode(kept);
-            transition.changes().put(key, tiles);
-            after.addStandInsBuilder().setNode(node).setTiles(tiles);
+            transition.changes().put(key, TileSetWire.encode(kept));
         }
         transition.changes().put(batchKey, after.build());
     }

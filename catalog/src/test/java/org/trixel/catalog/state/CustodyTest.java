@@ -9,16 +9,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.Samples;
 import org.trixel.catalog.StoredBatch;
+import org.trixel.mesh.Trixel;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.Receipt;
 
@@ -122,6 +125,31 @@ class CustodyTest {
         StoredBatch batch = log.view.batches("rain", TILE.period(), version).getFirst();
         assertThat(List.of(batch.isVisible(0, version), batch.isVisible(1, version)))
                 .containsExactly(false, true);
+    }
+
+    /** A step with long bounds has pieces in buckets and in timeless tiles, and one node may stand in for both. */
+    @Test
+    void aStandInForATimelessTileTooKeepsItsLoan() {
+        Tile timeless = Trixel.all(TILE.trixel().level()).stream()
+                .map(Tile::timeless)
+                .filter(tile -> !log.view.tileMap().holders(tile).contains(standIn))
+                .findFirst()
+                .orElseThrow();
+        List<Tile> tiles = List.of(timeless, TILE);
+        log.create("monthly", Samples.MONTHLY);
+        manifest.setDataset(Samples.MONTHLY.name())
+                .setBatches(
+                        0,
+                        Samples.batch(log.view, new TimeRange(0, 744 * Samples.HOUR), tiles, IntStream.of(0, 1))
+                                .addReceipts(Samples.receipt(log.view, standIn, tiles)));
+        Custody.Loan loan = new Custody.Loan(log.commit(manifest), new BatchId(ingest, 0), List.of(TILE));
+        assertThat(custody.lentTo(standIn, new Custody.Committed(1), 0)).containsExactly(TILE);
+
+        custody.handBack(standIn, Map.of(loan, receipts(holders)), SOON);
+        StoredBatch batch = log.view.ingestsAfter(0, 1).getFirst().batches().getFirst();
+        assertThat(loans()).isEmpty();
+        assertThat(batch.standIns(TILE)).isEmpty();
+        assertThat(batch.standIns(timeless)).containsExactly(standIn);
     }
 
     private Custody.Loan commitWithStandIn() {
