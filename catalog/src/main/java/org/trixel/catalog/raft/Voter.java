@@ -170,7 +170,7 @@ public final class Voter implements AutoCloseable {
     public CompletableFuture<OptionalLong> append(Proposal proposal) throws IOException {
         checkArgument(proposal.getCommand().size() <= Proposals.MOST_PACKED_BYTES, "The proposal is too large");
         Proposal stamped = proposal.toBuilder()
-                .setTimeMillis(System.currentTimeMillis())
+                .setTimeMillis(Duration.ofNanos(System.nanoTime()).toMillis())
                 .putAllAcknowledged(acknowledged())
                 .build();
         RaftClientRequest request = RaftClientRequest.newBuilder()

@@ -110,12 +110,15 @@ final class Rules {
         }
         if (entry.hasProposal()) {
             Proposal proposal = entry.getProposal();
+            long stamp = proposal.getTimeMillis();
             // Only two stamps of one leader say how much time has passed: other clocks may be far off.
             if (entry.getTerm() == before.getStampTerm()) {
-                long tick = Math.clamp(proposal.getTimeMillis() - before.getStampMillis(), 0, LONGEST_TICK_MILLIS);
+                // Stamps may enter the log out of order, and the time between them must not count twice.
+                stamp = Math.max(stamp, before.getStampMillis());
+                long tick = Math.min(stamp - before.getStampMillis(), LONGEST_TICK_MILLIS);
                 head.setClockMillis(before.getClockMillis() + tick);
             }
-            head.setStampTerm(entry.getTerm()).setStampMillis(proposal.getTimeMillis());
+            head.setStampTerm(entry.getTerm()).setStampMillis(stamp);
             for (String seat : List.copyOf(head.getSeatsList())) {
                 long told = proposal.getAcknowledgedOrDefault(seat, -1);
                 head.putAcknowledged(seat, Math.max(told, before.getAcknowledgedOrDefault(seat, -1)));

@@ -176,6 +176,16 @@ class RulesTest {
     }
 
     @Test
+    void stampsThatGoBackAndForthDoNotAgeJobs() {
+        log.confirm("job");
+        for (int stamp = 0; stamp < 400; stamp++) {
+            log.leaderMillis = stamp % 2 * Duration.ofDays(3).toMillis();
+            log.confirm();
+        }
+        assertThat(log.view.job("job")).isPresent();
+    }
+
+    @Test
     void anIngestOfAHundredThousandStepsInThousandsOfGlobalBatchesFits() {
         IngestManifest.Builder manifest = Samples.manifest(Samples.RAIN);
         LongStream.range(0, 100_000).forEach(hour -> manifest.addSteps(hour * HOUR));
