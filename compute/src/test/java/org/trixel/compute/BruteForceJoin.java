@@ -48,19 +48,23 @@ final class BruteForceJoin {
     }
 
     List<Cell> partners(int latitude, int longitude, long time) {
-        Stream<Cell> eligible = cells.stream().filter(cell -> join.eligibility().admits(time, cell.time, cell.bounds()));
-        ToLongFunction<Cell> distance = cell -> Distance.millimetres(latitude, longitude, cell.latitude, cell.longitude);
+        Stream<Cell> eligible =
+                cells.stream().filter(cell -> join.eligibility().admits(time, cell.time, cell.bounds()));
+        ToLongFunction<Cell> distance =
+                cell -> Distance.millimetres(latitude, longitude, cell.latitude, cell.longitude);
         long trixel = trixelOf(latitude, longitude);
         Stream<Cell> partners = switch (join.match()) {
-            case Match.Nearest(long reach) -> eligible.filter(cell -> distance.applyAsLong(cell) <= reach)
-                    .min(Comparator.comparingLong(distance)
-                            .thenComparingLong(cell -> Math.abs(cell.time - time))
-                            .thenComparingLong(Cell::time)
-                            .thenComparingInt(Cell::latitude)
-                            .thenComparingInt(Cell::longitude)
-                            .thenComparing(Cell::granule)
-                            .thenComparingInt(Cell::index))
-                    .stream();
+            case Match.Nearest(long reach) ->
+                eligible
+                        .filter(cell -> distance.applyAsLong(cell) <= reach)
+                        .min(Comparator.comparingLong(distance)
+                                .thenComparingLong(cell -> Math.abs(cell.time - time))
+                                .thenComparingLong(Cell::time)
+                                .thenComparingInt(Cell::latitude)
+                                .thenComparingInt(Cell::longitude)
+                                .thenComparing(Cell::granule)
+                                .thenComparingInt(Cell::index))
+                        .stream();
             case Match.Radius(long reach, var _) -> eligible.filter(cell -> distance.applyAsLong(cell) <= reach);
             case Match.InTrixel _ -> eligible.filter(cell -> cell.trixel == trixel);
             case Match.Window(int rows, int columns, var _) ->
@@ -90,12 +94,19 @@ final class BruteForceJoin {
     }
 
     private static double sum(double[] values) {
-        return Arrays.stream(values).mapToObj(BigDecimal::new).reduce(BigDecimal::add).map(BigDecimal::doubleValue).orElse(Double.NaN);
+        return Arrays.stream(values)
+                .mapToObj(BigDecimal::new)
+                .reduce(BigDecimal::add)
+                .map(BigDecimal::doubleValue)
+                .orElse(Double.NaN);
     }
 
     private Predicate<Cell> inRectangle(int latitude, int longitude, int south, int north, int west, int east) {
         RectilinearGrid grid = (RectilinearGrid) join.dataset().schema().geometry();
-        Cell centre = cells.stream().filter(cell -> cell.latitude == latitude && cell.longitude == longitude).findFirst().orElseThrow();
+        Cell centre = cells.stream()
+                .filter(cell -> cell.latitude == latitude && cell.longitude == longitude)
+                .findFirst()
+                .orElseThrow();
         int row = centre.index / grid.columns();
         int column = centre.index % grid.columns();
         Set<Integer> columns = IntStream.rangeClosed(column + west, column + east)
@@ -107,6 +118,6 @@ final class BruteForceJoin {
     }
 
     private long trixelOf(int latitude, int longitude) {
-        return join.match() instanceof Match.InTrixel(int level, _) ? Htm.idOf(latitude, longitude, level) : 0;
+        return join.match() instanceof Match.InTrixel(int level, var _) ? Htm.idOf(latitude, longitude, level) : 0;
     }
 }

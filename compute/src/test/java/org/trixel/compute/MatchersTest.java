@@ -1,5 +1,7 @@
 package org.trixel.compute;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,6 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.storage.piece.Patch;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Every matcher against {@link BruteForceJoin}, on real pieces with their halos. */
 class MatchersTest {
@@ -66,14 +67,24 @@ class MatchersTest {
     }
 
     private static void check(RandomJoins.Case drawn, Random random) {
-        Job job = Job.bind(JobSpec.parse(drawn.job()), "", name -> Optional.of(drawn.archives().get(name).dataset()));
+        Job job = Job.bind(
+                JobSpec.parse(drawn.job()),
+                "",
+                name -> Optional.of(drawn.archives().get(name).dataset()));
         Join join = job.joins().getFirst();
         Tiling tiling = new Tiling(random.nextInt(4), Calendar.DAY_MILLIS);
         Archive partner = drawn.archives().get(join.dataset().name());
-        Dataset widened = new Dataset(partner.dataset().name(), partner.dataset().schema(), join.reach(), Map.of());
-        Map<Tile, List<Patch>> partners = (random.nextBoolean() && RandomJoins.HALO.covers(join.reach()) ? partner : new Archive(widened, partner.fields())).cut(tiling, random);
+        Dataset widened =
+                new Dataset(partner.dataset().name(), partner.dataset().schema(), join.reach(), Map.of());
+        Map<Tile, List<Patch>> partners = (random.nextBoolean() && RandomJoins.HALO.covers(join.reach())
+                        ? partner
+                        : new Archive(widened, partner.fields()))
+                .cut(tiling, random);
         BruteForceJoin twin = new BruteForceJoin(join, partner);
-        double share = (double) MOST_CHECKED / drawn.archives().get("a").fields().stream().mapToInt(field -> field.latitudes().length).sum();
+        double share = (double) MOST_CHECKED
+                / drawn.archives().get("a").fields().stream()
+                        .mapToInt(field -> field.latitudes().length)
+                        .sum();
         drawn.archives().get("a").cut(tiling, random).forEach((tile, patches) -> {
             TileInput input = input(join, tile, patches, partners);
             Matcher matcher = Matchers.of(job, join, input);
@@ -87,37 +98,48 @@ class MatchersTest {
     }
 
     /** Asks for all the job's cells, and checks a sample; then asks for the sample alone, to check the unmatched. */
-    private static void compare(Job job, Patch driver, int step, Matcher.Partners found, BruteForceJoin twin, BooleanSupplier isSampled) {
+    private static void compare(
+            Job job, Patch driver, int step, Matcher.Partners found, BruteForceJoin twin, BooleanSupplier isSampled) {
         int[] layers = job.joins().getFirst().layers();
         int[] cells = IntStream.range(0, driver.cellCount())
-                .filter(cell -> job.time().contains(driver.time(step, cell)) && job.region().contains(driver.latitude(cell), driver.longitude(cell)))
+                .filter(cell -> job.time().contains(driver.time(step, cell))
+                        && job.region().contains(driver.latitude(cell), driver.longitude(cell)))
                 .toArray();
         double[][] values = new double[layers.length][cells.length];
         found.gather(step, cells, cells.length, values);
-        int[] sample = IntStream.range(0, cells.length).filter(_ -> isSampled.getAsBoolean()).toArray();
+        int[] sample = IntStream.range(0, cells.length)
+                .filter(_ -> isSampled.getAsBoolean())
+                .toArray();
         int unmatched = 0;
         for (int i : sample) {
-            List<BruteForceJoin.Cell> partners = twin.partners(driver.latitude(cells[i]), driver.longitude(cells[i]), driver.time(step, cells[i]));
+            List<BruteForceJoin.Cell> partners =
+                    twin.partners(driver.latitude(cells[i]), driver.longitude(cells[i]), driver.time(step, cells[i]));
             unmatched += partners.isEmpty() ? 1 : 0;
             for (int k = 0; k < layers.length; k++) {
                 assertThat(Double.valueOf(values[k][i]))
-                        .as("%s at %s, %s", job.layout(0).jobText(), driver.latitude(cells[i]), driver.longitude(cells[i]))
+                        .as(
+                                "%s at %s, %s",
+                                job.layout(0).jobText(), driver.latitude(cells[i]), driver.longitude(cells[i]))
                         .isEqualTo(Double.valueOf(twin.value(partners, layers[k])));
             }
         }
-        assertThat(found.gather(step, Arrays.stream(sample).map(i -> cells[i]).toArray(), sample.length, values)).isEqualTo(unmatched);
+        assertThat(found.gather(step, Arrays.stream(sample).map(i -> cells[i]).toArray(), sample.length, values))
+                .isEqualTo(unmatched);
     }
 
     private static TileInput input(Join join, Tile tile, List<Patch> driving, Map<Tile, List<Patch>> partners) {
-        if (join.match() instanceof Match.InTrixel(int level, _) && level < tile.trixel().level()) {
+        if (join.match() instanceof Match.InTrixel(int level, var _)
+                && level < tile.trixel().level()) {
             List<byte[]> summaries = partners.keySet().stream()
-                    .filter(other -> other.trixel().ancestor(level).equals(tile.trixel().ancestor(level)))
+                    .filter(other ->
+                            other.trixel().ancestor(level).equals(tile.trixel().ancestor(level)))
                     .map(other -> TrixelSummary.of(join, owned(partners.get(other))))
                     .toList();
             return new TileInput(tile, owned(driving), Map.of(), Map.of(join.alias(), summaries));
         }
         Tile home = join.dataset().schema().isTimeless() ? Tile.timeless(tile.trixel()) : tile;
-        return new TileInput(tile, owned(driving), Map.of(join.alias(), partners.getOrDefault(home, List.of())), Map.of());
+        return new TileInput(
+                tile, owned(driving), Map.of(join.alias(), partners.getOrDefault(home, List.of())), Map.of());
     }
 
     private static List<Patch> owned(List<Patch> patches) {

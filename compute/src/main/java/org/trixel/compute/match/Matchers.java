@@ -26,7 +26,8 @@ public final class Matchers {
         if (join.match() instanceof Match.Cell) {
             return new CellMatcher(job, join, input);
         }
-        if (join.match() instanceof Match.InTrixel(int level, _) && level < input.tile().trixel().level()) {
+        if (join.match() instanceof Match.InTrixel(int level, var _)
+                && level < input.tile().trixel().level()) {
             return new TrixelSummary(join, input.summaries().get(join.alias()));
         }
         long reach = reachMillimetres(join);
@@ -45,7 +46,9 @@ public final class Matchers {
 
     /** A trixel's longest edge is under 1.6 times its shortest, which is a quarter turn halved at each level. */
     private static long reachMillimetres(Join join) {
-        return join.match() instanceof Match.InTrixel(int level, _) ? Distance.LONGEST >> level : join.reach().millimetres();
+        return join.match() instanceof Match.InTrixel(int level, var _)
+                ? Distance.LONGEST >> level
+                : join.reach().millimetres();
     }
 
     /** A small job should not index a whole tile. */
@@ -54,6 +57,8 @@ public final class Matchers {
         TimeRange time = join.eligibility() instanceof Eligibility.Within within
                 ? job.time().widenedBy(within.millis())
                 : TimeRange.ALWAYS;
-        return partners.stream().filter(patch -> patch.times().overlaps(time) && patch.extent().overlaps(region)).toList();
+        return partners.stream()
+                .filter(patch -> patch.times().overlaps(time) && patch.extent().overlaps(region))
+                .toList();
     }
 }

@@ -1,10 +1,7 @@
 package org.trixel.compute.match;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.trixel.compute.match.reduce.RunReducer;
 import org.trixel.compute.match.reduce.Totals;
 import org.trixel.compute.match.search.Queries;
@@ -34,12 +31,15 @@ public final class TrixelSummary implements Matcher {
     TrixelSummary(Join join, List<byte[]> summaries) {
         List<WireReader> readers = summaries.stream().map(WireReader::new).toList();
         Timeline.Builder all = new Timeline.Builder(join.eligibility());
-        List<long[]> times = readers.stream().map(in -> readTimes(join, in, all)).toList();
+        List<long[]> times =
+                readers.stream().map(in -> readTimes(join, in, all)).toList();
         timeline = all.build();
         byTime = totals(join, timeline.size());
         for (int summary = 0; summary < readers.size(); summary++) {
             WireReader in = readers.get(summary);
-            for (long time : times.get(summary)) { byTime.merge(timeline.numberOf(time), in); }
+            for (long time : times.get(summary)) {
+                byTime.merge(timeline.numberOf(time), in);
+            }
             in.require(in.isAtEnd());
         }
         reducer = new RunReducer(byTime, timeline.size());
@@ -89,7 +89,7 @@ public final class TrixelSummary implements Matcher {
             for (int layer = 0; layer < layers.length; layer++) {
                 stored.get(layer).decode(step, values[layer]);
             }
-            if (patch.unit(step) instanceof Unit.Step(long time, _)) {
+            if (patch.unit(step) instanceof Unit.Step(long time, var _)) {
                 totals.add(timeline.numberOf(time), values, 0, patch.cellCount());
             } else {
                 for (int cell = 0; cell < patch.cellCount(); cell++) {

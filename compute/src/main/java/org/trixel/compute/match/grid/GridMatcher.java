@@ -3,8 +3,6 @@ package org.trixel.compute.match.grid;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.match.Matcher;
 import org.trixel.compute.match.reduce.Totals;
@@ -39,9 +37,10 @@ public final class GridMatcher implements Matcher {
     private final Timeline timeline;
     private final Neighbourhoods neighbourhoods;
     private final StepTotals stepTotals;
-    private final Memo<Queries, Found> byPositions = new Memo<>(16, found -> (long) BYTES_PER_CELL * found.targets.length);
-    private final Memo<Object, StepTotals.Reached> byIdentity =
-            new Memo<>(16, reached -> (long) BYTES_PER_CELL * reached.neighbourhood().targets().length);
+    private final Memo<Queries, Found> byPositions =
+            new Memo<>(16, found -> (long) BYTES_PER_CELL * found.targets.length);
+    private final Memo<Object, StepTotals.Reached> byIdentity = new Memo<>(
+            16, reached -> (long) BYTES_PER_CELL * reached.neighbourhood().targets().length);
 
     private record Group(List<Timeline.Span> spans, int[] queries) {}
 
@@ -67,7 +66,9 @@ public final class GridMatcher implements Matcher {
 
     private Found find(Queries queries, Box extent) {
         Box around = Cover.around(extent, reachMillimetres);
-        List<Stack> near = stacks.stream().filter(stack -> stack.patch().extent().overlaps(around)).toList();
+        List<Stack> near = stacks.stream()
+                .filter(stack -> stack.patch().extent().overlaps(around))
+                .toList();
         Neighbourhood neighbourhood = neighbourhoods.of(queries, near);
         return new Found(
                 neighbourhood.targets(),
@@ -87,7 +88,8 @@ public final class GridMatcher implements Matcher {
             int from = to++;
             List<Timeline.Span> spans = stepsFor(times[order[from]]);
             while (to < order.length
-                    && (times[order[to]] == times[order[to - 1]] || stepsFor(times[order[to]]).equals(spans))) {
+                    && (times[order[to]] == times[order[to - 1]]
+                            || stepsFor(times[order[to]]).equals(spans))) {
                 to++;
             }
             groups.add(new Group(spans, Arrays.copyOfRange(order, from, to)));
@@ -110,13 +112,15 @@ public final class GridMatcher implements Matcher {
                 asked = Arrays.copyOf(cells, count);
                 found = byPositions.get(new Queries(driver, cells, count), queries -> find(queries, driver.extent()));
             }
-            if (driver.unit(step) instanceof Unit.Step(long time, _)) {
+            if (driver.unit(step) instanceof Unit.Step(long time, var _)) {
                 return finish(stepTotals.over(found.reached, stepsFor(time)), Orders.identity(count), values);
             }
             List<Group> groups = groupBySteps(Queries.times(driver, step, cells, count));
             int unmatched = 0;
             for (Group group : groups) {
-                int steps = group.spans.stream().mapToInt(span -> span.to() - span.from()).sum();
+                int steps = group.spans.stream()
+                        .mapToInt(span -> span.to() - span.from())
+                        .sum();
                 List<Totals> parts = isRadius && steps > STEPS_FOR_TIME_FIRST * groups.size()
                         ? List.of(stepTotals.timeFirst(found.reached, group.spans))
                         : stepTotals.over(found.reached, group.spans);

@@ -39,9 +39,9 @@ final class Neighbourhoods {
             case Match.Nearest(long millimetres) ->
                 Neighbourhood.ofKeys(nearestSites(queries, near, millimetres), this::bySite);
             case Match.Offset offset -> Neighbourhood.ofKeys(offsetSites(queries, offset), this::bySite);
-            case Match.InTrixel(int level, _) ->
+            case Match.InTrixel(int level, var _) ->
                 Neighbourhood.ofKeys(queries.trixelIds(level), stack -> byTrixel(stack, level));
-            case Match.Radius(long millimetres, _) ->
+            case Match.Radius(long millimetres, var _) ->
                 Neighbourhood.ofEach(queries, stack -> runsWithin(queries, stack, millimetres));
             case Match.Window window -> Neighbourhood.ofEach(queries, new Windows(grid(), window, queries)::runsIn);
             case Match.Cell _ -> throw new IllegalArgumentException("A cell match has a matcher of its own");
@@ -53,7 +53,9 @@ final class Neighbourhoods {
         NearestSearch search = new NearestSearch(queries, new long[queries.count()], SAME_TIME, millimetres);
         long[] nearest = new long[queries.count()];
         Arrays.fill(nearest, NO_SITE);
-        search.searchIn(near.stream().map(Stack::positions).toList(), positions -> buckets.get(positions, _ -> new PointBuckets(positions, 0)));
+        search.searchIn(
+                near.stream().map(Stack::positions).toList(),
+                positions -> buckets.get(positions, _ -> new PointBuckets(positions, 0)));
         for (int group : search.winningGroups()) {
             long[] sites = near.get(group).sites();
             for (int query = 0; query < nearest.length; query++) {
