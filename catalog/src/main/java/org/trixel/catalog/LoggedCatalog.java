@@ -84,7 +84,7 @@ public abstract class LoggedCatalog implements Catalog {
     public void awaitVersion(long version, Duration timeout) {
         try {
             if (!replica().await(head -> head.getVersion() >= version, timeout)) {
-                throw Writer.unavailable(timeout);
+                throw Writer.unavailable();
             }
         } catch (InterruptedException e) {
             throw TrixelException.interrupted();

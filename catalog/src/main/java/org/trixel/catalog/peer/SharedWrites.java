@@ -53,7 +53,7 @@ public final class SharedWrites {
             enqueue(waiter);
             waiter.written().get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
         } catch (TimeoutException | ExecutionException | RejectedExecutionException e) {
-            throw Writer.unavailable(timeout).causedBy(e);
+            throw Writer.unavailable().causedBy(e);
         } catch (InterruptedException e) {
             throw TrixelException.interrupted();
         } finally {

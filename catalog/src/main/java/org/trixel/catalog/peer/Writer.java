@@ -15,7 +15,6 @@ import org.trixel.catalog.v1.ProposeRequest;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
-import org.trixel.model.time.Durations;
 
 /**
  * Gets a command into the log. A write is done when this node's own replica has applied it, which also gives its
@@ -41,12 +40,11 @@ public final class Writer {
         this.threads = threads;
     }
 
-    public static TrixelException unavailable(Duration timeout) {
+    public static TrixelException unavailable() {
         return new TrixelException(
                 ErrorCode.CATALOG_UNAVAILABLE,
-                "The catalog did not answer within %s. Most of its voters are down or out of this node's reach; see"
-                        + " 'trixel status', and try again.",
-                Durations.format(timeout.toMillis()));
+                "The catalog did not answer in time. Most of its voters are down or out of this node's reach; see"
+                        + " 'trixel status', and try again.");
     }
 
     /** Returns the command's value, or throws its refusal. */
@@ -57,7 +55,7 @@ public final class Writer {
         try {
             while (!outcome.isDone()) {
                 if (deadline.hasPassed() || threads.isShutdown()) {
-                    throw unavailable(timeout);
+                    throw unavailable();
                 }
                 Optional<Member> leader = follower.leader();
                 if (leader.isPresent()) {

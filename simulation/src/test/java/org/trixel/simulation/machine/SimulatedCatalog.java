@@ -97,7 +97,7 @@ final class SimulatedCatalog extends LoggedCatalog {
                     return Waits.join(outcome);
                 }
             }
-            throw Writer.unavailable(timeout);
+            throw Writer.unavailable();
         } finally {
             outcome.cancel(false);
         }
