@@ -84,6 +84,8 @@ public final class Disk {
 
     void restore(Map<PieceKey, byte[]> image, long lastBoot) {
         keys().stream().filter(this::isIntact).forEach(key -> lastBootBeforeLoss.put(key, lastBoot));
+        // Rot goes unnoticed for good, but not once the rotten piece has gone with its disk.
+        lastBootBeforeLoss.replaceAll((key, boot) -> image.containsKey(key) ? boot : Math.min(boot, lastBoot));
         pieces.clear();
         pieces.putAll(image);
         unsyncedDiscards.clear();

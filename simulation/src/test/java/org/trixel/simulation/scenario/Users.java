@@ -187,12 +187,7 @@ final class Users {
             } catch (TrixelException e) {
                 world.note(host, "fails:", e.code().name(), e);
                 world.count(kind + " failed");
-                world.check(
-                        mayFail && (e.code().exitStatus() == 3 || e.code() == ErrorCode.STALE_INGEST),
-                        "The %s of %s failed: %s",
-                        kind,
-                        host,
-                        e);
+                world.check(mayFail && e.code().exitStatus() == 3, "The %s of %s failed: %s", kind, host, e);
             }
             cluster.sockets().kill(host, false);
             ended.complete(true);
