@@ -1,5 +1,10 @@
 """The first promise: what was acknowledged survives a whole site and two more nodes, disks included."""
 
+import time
+
+import numpy as np
+
+from harness.files import write_grid
 from harness.weather import MAIN_JOB
 
 
@@ -33,6 +38,23 @@ def test_a_site_and_two_more_nodes_lost_right_after_an_acknowledgement(federatio
     cluster.wipe(*cluster.names(third), *cluster.names(second)[2:4])
     federation.check(MAIN_JOB)
     federation.check(MAIN_JOB, snapshot=report["snapshot"])
+
+
+def test_what_was_ingested_while_a_site_was_down_survives_another_site_and_two_nodes(federation):
+    """Only stand-ins have some of it then. A month's step lies in timeless tiles too, for which they also stand in."""
+    cluster = federation.cluster
+    first, second, third = cluster.sites()
+    lat, lon = np.arange(-87.5, 90, 5), np.arange(-177.5, 180, 5)
+    x = np.random.default_rng(0).random((1, lat.size, lon.size))
+    month = write_grid(federation.folder / "month.nc", lat, lon, [360.0], {"x": x}, bounds=np.array([[0.0, 744.0]]))
+
+    cluster.kill(*cluster.names(third))
+    federation.load("monthly", month, site=first)
+    time.sleep(5)  # Several sweeps, which must leave the stand-ins' copies alone.
+    cluster.wipe(*cluster.names(first), *cluster.names(second)[:2])
+    cluster.start(*cluster.names(third))
+
+    federation.check({"from": "monthly", "time": ["2016-01-01", "2016-02-01"], "compute": {"x": "sum(monthly.x)"}})
 
 
 def test_every_node_killed_at_once(federation, weather):
