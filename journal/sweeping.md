@@ -58,6 +58,14 @@ byte under five nodes, neither did:
 
 The ballast is small, 8 MiB a node, because every local cluster writes it too.
 
+## Two features that met
+
+Loans were not listed for timeless tiles, and the commit judged a stand-in's tiles by the first of them. Then
+[long steps](long-bounds.md) gave one batch tiles of both kinds, with the timeless first. Its loans went unlisted, and the
+stand-ins swept copies that the commit had counted on. A review found this by reading; neither the simulation nor chaos has
+long steps. With the fix (`413b2f1`) taken out, the test of an ingest with a site down in `tests/faults/test_lost_site.py`
+loses 26 tiles of a monthly field.
+
 ## What is left
 
 - A voter looks at its disk twice a second. One that is asked for a vote in between still loses its seat, and is given a
