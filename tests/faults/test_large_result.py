@@ -19,6 +19,14 @@ JOB = {
 }
 
 
+def bytes_on_disk(file):
+    try:
+        return file.stat().st_blocks * 512
+    except FileNotFoundError:
+        # The writer removes blocks that it had set aside.
+        return 0
+
+
 def test_a_result_of_over_3_8_gb_passes_through_heaps_of_1_gib(tmp_path, random):
     lat, lon = np.arange(-87.5, 90, 5), np.arange(-177.5, 180, 5)
     rate = np.float32(random.lognormal(0, 3, (DAYS, len(lat), len(lon))))
@@ -34,7 +42,7 @@ def test_a_result_of_over_3_8_gb_passes_through_heaps_of_1_gib(tmp_path, random)
 
         def bytes_written():
             new = set(tmp_path.iterdir()) - files_before
-            return sum(file.stat().st_blocks * 512 for path in new for file in (path, *path.glob("**/*")))
+            return sum(bytes_on_disk(file) for path in new for file in (path, *path.glob("**/*")))
 
         eventually(lambda: running.done() or bytes_written() > 200e6, "the result is under way")
         cluster.kill(*cluster.names()[:2])
