@@ -35,6 +35,10 @@ nanoseconds for each driving cell. The machine was shared and mostly overloaded;
 About 45% of the time is now the search, 25% decoding positions and 20% vectors and buckets. The first run in a fresh
 JVM, which shares its core with the compiler, takes about 1,000, and so is slower than scipy.
 
+**On a quiet machine** (c0185cc, 10 km, one run of the script, which takes medians of seven; the host was still shared)
+Trixel took **225**, against 644 for the best cKDTree and 761 for its defaults: **2.86 times as fast**, with the same
+partner for every cell. The first run in a fresh JVM took 940. The larger radii were not run again.
+
 ## Exactness
 
 Squared chords decide whenever they differ by more than 1.01 mm; only closer calls get the haversine and the rule for
