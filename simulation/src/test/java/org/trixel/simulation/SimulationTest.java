@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.trixel.simulation.oracle.Partners;
 import org.trixel.simulation.scenario.Outcome;
 import org.trixel.simulation.scenario.Schedules;
 
@@ -25,10 +26,19 @@ class SimulationTest {
 
     /** A simulation in which these no longer happen would pass, and show little. */
     private static final String[] MUST_HAPPEN = {
-        "change failed", "job done after retries", "fetch done", "widening done", "piece handed back",
-                "committed piece dropped",
-        "uncommitted piece swept", "rotten piece dropped", "partial across sites", "rim across sites",
-                "raw within a site", "worst loss"
+        "change failed",
+        "job done after retries",
+        "fetch done",
+        "widening done",
+        "piece handed back",
+        "committed piece dropped",
+        "uncommitted piece swept",
+        "rotten piece dropped",
+        "partial across sites",
+        "rim across sites",
+        "raw within a site",
+        "worst loss",
+        "stand-in for a long step"
     };
 
     private static Schedules schedules;
@@ -54,6 +64,7 @@ class SimulationTest {
                 .isEmpty();
         if (outcomes.size() >= USUAL_SCHEDULES) {
             assertThat(tally).as("what the schedules came to").containsKeys(MUST_HAPPEN);
+            assertThat(Partners.values()).allMatch(partners -> tally.containsKey("partners found by " + partners));
         }
     }
 

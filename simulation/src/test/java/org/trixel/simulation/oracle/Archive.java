@@ -19,7 +19,11 @@ public enum Archive {
     /** Timeless. */
     LAND,
     /** A swath, whose granules fall elsewhere each time they are replaced. */
-    TRACK;
+    TRACK,
+    /** Steps with bounds, long or short, which may overlap and change each time they are replaced. */
+    MEANS;
+
+    public static final List<Archive> WITHOUT_BOUNDS = List.of(RAIN, CLOUD, LAND, TRACK);
 
     static final int SPACING_DEGREES = 30;
     static final List<Integer> LATITUDES = List.of(-10, 20, 50);
@@ -44,7 +48,11 @@ public enum Archive {
                 this == TRACK
                         ? new Geometry.Swath()
                         : new RectilinearGrid(microdegrees(LATITUDES.stream()), microdegrees(LONGITUDES.stream())),
-                this == LAND ? Schema.Timing.TIMELESS : Schema.Timing.INSTANTS,
+                switch (this) {
+                    case LAND -> Schema.Timing.TIMELESS;
+                    case MEANS -> Schema.Timing.BOUNDED;
+                    case RAIN, CLOUD, TRACK -> Schema.Timing.INSTANTS;
+                },
                 Calendar.STANDARD,
                 List.of(new Variable("v", "", List.of())));
     }

@@ -21,21 +21,33 @@ import org.trixel.simulation.world.Dice;
 /**
  * An ingest or a delete.
  *
- * @param units the new cells of each step or granule, by its number; none for one that is deleted
+ * @param units the new cells of each granule by its number, or step by its half-day; none for one that is deleted
  */
 public record Change(Archive archive, SortedMap<Integer, List<Cell>> units) {
+    /** In half-days. The first lies outside every job's times, but its bounds may reach them. */
+    private static final List<Integer> STEPS_OF_MEANS = List.of(-30, 0, 2, 5);
+
+    /** In half-days. Three and three make the widest step that is not long. */
+    private static final List<Integer> BOUNDS_BEFORE = List.of(0, 1, 3, 60);
+
+    private static final List<Integer> BOUNDS_AFTER = List.of(1, 3, 7, 60);
 
     public static Change drawIngest(Archive archive, Dice dice) {
         SortedMap<Integer, List<Cell>> units = new TreeMap<>();
         for (int left = dice.between(1, 4); left > 0; left--) {
             int unit = drawUnit(archive, dice);
-            units.put(unit, archive == Archive.TRACK ? drawGranule(dice) : drawStep(unit, dice));
+            units.put(
+                    unit,
+                    switch (archive) {
+                        case TRACK -> drawGranule(dice);
+                        case MEANS -> drawCells(drawBounds(unit, dice), dice);
+                        case RAIN, CLOUD, LAND -> drawStep(unit, dice);
+                    });
         }
         return new Change(archive, units);
     }
 
-    public static Change drawDelete(Dice dice) {
-        Archive archive = dice.pick(List.of(Archive.RAIN, Archive.CLOUD, Archive.TRACK));
+    public static Change drawDelete(Archive archive, Dice dice) {
         return new Change(archive, new TreeMap<>(Map.of(drawUnit(archive, dice), List.of())));
     }
 
@@ -58,7 +70,7 @@ public record Change(Archive archive, SortedMap<Integer, List<Cell>> units) {
         List<List<Values>> values = List.of(List.of(
                 new Values.Doubles(cells.stream().mapToDouble(Cell::value).toArray(), Packing.NONE)));
         if (archive != Archive.TRACK) {
-            return ArraySource.ofGrid(archive.schema(), List.of(Unit.Step.at(unit * Archive.STEP_MILLIS)), values);
+            return ArraySource.ofGrid(archive.schema(), List.of(cells.getFirst().step()), values);
         }
         Positions positions = new Positions(
                 Archive.microdegrees(cells.stream().map(Cell::lat)),
@@ -71,15 +83,27 @@ public record Change(Archive archive, SortedMap<Integer, List<Cell>> units) {
         return switch (archive) {
             case LAND -> 0;
             case TRACK -> dice.between(0, 1);
+            case MEANS -> dice.pick(STEPS_OF_MEANS);
             case RAIN, CLOUD -> dice.between(0, Archive.STEPS - 1);
         };
     }
 
+    private static Unit.Step drawBounds(int step, Dice dice) {
+        int start = step - dice.pick(BOUNDS_BEFORE);
+        int end = step + dice.pick(BOUNDS_AFTER);
+        return new Unit.Step(
+                step * Archive.STEP_MILLIS, new TimeRange(start * Archive.STEP_MILLIS, end * Archive.STEP_MILLIS));
+    }
+
     private static List<Cell> drawStep(int step, Dice dice) {
+        return drawCells(Unit.Step.at(step * Archive.STEP_MILLIS), dice);
+    }
+
+    private static List<Cell> drawCells(Unit.Step step, Dice dice) {
         List<Cell> cells = new ArrayList<>();
         for (int lat : Archive.LATITUDES) {
             for (int lon : Archive.LONGITUDES) {
-                cells.add(new Cell(lat, lon, step * Archive.STEP_MILLIS, dice.between(1, 999_999)));
+                cells.add(new Cell(lat, lon, step, dice.between(1, 999_999)));
             }
         }
         return cells;

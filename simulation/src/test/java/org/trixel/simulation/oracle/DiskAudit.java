@@ -44,7 +44,17 @@ public final class DiskAudit {
                         batch.standIns(tile).forEach(node -> loans.add(new Loan(node, ingest.version(), key)));
                     }
                 }
+                countMixedLoans(batch);
             }
+        }
+        // A loan that the commit did not list has ended already.
+        checkEndedLoans();
+    }
+
+    private void countMixedLoans(StoredBatch batch) {
+        if (batch.footprint().stream().anyMatch(Tile::isTimeless)
+                && loans.stream().anyMatch(loan -> loan.key().batch().equals(batch.id()))) {
+            cluster.world().count("stand-in for a long step");
         }
     }
 

@@ -10,7 +10,7 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.time.Calendar;
 import org.trixel.simulation.world.Dice;
 
-/** A job, and its answer worked out cell by cell. It groups by day, and by 90 degrees or by trixel. */
+/** A job, and its answer worked out cell by cell. It groups by day unless timeless, and by 90 degrees or by trixel. */
 public record Question(Archive driver, Partners partners, boolean exchanges, boolean byTrixel, boolean median) {
     private static final int GROUP_LEVEL = 2;
 
@@ -18,17 +18,38 @@ public record Question(Archive driver, Partners partners, boolean exchanges, boo
     public record Answer(long cellsScanned, long unmatched, Map<String, List<Double>> groups) {}
 
     public static Question draw(Dice dice) {
-        Partners partners = dice.pick(List.of(Partners.values()));
+        Partners partners = dice.pick(List.of(
+                Partners.NONE,
+                Partners.CELL,
+                Partners.TIMELESS,
+                Partners.TRIXEL,
+                Partners.AROUND,
+                Partners.AROUND_AND_BESIDE));
         boolean anyDriver = partners.haloNeeded().equals(Halo.NONE);
         Archive driver = anyDriver && dice.chance(0.25) ? Archive.TRACK : Archive.RAIN;
-        return new Question(driver, partners, !anyDriver && dice.chance(0.7), dice.chance(0.15), dice.chance(0.25));
+        return draw(driver, partners, dice);
+    }
+
+    /** One that joins by bounds or with the timeless dataset, and may be driven by either. */
+    public static Question drawOfLongSteps(Dice dice) {
+        if (dice.chance(0.25)) {
+            Partners partners = dice.pick(List.of(Partners.TIMELESS, Partners.TIMELESS_TRIXEL, Partners.TIMELESS_NEAR));
+            return draw(dice.pick(List.of(Archive.RAIN, Archive.MEANS, Archive.LAND)), partners, dice);
+        }
+        Partners partners = dice.pick(List.of(Partners.BOUNDS_CELL, Partners.BOUNDS_TRIXEL, Partners.BOUNDS_NEAR));
+        return draw(dice.pick(List.of(Archive.RAIN, Archive.RAIN, Archive.TRACK, Archive.MEANS)), partners, dice);
+    }
+
+    private static Question draw(Archive driver, Partners partners, Dice dice) {
+        boolean exchanges = !partners.haloNeeded().equals(Halo.NONE) && dice.chance(0.7);
+        return new Question(driver, partners, exchanges, dice.chance(0.15), dice.chance(0.25));
     }
 
     public JobText text() {
         return new JobText("""
                 from: %s
                 %s%stime: [1970-01-01, 1970-01-0%d]
-                group: {time: day, %s}
+                group: {%s%s}
                 compute:
                   cells: count(%1$s.v)
                   total: sum(%1$s.v)
@@ -39,17 +60,18 @@ public record Question(Archive driver, Partners partners, boolean exchanges, boo
                         partners.text(),
                         exchanges ? "halo: exchange\n" : "",
                         1 + Archive.DAYS,
+                        driver == Archive.LAND ? "" : "time: day, ",
                         byTrixel ? "trixel: " + GROUP_LEVEL : "degrees: 90",
                         partners == Partners.NONE ? driver.label() : "p",
                         (median ? "quantile(%s.v, 0.5)" : "max(%s.v)").formatted(driver.label())));
     }
 
     public Answer answerAt(History history, long snapshot) {
-        List<Cell> driving = history.cells(driver, snapshot);
+        List<Cell> driving = history.cells(driver, snapshot).stream()
+                .filter(cell -> cell.time() >= 0)
+                .toList();
         List<Cell> others = history.cells(partners.archive(), snapshot);
-        Function<Cell, List<Cell>> partnersOf = cell -> partners == Partners.NONE
-                ? List.of(cell)
-                : others.stream().filter(other -> partners.matches(cell, other)).toList();
+        Function<Cell, List<Cell>> partnersOf = cell -> partners.of(cell, others);
         Map<String, List<Double>> groups = new TreeMap<>();
         driving.stream()
                 .collect(Collectors.groupingBy(this::groupOf))

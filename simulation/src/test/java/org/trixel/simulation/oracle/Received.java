@@ -78,6 +78,9 @@ public final class Received implements ResultSink {
                 new Question.Answer(report.cellsScanned(), report.unmatched().getOrDefault("p", 0L), expected.groups());
         world.check(got.equals(expected), "Wrong counts: %s, not %s", got, expected);
         world.check(report.usage().getCrossSite().getRaw() == 0, "The job reports raw bytes across sites");
+        if (got.unmatched() < got.cellsScanned()) {
+            world.count("partners found by " + question.partners());
+        }
         if (report.usage().getRetriedTasks() > 0) {
             world.count("job done after retries");
         }

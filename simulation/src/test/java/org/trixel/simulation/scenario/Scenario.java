@@ -63,6 +63,7 @@ final class Scenario {
         }
         users.change(Change.drawIngest(Archive.RAIN, dice));
         users.run(Question.draw(dice));
+        users.run(Question.drawOfLongSteps(dice));
         users.fetchAny();
     }
 
@@ -71,14 +72,15 @@ final class Scenario {
         Nemesis nemesis = new Nemesis(cluster, users);
         try (Crew crew = new Crew(Integer.MAX_VALUE)) {
             for (int user = 0; user < USERS; user++) {
-                crew.start(this::useForAWhile);
+                crew.start(() -> useForAWhile(users::doAnything));
             }
+            crew.start(() -> useForAWhile(users::doAnythingWithLongSteps));
             // In few schedules, since rims take more steps than all the rest.
             for (int widenings = dice.pick(List.of(0, 0, 0, 0, 0, 0, 0, 0, 1, 2)); widenings > 0; widenings--) {
-                crew.start(() -> {
-                    Waits.sleep(Duration.ofMillis(dice.between(0, 3000)));
-                    users.widen();
-                });
+                crew.start(() -> widenSoon(Archive.RAIN));
+            }
+            if (dice.chance(0.06)) {
+                crew.start(() -> widenSoon(dice.pick(List.of(Archive.MEANS, Archive.MEANS, Archive.LAND))));
             }
             for (int faults = dice.between(2, 10); faults > 0; faults--) {
                 crew.start(() -> {
@@ -91,10 +93,15 @@ final class Scenario {
         users.tolerateFailures(false);
     }
 
-    private void useForAWhile() {
+    private void widenSoon(Archive archive) {
+        Waits.sleep(Duration.ofMillis(dice.between(0, 3000)));
+        users.widen(archive);
+    }
+
+    private void useForAWhile(Runnable use) {
         for (int request = 0; request < REQUESTS_EACH; request++) {
             Waits.sleep(Duration.ofMillis(dice.between(0, 3000)));
-            users.doAnything();
+            use.run();
         }
     }
 

@@ -3,6 +3,7 @@ package org.trixel.simulation.scenario;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,7 @@ final class Users {
     private final History history;
     private final List<Submitted> submitted = new ArrayList<>();
     private final Map<Host, CompletableFuture<Boolean>> running = new LinkedHashMap<>();
-    private Halo acknowledgedHalo = Halo.DEFAULT;
+    private final Map<Archive, Halo> acknowledgedHalos = new EnumMap<>(Archive.class);
     private boolean mayFail;
     private int clients;
 
@@ -75,14 +76,19 @@ final class Users {
 
     void doAnything() {
         switch (dice.between(0, 10)) {
-            case 0, 1, 2, 3 -> change(Change.drawIngest(dice.pick(List.of(Archive.values())), dice));
-            case 4 -> change(Change.drawDelete(dice));
-            case 5, 6 -> {
-                submit(Question.draw(dice));
-                Waits.sleep(dice.millis(1, 3000));
-                fetchAny();
-            }
+            case 0, 1, 2, 3 -> change(Change.drawIngest(dice.pick(Archive.WITHOUT_BOUNDS), dice));
+            case 4 -> change(Change.drawDelete(dice.pick(List.of(Archive.RAIN, Archive.CLOUD, Archive.TRACK)), dice));
+            case 5, 6 -> submitAndFetch(Question.draw(dice));
             default -> run(Question.draw(dice));
+        }
+    }
+
+    void doAnythingWithLongSteps() {
+        switch (dice.between(0, 9)) {
+            case 0, 1, 2, 3 -> change(Change.drawIngest(Archive.MEANS, dice));
+            case 4 -> change(Change.drawDelete(Archive.MEANS, dice));
+            case 5 -> submitAndFetch(Question.drawOfLongSteps(dice));
+            default -> run(Question.drawOfLongSteps(dice));
         }
     }
 
@@ -131,6 +137,12 @@ final class Users {
         return answer.get();
     }
 
+    private void submitAndFetch(Question question) {
+        submit(question);
+        Waits.sleep(dice.millis(1, 3000));
+        fetchAny();
+    }
+
     private void submit(Question question) {
         request(
                 "submit",
@@ -148,20 +160,22 @@ final class Users {
                 }));
     }
 
-    void widen() {
+    void widen(Archive archive) {
         OptionalLong none = OptionalLong.empty();
         OptionalLong space = dice.chance(0.7) ? OptionalLong.of(Archive.WIDE_HALO_MILLIMETRES) : none;
         OptionalLong time = space.isEmpty() || dice.chance(0.5) ? OptionalLong.of(Archive.STEP_MILLIS) : none;
         Halo halo = new Halo(space.orElse(0), time.orElse(0));
-        request("widening", halo, client -> {
-            client.widenHalo(Archive.RAIN.label(), space, time, ProgressListener.NONE);
-            acknowledgedHalo = acknowledgedHalo.union(halo);
+        request("widening", archive + " to " + halo, client -> {
+            client.widenHalo(archive.label(), space, time, ProgressListener.NONE);
+            acknowledgedHalos.merge(archive, halo, Halo::union);
         });
     }
 
     private void unlessTooNarrow(Question question, Runnable job) {
         boolean mayBeRefused = !question.exchanges()
-                && !acknowledgedHalo.covers(question.partners().haloNeeded());
+                && !acknowledgedHalos
+                        .getOrDefault(question.partners().archive(), Halo.DEFAULT)
+                        .covers(question.partners().haloNeeded());
         try {
             job.run();
         } catch (TrixelException e) {
