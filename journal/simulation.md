@@ -64,6 +64,20 @@ A seed changes its meaning with the code, so each has a test of its own.
    it. Since nodes renew lapsed receipts, a refused commit may still succeed from an earlier try at another node, even
    after the client's next attempt. The client now has the attempt barred first (`fda669a`, `UploadTest`).
 
+## A bug that it missed
+
+Stand-ins swept copies that a commit had counted on, if the batch also had timeless tiles (fixed in `413b2f1`). Only
+[steps with long bounds](long-bounds.md) make such a batch, and the workload had none. The checks were strict enough;
+nothing led them there.
+
+Since `53cf448` a fourth user, beside the three, works on a dataset whose bounds run from half a day to two months, overlap,
+and change when a step is replaced. It joins by cell, trixel and radius, both by bounds and with the timeless mask. A commit
+is now also checked for loans that it failed to list. The test fails if a kind of join never finds a partner, or if no node
+stands in for a long step.
+
+With the fix reverted, 34 of seeds 1 to 300 fail, **first seed 32**: too few copies, as soon as the ingest commits. Without
+the new check, seed 32 is still the first, when the stand-in removes its copy.
+
 ## Wrong guesses
 
 - We expected a few dozen cells never to reach a parallel stream. They did, and one schedule in eight was not
@@ -81,4 +95,5 @@ A seed changes its meaning with the code, so each has a test of its own.
   and `./trixel chaos` runs them all together.
 - Threads switch only where they block, so a data race between two plain statements goes unseen.
 - Raw cells are recognised by the sender's own label, not by their bytes.
+- A way of storing cells that the workload lacks goes untested: curvilinear grids and further dimensions, at present.
 - Data is destroyed only within the promise. What happens beyond it is not simulated.
