@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -136,20 +135,15 @@ public final class RimExchange {
         Dataset dataset = datasets.require(request.getDataset(), CATALOG_WAIT);
         Tile target = ModelWire.decode(request.getTarget());
         Halo halo = ModelWire.decode(request.getHalo());
-        Cpu.Share share = Cpu.Share.background();
-        for (int item = 0; item < request.getSourcesCount(); item++) {
-            PieceKey key = ModelWire.decode(request.getSources(item));
-            Optional<byte[]> rim = cpu.compute(
-                    share,
-                    () -> pieces.readIntact(key)
-                            .map(source -> Rims.extract(Piece.open(PieceBytes.of(source)), dataset, target, halo)
-                                    .orElse(new byte[0])));
-            if (rim.isPresent()) {
-                out.accept(JobFrame.newBuilder()
+        cpu.computeEach(
+                cpu.upkeep(),
+                request.getSourcesCount(),
+                item -> pieces.readIntact(ModelWire.decode(request.getSources(item)))
+                        .map(source -> Rims.extract(Piece.open(PieceBytes.of(source)), dataset, target, halo)
+                                .orElse(new byte[0])),
+                (rim, item) -> rim.ifPresent(bytes -> out.accept(JobFrame.newBuilder()
                         .setHalo(Answer.newBuilder()
                                 .addItems(item)
-                                .setContent(UnsafeByteOperations.unsafeWrap(rim.get()))));
-            }
-        }
+                                .setContent(UnsafeByteOperations.unsafeWrap(bytes))))));
     }
 }

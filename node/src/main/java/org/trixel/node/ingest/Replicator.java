@@ -57,7 +57,7 @@ public final class Replicator {
     public Receipts replicate(ReplicateRequest request) {
         Parcel parcel = request.getParcel();
         cpu.run(
-                Cpu.Share.background(),
+                cpu.upkeep(),
                 () -> parcel.getPiecesList()
                         .forEach(piece -> Piece.verify(piece.getPiece().toByteArray())));
         Patience patience = new Patience(Duration.ofMillis(request.getTimeoutMillis()));

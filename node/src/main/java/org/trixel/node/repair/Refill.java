@@ -50,7 +50,6 @@ public final class Refill {
     private final LocalPieces pieces;
     private final RimExchange exchange;
     private final Cpu cpu;
-    private final Cpu.Share share = Cpu.Share.background();
     private final AtomicLong copied = new AtomicLong();
     private final AtomicLong bytesWithinSite = new AtomicLong();
     private final AtomicLong bytesCrossSite = new AtomicLong();
@@ -157,7 +156,7 @@ public final class Refill {
                     new Meter(network));
             Map<PieceKey, byte[]> rims = new LinkedHashMap<>();
             cpu.run(
-                    share,
+                    cpu.upkeep(),
                     () -> duties.forEach(duty -> rims.put(
                             duty.key(), Rims.join(parts.getOrDefault(duty.key().batch(), List.of())))));
             pieces.put(rims);
@@ -167,16 +166,18 @@ public final class Refill {
     }
 
     public void serve(Member caller, CopyRequest request, Consumer<CopiedPiece> replies) {
-        for (int item = 0; item < request.getKeysCount(); item++) {
-            PieceKey key = ModelWire.decode(request.getKeys(item));
-            CopiedPiece.Builder copy = CopiedPiece.newBuilder().setItem(item);
-            cpu.compute(share, () -> pieces.readIntact(key)).ifPresent(piece -> {
-                if (!network.isAtThisSite(caller)) {
-                    Waits.sleep(network.linkBudget().reserve(caller.site(), piece.length));
-                }
-                replies.accept(
-                        copy.setPiece(UnsafeByteOperations.unsafeWrap(piece)).build());
-            });
-        }
+        cpu.computeEach(
+                cpu.upkeep(),
+                request.getKeysCount(),
+                item -> pieces.readIntact(ModelWire.decode(request.getKeys(item))),
+                (intact, item) -> intact.ifPresent(piece -> {
+                    if (!network.isAtThisSite(caller)) {
+                        Waits.sleep(network.linkBudget().reserve(caller.site(), piece.length));
+                    }
+                    replies.accept(CopiedPiece.newBuilder()
+                            .setItem(item)
+                            .setPiece(UnsafeByteOperations.unsafeWrap(piece))
+                            .build());
+                }));
     }
 }

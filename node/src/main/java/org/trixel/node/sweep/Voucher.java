@@ -30,9 +30,8 @@ public record Voucher(Member self, Supplier<String> disk, CatalogView catalog, L
                 .setDisk(disk.get())
                 .setStarts(catalog.startsOf(self))
                 .build();
-        Cpu.Share share = Cpu.Share.background();
         Predicate<PieceKey> isHere = request.getVerify()
-                ? key -> cpu.compute(share, () -> pieces.readIntact(key)).isPresent()
+                ? key -> cpu.compute(cpu.upkeep(), () -> pieces.readIntact(key)).isPresent()
                 : pieces::has;
         VouchReply.Builder reply = VouchReply.newBuilder();
         for (VouchRequest.Batch batch : request.getBatchesList()) {

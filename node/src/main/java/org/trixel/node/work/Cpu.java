@@ -1,5 +1,6 @@
 package org.trixel.node.work;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -8,6 +9,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
+import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;
 
 /**
@@ -21,18 +25,23 @@ public final class Cpu implements AutoCloseable {
     private static final double LARGE_JOB_CELLS = 1e9;
     private static final double LOWEST_PRICE = 1e-4;
 
+    /** Beside the 50 large jobs of a busy site, upkeep can get a third of the time. Small jobs still overtake it. */
+    private static final double UPKEEP_PRICE = 0.04;
+
+    private static final Duration SLICE = Duration.ofMillis(10);
+    private static final int MOST_ITEMS_A_SLICE = 256;
+
     /** One job's claim on this node's cores. */
     public static final class Share {
         private final double price;
         private double charged;
 
         public Share(long jobCells) {
-            price = Math.clamp(Math.pow(jobCells / LARGE_JOB_CELLS, 2), LOWEST_PRICE, 1);
+            this(Math.clamp(Math.pow(jobCells / LARGE_JOB_CELLS, 2), LOWEST_PRICE, 1));
         }
 
-        /** For work that is no job's: it runs like a large one. */
-        public static Share background() {
-            return new Share(Long.MAX_VALUE);
+        private Share(double price) {
+            this.price = price;
         }
     }
 
@@ -42,6 +51,7 @@ public final class Cpu implements AutoCloseable {
             .thenComparingDouble(slice -> slice.share.price);
 
     private final int cores;
+    private final Share upkeep = new Share(UPKEEP_PRICE);
     private final ExecutorService threads;
     private final List<Slice> waiting = new ArrayList<>();
     /** What the last slice to start had been charged. A share that was idle starts from here, with no credit saved up. */
@@ -55,6 +65,32 @@ public final class Cpu implements AutoCloseable {
 
     public int cores() {
         return cores;
+    }
+
+    /** The one share of all work that is no job's: ingests, repairs and halos. Lost copies must not wait for a lull. */
+    public Share upkeep() {
+        return upkeep;
+    }
+
+    /**
+     * Does many small pieces of work in order, and hands each result to {@code use} on this thread. They share slices,
+     * since on a busy node each slice first waits for another's to end.
+     */
+    public <T> void computeEach(Share share, int count, IntFunction<T> work, ObjIntConsumer<T> use) {
+        for (int next = 0; next < count; ) {
+            int first = next;
+            List<T> results = compute(share, () -> {
+                List<T> some = new ArrayList<>();
+                Patience slice = new Patience(SLICE);
+                do {
+                    some.add(work.apply(first + some.size()));
+                } while (first + some.size() < count && some.size() < MOST_ITEMS_A_SLICE && !slice.isOver());
+                return some;
+            });
+            for (T result : results) {
+                use.accept(result, next++);
+            }
+        }
     }
 
     /** Blocks until the work is done. If this thread is interrupted so is the work, whose state is then unusable. */
