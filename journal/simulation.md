@@ -78,6 +78,9 @@ stands in for a long step.
 With the fix reverted, 34 of seeds 1 to 300 fail, **first seed 32**: too few copies, as soon as the ingest commits. Without
 the new check, seed 32 is still the first, when the stand-in removes its copy.
 
+At `53cf448`, seeds 1 to 10,000 were clean: 291 million steps in 356 s, in eight JVMs on a shared machine. They held 97,787
+acknowledged changes, 3,959 batches of long steps with a stand-in, and 10,981 checked results that found partners by bounds.
+
 ## Wrong guesses
 
 - We expected a few dozen cells never to reach a parallel stream. They did, and one schedule in eight was not
