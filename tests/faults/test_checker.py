@@ -10,7 +10,10 @@ from harness.honest import HonestCommands
 from trixel_chaos.checker import check
 from trixel_chaos.faults import KINDS, draw_schedule
 from trixel_chaos.history import History, read
-from trixel_chaos.workload import Federation, Workload, jobs
+from trixel_chaos.workload import Federation, Workload, data, jobs
+
+# The version once every dataset has been filled.
+LOADED = len(data.datasets(""))
 
 
 @pytest.fixture(scope="module")
@@ -32,7 +35,7 @@ def honest(tmp_path_factory):
     client.ingest(rain, [4], label="lost", kill_after=1, commits=False)
     client.ingest(rain, [2], label="replacement")
     client.delete()
-    client.run(census, snapshot=4, label="pinned")
+    client.run(census, snapshot=LOADED + 1, label="pinned")
     client.status()
     workload.audit(every_node_is_up=True)
     return history.folder
@@ -109,7 +112,7 @@ def test_a_snapshot_with_an_ingest_that_came_after(doctor):
 
 
 def test_another_snapshot_than_was_asked_for(doctor):
-    doctor["pinned"]["snapshot"] = 3
+    doctor["pinned"]["snapshot"] = LOADED
     assert doctor.broken() == {"fixed-snapshot"}
 
 
@@ -144,7 +147,8 @@ def test_an_ingest_that_is_visible_before_it_began(doctor):
 
 
 def test_a_replaced_ingest_that_was_never_read_back(doctor):
-    doctor.events = [each for each in doctor.events if not ("census" in each and each["snapshot"] in (1, 2, 3))]
+    loads = range(1, LOADED + 1)
+    doctor.events = [each for each in doctor.events if not ("census" in each and each["snapshot"] in loads)]
     assert doctor.broken() == {"saved"}
 
 

@@ -48,6 +48,7 @@ def _write(path, result):
         for name, coordinate in result.dimensions.items():
             file.createDimension(name, len(coordinate))
             file.createVariable(name, "f8", name)[:] = coordinate
-        file["time"].units = "milliseconds since 1970-01-01"
+        if "time" in result.dimensions:
+            file["time"].units = "milliseconds since 1970-01-01"
         for name, values in result.values.items():
             file.createVariable(name, "f8", tuple(result.dimensions))[:] = values

@@ -63,6 +63,10 @@ class Injector:
             case "wipe":
                 self._strike(fault.nodes, signal.SIGKILL)
                 self.cluster.wipe(*fault.nodes)
+            case "wipe-in-outage":
+                self._work_without(fault.absent)
+                self._strike(fault.nodes, signal.SIGKILL)
+                self.cluster.wipe(*fault.nodes)
             case "roll-back":
                 return self._roll_back(fault.nodes, random.choice(["first", "recent", "recent"]))
             case "corrupt-pieces":
@@ -75,6 +79,12 @@ class Injector:
                 for cut in fault.cuts:
                     trixel("cluster", "partition", *cut, dir=self.cluster.folder, one_way=True).succeeded()
         return []
+
+    def _work_without(self, names):
+        """For long enough that stand-ins take pieces of every dataset, and have swept since."""
+        self.cluster.kill(*names)
+        self._await_progress(now(), [])
+        time.sleep(2 * _LEAST_HOLD_SECONDS)
 
     def _strike(self, names, number):
         """Signals the nodes all at once, just after an ingest is acknowledged, when it is likeliest to be lost."""
@@ -91,8 +101,8 @@ class Injector:
 
     def _heal(self, fault):
         match fault.kind.split(":")[0]:
-            case "kill" | "wipe" | "roll-back":
-                self._start(fault.nodes)
+            case "kill" | "wipe" | "wipe-in-outage" | "roll-back":
+                self._start(fault.absent + fault.nodes)
             case "freeze":
                 self.cluster.thaw(*fault.nodes)
             case "partition":

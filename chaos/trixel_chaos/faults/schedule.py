@@ -12,6 +12,7 @@ KINDS = (
     "freeze:site+2",
     "wipe:nodes",
     "wipe:site+2",
+    "wipe-in-outage:site+2",
     "roll-back:nodes",
     "roll-back:site+2",
     "corrupt-pieces:nodes",
@@ -28,12 +29,16 @@ KINDS = (
 
 @dataclass
 class Fault:
-    """`sites` are those whose own clients may fail. Work must go on through a fault that is `covered`."""
+    """`sites` are those whose own clients may fail. Work must go on through a fault that is `covered`.
+
+    `absent` nodes are down for a while before the others are struck.
+    """
 
     kind: str
     seed: int
     nodes: list[str] = field(default_factory=list)
     sites: list[str] = field(default_factory=list)
+    absent: list[str] = field(default_factory=list)
     cuts: list[tuple[str, str]] = field(default_factory=list)
     covered: bool = True
     brief: bool = False
@@ -50,7 +55,7 @@ def draw_schedule(seed, sites, rounds, kinds=None):
 
 def _draw(kind, sites, random):
     action, scope = kind.split(":")
-    targets = _cuts(scope, sites, random) if action == "partition" else _victims(scope, sites, random)
+    targets = {"partition": _cuts, "wipe-in-outage": _victims_in_outage}.get(action, _victims)(scope, sites, random)
     # A node that is back at once, before the others have missed it, has races of its own.
     brief = action in ("kill", "wipe", "roll-back") and random.random() < 0.3
     yield Fault(kind, random.getrandbits(32), brief=brief, **targets)
@@ -74,6 +79,12 @@ def _victims(scope, sites, random):
         case "all":
             return {"nodes": everyone, "covered": False}
     raise ValueError(f"no such scope: {scope}")
+
+
+def _victims_in_outage(_scope, sites, random):
+    """What was saved during the outage is then left on three nodes at most, and too few are up for work to go on."""
+    absent, lost, last = random.sample(list(sites.values()), 3)
+    return {"nodes": lost + random.sample(last, 2), "absent": absent, "covered": False}
 
 
 def _cuts(scope, sites, random):

@@ -9,7 +9,7 @@ import yaml
 
 from ..history import version_of
 from . import jobs
-from .data import UNITS, datasets
+from .data import datasets
 
 EARLIER_FILE = b"an earlier result"
 
@@ -49,7 +49,7 @@ class Client:
 
     def ingest(self, dataset=None, units=None, **details):
         dataset = dataset or self.random.choice(self.shared.datasets)
-        units = units or self.random.sample(UNITS, self.random.choice([1, 1, 2, 3]))
+        units = units or self.random.sample(dataset.units, min(len(dataset.units), self.random.choice([1, 1, 2, 3])))
         files = self._files(dataset, units)
         if details.get("bad"):
             last = self.shared.folder / files[-1]
@@ -64,8 +64,8 @@ class Client:
         self.ingest(kill_after=self.shared.ingest_seconds * self.random.uniform(0.75, 1.05))
 
     def delete(self):
-        dataset = self.random.choice(self.shared.datasets)
-        units, what = dataset.deletion(self.random.choice(UNITS))
+        dataset = self.random.choice([each for each in self.shared.datasets if not each.timeless])
+        units, what = dataset.deletion(self.random.choice(dataset.units))
         options = ["--time", *what["time"]] if "time" in what else ["--granule", what["granule"]]
         self._write("delete", dataset, units, *options, what=what)
 

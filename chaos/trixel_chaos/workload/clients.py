@@ -12,7 +12,6 @@ from ..history import now
 from . import audit, jobs
 from .actions import Client, Shared
 from .commands import Commands
-from .data import UNITS
 
 # How long the federation may take to be fully replicated again, once all its nodes are back.
 RECOVERY_SECONDS = 180
@@ -51,7 +50,7 @@ class Workload:
 
         def fill(dataset):
             client = self.client(f"loader-{dataset.name}", self.federation.any_node)
-            return client.create(dataset)["status"] == 0 and client.ingest(dataset, UNITS)["status"] == 0
+            return client.create(dataset)["status"] == 0 and client.ingest(dataset, dataset.units)["status"] == 0
 
         return self._operator.status()["status"] == 0 and all(concurrently(fill, self.shared.datasets))
 

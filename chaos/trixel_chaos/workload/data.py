@@ -1,6 +1,7 @@
-"""Two global grids and a swath, small, with few units so that they are often replaced.
+"""Four global grids, of which one has month-long steps and one no time, and a swath.
 
-Every write has random values of its own, so an answer shows which writes it saw.
+They are small, with few units so that they are often replaced. Every write has random values of its own, so an
+answer shows which writes it saw.
 """
 
 from dataclasses import dataclass
@@ -12,7 +13,8 @@ from harness.files import write_grid, write_swath
 
 # In hours since 2016. They straddle two edges of the default buckets, so that halos in time matter.
 HOURS = [edge + half / 2 for edge in (72, 168) for half in range(-6, 6)]
-UNITS = range(len(HOURS))
+# The time and the bounds of 30-day means. They overlap, and each begins or ends among the hours above.
+MONTHS = [(24, -648, 72), (84, -550, 170), (144, 70, 790), (204, 168, 888)]
 
 
 def instant(hours):
@@ -27,6 +29,9 @@ class Dataset:
     halo_km: int
     halo_minutes: int = 60
 
+    units = range(len(HOURS))
+    timeless = False
+
 
 @dataclass
 class Grid(Dataset):
@@ -35,17 +40,46 @@ class Grid(Dataset):
 
     def write(self, folder, units, random):
         """Returns the paths of one or two files."""
-        lat, lon = (np.arange(-end + self.degrees / 2, end, self.degrees) for end in (90, 180))
+        lat, lon = _axes(self.degrees)
         paths = []
         for part in np.array_split(sorted(units), random.integers(1, min(2, len(units)) + 1)):
-            times = [HOURS[unit] + self.delay_hours for unit in part]
+            times, bounds = self._steps(part)
             values = _values(random, (len(part), len(lat), len(lon)))
-            paths.append(write_grid(folder / f"steps-{part[0]}.nc", lat, lon, times, values))
+            paths.append(write_grid(folder / f"steps-{part[0]}.nc", lat, lon, times, values, bounds=bounds))
         return paths
 
     def deletion(self, first):
-        units = list(UNITS[first : first + 2])
+        units = list(self.units[first : first + 2])
         return units, {"time": [instant(HOURS[units[0]]), instant(HOURS[units[-1]] + 0.5)]}
+
+    def _steps(self, units):
+        return [HOURS[unit] + self.delay_hours for unit in units], None
+
+
+@dataclass
+class Monthly(Grid):
+    """Steps with long bounds are stored in two ways at once."""
+
+    units = range(len(MONTHS))
+
+    def deletion(self, first):
+        hour = MONTHS[first][0]
+        return [first], {"time": [instant(hour), instant(hour + 1)]}
+
+    def _steps(self, units):
+        return [MONTHS[unit][0] for unit in units], [MONTHS[unit][1:] for unit in units]
+
+
+@dataclass
+class Timeless(Dataset):
+    """Its one unit can be replaced, but not deleted."""
+
+    units = range(1)
+    timeless = True
+
+    def write(self, folder, _units, random):
+        lat, lon = _axes(15)
+        return [write_grid(folder / "all.nc", lat, lon, None, _values(random, (len(lat), len(lon))))]
 
 
 @dataclass
@@ -66,6 +100,10 @@ class Swath(Dataset):
         return write_swath(folder / f"granule-{unit}.nc", lat, lon, times, _values(random, shape))
 
 
+def _axes(degrees):
+    return (np.arange(-end + degrees / 2, end, degrees) for end in (90, 180))
+
+
 def _values(random, shape):
     values = random.normal(size=shape) * 10.0 ** random.integers(-3, 4, shape)
     return {"v": np.where(random.random(shape) < 0.05, np.nan, values)}
@@ -76,4 +114,6 @@ def datasets(suffix):
         Grid(f"rain{suffix}", halo_km=1200),
         Grid(f"cloud{suffix}", halo_km=0, degrees=12, delay_hours=0.25),
         Swath(f"orbit{suffix}", halo_km=400),
+        Monthly(f"monthly{suffix}", halo_km=900, degrees=15),
+        Timeless(f"relief{suffix}", halo_km=900),
     )

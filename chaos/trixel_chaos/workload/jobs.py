@@ -8,7 +8,8 @@ _MANY_GROUPS = {"degrees": 1.5, "time": "day"}
 def census(dataset):
     """Reads every cell, so any unit that is lost, stale, partial or doubled changes it."""
     compute = {"n": f"count({dataset.name}.v)", "total": f"sum({dataset.name}.v)"}
-    return {"from": dataset.name, "time": TIME, "group": {"degrees": 90, "time": "hour"}, "compute": compute}
+    group = {"degrees": 90} if dataset.timeless else {"degrees": 90, "time": "hour"}
+    return {"from": dataset.name, "time": TIME, "group": group, "compute": compute}
 
 
 def draw(datasets, random):
@@ -25,7 +26,7 @@ def draw(datasets, random):
     return job | ({"group": group} if group else {})
 
 
-def _joins(rain, cloud, orbit):
+def _joins(rain, cloud, orbit, monthly, relief):
     def to_the_edge_of(dataset, **join):
         return {"dataset": dataset.name, "km": dataset.halo_km, "within": f"{dataset.halo_minutes}m", **join}
 
@@ -36,4 +37,9 @@ def _joins(rain, cloud, orbit):
         (orbit, to_the_edge_of(orbit, match="radius", reduce="sum")),
         (cloud, to_the_edge_of(rain, match="radius", reduce="max")),
         (orbit, to_the_edge_of(cloud, match="nearest", km=cloud.halo_km + 900)),
+        (rain, {"dataset": monthly.name, "match": "cell", "within": "bounds"}),
+        (cloud, to_the_edge_of(monthly, match="radius", reduce="sum", within="bounds")),
+        (orbit, to_the_edge_of(monthly, match="nearest", km=monthly.halo_km + 900, within="bounds")),
+        (monthly, {"dataset": relief.name, "match": "cell"}),
+        (rain, {"dataset": relief.name, "match": "radius", "km": relief.halo_km, "reduce": "sum"}),
     ]
