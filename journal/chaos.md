@@ -31,3 +31,24 @@ answer, a stale snapshot or a lost ingest.
 | 1 | `partition:site` | On healing, two appends met in a voter's Raft log, and every later one failed, while `status` said `fully_replicated`. This was seen in the node's log, not by the checker: it would have taken the loss of another site and two nodes to show. |
 | 1 | `wipe:nodes` | After a halo was widened, rebuilding a node took 60 s instead of 2 s, and `dataset alter` up to 73 s: rims were built one call and one sync at a time. |
 | 3 | `partition:site`, `site-mute` | A client that entered at the cut-off site took 25 to 37 s to finish through another. |
+
+## After the last fixes
+
+**What it had missed.** A review found that stand-ins swept their copies of month-long steps ([sweeping](sweeping.md)).
+Chaos was blind to that twice over. It had no such steps; and it struck only a fully replicated federation, though the
+promise to keep what was acknowledged has no such condition. It now has long steps, a timeless dataset, and the fault
+`wipe-in-outage`. With the fix taken out (`planted/unlisted-loans.patch`), the first such fault broke `saved`.
+
+These runs were of the Java code at `4ea129c`, with the new workload, all four at once at a load of up to 250. Each
+`corrupt` fault is followed by a wipe.
+
+| seed | faults | answers checked | ingests acknowledged | violations |
+|---|---|---|---|---|
+| 11 | `wipe-in-outage:site+2`, `kill:nodes`, `freeze:site+2`, `roll-back:nodes`, `corrupt-pieces:site+2`, `partition:pair`, `partition:site-deaf` | 399 | 129 | 0 |
+| 12 | `kill:site+2`, `kill:most`, `wipe:nodes`, `roll-back:site+2`, `corrupt-index:nodes`, `partition:one-way`, `partition:site` | 403 | 126 | 0 |
+| 13 | `kill:all`, `freeze:nodes`, `wipe:site+2`, `corrupt-pieces:nodes`, `corrupt-catalog:nodes`, `partition:site-mute` | 299 | 104 | 0 |
+| 1 | `partition:site`, six times | 323 | 88 | 0 |
+
+No node's log said "Already running", as the wedged voter's had. That was a rare race, so its absence here proves little;
+`RacingAppendsTest` provokes it. The slowest job that had to succeed took 14 s, and the slowest mending 53 s. The runs held
+only seven widenings of a halo.
