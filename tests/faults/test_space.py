@@ -74,6 +74,7 @@ def test_a_killed_clients_pieces_are_never_seen_and_are_swept(federation, weathe
 def test_stand_ins_hand_back_once_the_holders_have_their_copies(federation, weather):
     cluster = federation.cluster
     first, second, third = cluster.sites()
+    # Only segments of up to 8 MiB are rid of every dead byte, so more days would spoil the exact counts.
     files = [weather.rain(day) for day in range(2)]
     before = segment_bytes(cluster)
     federation.ingest("rain", *files)
@@ -81,6 +82,7 @@ def test_stand_ins_hand_back_once_the_holders_have_their_copies(federation, weat
 
     cluster.kill(*cluster.names(third))
     federation.ingest("rain", *files, site=first)
+    assert segment_bytes(cluster) >= before + 2 * six_copies, "every copy is there by the acknowledgement"
     # A site that is asked for a third copy stores the first two again, which leaves dead bytes for a moment.
     eventually(lambda: segment_bytes(cluster) == before + 2 * six_copies, "two sites have three copies each")
     cluster.start(*cluster.names(third))
