@@ -80,6 +80,7 @@ the new check, seed 32 is still the first, when the stand-in removes its copy.
 
 At `53cf448`, seeds 1 to 10,000 were clean: 291 million steps in 356 s, in eight JVMs on a shared machine. They held 97,787
 acknowledged changes, 3,959 batches of long steps with a stand-in, and 10,981 checked results that found partners by bounds.
+They were clean again at `be7dd4a`, which changed how repair is scheduled: 276 million steps in 262 s.
 
 ## Wrong guesses
 
