@@ -40,6 +40,9 @@ final class Nodes implements AutoCloseable {
     /** After this long elsewhere, the first nodes listed get another turn, since they are likely the nearest. */
     private static final Duration LONGEST_AWAY = Duration.ofMinutes(1);
 
+    /** A call that lasted longer than it takes to notice a frozen node was with one that still answered. */
+    private static final Duration WAS_ALIVE = Duration.ofSeconds(5);
+
     private final List<URI> urls;
     private final Dialer dialer;
     private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
@@ -90,8 +93,10 @@ final class Nodes implements AutoCloseable {
         boolean overdue = false;
         while (true) {
             int node = -1;
+            Stopwatch tried = new Stopwatch();
             try {
                 node = choose();
+                tried.restart();
                 attempt.accept(connection(node));
                 return;
             } catch (TrixelException e) {
@@ -99,7 +104,12 @@ final class Nodes implements AutoCloseable {
                     throw e;
                 }
                 mostTelling = mostTelling == null || e.code() != ErrorCode.NODE_UNREACHABLE ? e : mostTelling;
-                // Time spent queued at a node that then died should not cost the request its turn at another.
+                // Time spent queued at a node that then died is not the request's fault, however often that happens.
+                if (node >= 0
+                        && e.code() == ErrorCode.NODE_UNREACHABLE
+                        && tried.elapsed().compareTo(WAS_ALIVE) > 0) {
+                    patience.progressed();
+                }
                 if (patience.isOver() && (overdue || node < 0)) {
                     throw mostTelling;
                 }

@@ -43,7 +43,7 @@ public final class Merger {
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
 
     /** Until some node has finished its part, the others are late only if the whole job runs slower than this. */
-    private static final long SLOWEST_CELLS_A_MILLISECOND = 20_000;
+    private static final long SLOWEST_CELLS_A_MILLISECOND = 2_000;
 
     /** A chunk may have millions of tiles, so they are asked for in waves, one after the other. */
     private static final int TILES_A_WAVE = 16_384;
@@ -175,7 +175,8 @@ public final class Merger {
             TileReplicas<Tile> replicas = new TileReplicas<>(
                     catalog, tile -> tile, tile -> plan.batches(plan.job().driver(), tile.period()));
             List<Tile> lacking = new Scatter<>(network, replicas, task, new Patience(timeout), meter::countRetry)
-                    .hedgedAt(new Pace(Duration.ofMillis(plan.estimate().cells() / SLOWEST_CELLS_A_MILLISECOND)))
+                    .hedgedAt(new Pace(
+                            Duration.ofMillis(plan.estimate().cells() / SLOWEST_CELLS_A_MILLISECOND), cpu::isSwamped))
                     .run(tiles);
             if (!lacking.isEmpty()) {
                 throw Unavailable.tiles(lacking, plan.job(), timeout);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Judges whether a piece of work is late, by how long its fellows took. Thread-safe. */
 public final class Pace {
@@ -13,13 +14,19 @@ public final class Pace {
     private static final int TIMES_THE_MEDIAN = 3;
 
     private final Duration firstWait;
+    private final BooleanSupplier allAreSlow;
     private final List<Duration> sorted = new ArrayList<>();
 
     private int started;
 
     /** @param firstWait what counts as late until half have finished: under load the first few say little of the rest */
-    public Pace(Duration firstWait) {
+    public Pace(Duration firstWait, BooleanSupplier allAreSlow) {
+        this.allAreSlow = allAreSlow;
         this.firstWait = firstWait;
+    }
+
+    public Pace(Duration firstWait) {
+        this(firstWait, () -> false);
     }
 
     public synchronized void started() {
@@ -35,6 +42,6 @@ public final class Pace {
         Duration limit = sorted.isEmpty() || 2 * sorted.size() < started
                 ? firstWait
                 : sorted.get(sorted.size() / 2).multipliedBy(TIMES_THE_MEDIAN);
-        return waited.compareTo(limit) > 0 && waited.compareTo(LEAST_WAIT) > 0;
+        return waited.compareTo(limit) > 0 && waited.compareTo(LEAST_WAIT) > 0 && !allAreSlow.getAsBoolean();
     }
 }

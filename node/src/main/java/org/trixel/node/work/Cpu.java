@@ -67,6 +67,14 @@ public final class Cpu implements AutoCloseable {
         return cores;
     }
 
+    /** Whether even small jobs queue here. Then nodes are late because all are busy, and work done twice does harm. */
+    public synchronized boolean isSwamped() {
+        return waiting.stream()
+                        .filter(slice -> slice.share.price < UPKEEP_PRICE)
+                        .count()
+                > 2L * cores;
+    }
+
     /** The one share of all work that is no job's: ingests, repairs and halos. Lost copies must not wait for a lull. */
     public Share upkeep() {
         return upkeep;
