@@ -3,12 +3,6 @@ package org.trixel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.grpc.CallOptions;
-import io.grpc.ClientCall;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +26,6 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.Calendar;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.rpc.Dialer;
-import org.trixel.protocol.rpc.Failures;
 import org.trixel.protocol.v1.CommitRequest;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.DatasetDescription;
@@ -82,7 +75,7 @@ class UploadTest {
                 List.of(new Unit.Granule("g")),
                 new Positions(new int[1], new int[1], new long[1]),
                 List.of(List.of(new Values.Doubles(new double[1], Packing.NONE))));
-        Dialer dialer = (_, _) -> new ScriptedLine();
+        Dialer dialer = (_, _) -> new ScriptedLine(this::answer);
         try (TrixelClient client = new TrixelClient(List.of("node:1"), dialer, Duration.ofMillis(100))) {
             return client.ingest("track", List.of(_ -> file), ProgressListener.NONE);
         }
@@ -123,50 +116,5 @@ class UploadTest {
             committed.add(ingest);
         }
         return Empty.getDefaultInstance();
-    }
-
-    private final class ScriptedLine extends Dialer.Line {
-        @Override
-        public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
-            return new ScriptedCall<>();
-        }
-
-        @Override
-        public String authority() {
-            return "node";
-        }
-
-        @Override
-        public void close() {}
-    }
-
-    private final class ScriptedCall<Q, R> extends ClientCall<Q, R> {
-        private Listener<R> caller;
-
-        @Override
-        public void start(Listener<R> listener, Metadata headers) {
-            caller = listener;
-        }
-
-        @Override
-        @SuppressWarnings("unchecked") // Each request is answered with its method's reply.
-        public void sendMessage(Q request) {
-            try {
-                caller.onMessage((R) answer(request));
-                caller.onClose(Status.OK, new Metadata());
-            } catch (TrixelException e) {
-                StatusRuntimeException failure = Failures.encode(e);
-                caller.onClose(failure.getStatus(), failure.getTrailers());
-            }
-        }
-
-        @Override
-        public void request(int more) {}
-
-        @Override
-        public void cancel(String message, Throwable cause) {}
-
-        @Override
-        public void halfClose() {}
     }
 }

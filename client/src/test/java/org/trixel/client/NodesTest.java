@@ -1,0 +1,33 @@
+package org.trixel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.Pong;
+
+class NodesTest {
+    /** On a busy federation a large job waits minutes for its turn, and may outlive several entry nodes. */
+    @Test
+    void aRequestThatWasQueuedAtNodesWhichThenDiedGoesOnAtTheNext() {
+        AtomicInteger tries = new AtomicInteger();
+        Dialer dialer =
+                (_, _) -> new ScriptedLine(_ -> Pong.newBuilder().setReady(true).build());
+        try (Nodes nodes = new Nodes(List.of("a:1", "b:1", "c:1"), dialer)) {
+            nodes.withFailover(new Patience(Duration.ofSeconds(1)), _ -> {
+                if (tries.incrementAndGet() <= 2) {
+                    Waits.sleep(Duration.ofMillis(5100));
+                    throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Connection reset");
+                }
+            });
+        }
+        assertThat(tries).hasValue(3);
+    }
+}

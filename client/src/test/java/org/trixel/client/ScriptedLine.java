@@ -1,0 +1,64 @@
+package org.trixel.client;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.function.Function;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.Failures;
+
+/** A socket to a node whose answers the test gives. */
+final class ScriptedLine extends Dialer.Line {
+    private final Function<Object, Object> answers;
+
+    ScriptedLine(Function<Object, Object> answers) {
+        this.answers = answers;
+    }
+
+    @Override
+    public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+        return new ScriptedCall<>();
+    }
+
+    @Override
+    public String authority() {
+        return "node";
+    }
+
+    @Override
+    public void close() {}
+
+    private final class ScriptedCall<Q, R> extends ClientCall<Q, R> {
+        private Listener<R> caller;
+
+        @Override
+        public void start(Listener<R> listener, Metadata headers) {
+            caller = listener;
+        }
+
+        @Override
+        @SuppressWarnings("unchecked") // Each request is answered with its method's reply.
+        public void sendMessage(Q request) {
+            try {
+                caller.onMessage((R) answers.apply(request));
+                caller.onClose(Status.OK, new Metadata());
+            } catch (TrixelException e) {
+                StatusRuntimeException failure = Failures.encode(e);
+                caller.onClose(failure.getStatus(), failure.getTrailers());
+            }
+        }
+
+        @Override
+        public void request(int more) {}
+
+        @Override
+        public void cancel(String message, Throwable cause) {}
+
+        @Override
+        public void halfClose() {}
+    }
+}
