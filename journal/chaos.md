@@ -52,3 +52,11 @@ These runs were of the Java code at `4ea129c`, with the new workload, all four a
 No node's log said "Already running", as the wedged voter's had. That was a rare race, so its absence here proves little;
 `RacingAppendsTest` provokes it. The slowest job that had to succeed took 14 s, and the slowest mending 53 s. The runs held
 only seven widenings of a halo.
+
+Repair's share of the cores and the client's failover changed after that. At `cc1822f`, seed 14 (`wipe:site+2`,
+`corrupt-pieces:nodes`) and seed 15 (`wipe-in-outage:site+2`) had no violation; the other kinds were not run again.
+
+**Not explained.** The planted loss was caught in three runs of three. The first also had three violations of `exact`, and
+its folder was removed before anyone had looked. The other two had none: their jobs over lost tiles failed clearly. When
+lost data hides a version that no acknowledgement named, the checker cannot tell which write it holds, and would blame
+right answers. That is the likely cause, but it was not shown.
