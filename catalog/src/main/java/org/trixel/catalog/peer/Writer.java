@@ -5,8 +5,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.trixel.catalog.state.Proposals;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Proposal;
@@ -22,6 +25,7 @@ import org.trixel.model.federation.Member;
  * the log more than once, which every command is made to bear.
  */
 public final class Writer {
+    private static final Logger LOG = LoggerFactory.getLogger(Writer.class);
     private static final Duration TRY_TIMEOUT = Duration.ofSeconds(3);
     /** A try gets longer for a large command, which the leader must send to every voter. */
     private static final int BYTES_A_MILLISECOND = 200;
@@ -79,6 +83,12 @@ public final class Writer {
         CompletableFuture<ProposeReply> reply = send(leader, proposal, timeout);
         while (!outcome.isDone() && !deadline.hasPassed() && !threads.isShutdown() && isPromising(leader, reply)) {
             pause(outcome);
+        }
+        if (reply.state() == Future.State.FAILED) {
+            LOG.debug(
+                    "The leader {} did not take a proposal: {}",
+                    leader,
+                    reply.exceptionNow().getMessage());
         }
     }
 

@@ -7,7 +7,11 @@ import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.MethodDescriptor;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A channel on which every call really tries to connect. Our callers pace their own retries, while gRPC's backoff would
@@ -15,8 +19,12 @@ import java.util.concurrent.TimeUnit;
  * calls that are starting.
  */
 final class EagerChannel extends Dialer.Line {
+    private static final Logger LOG = LoggerFactory.getLogger(EagerChannel.class);
+    private static final Duration LONGEST_CONNECT = Duration.ofSeconds(12);
+
     private final ManagedChannelBuilder<?> builder;
     private ManagedChannel current;
+    private @Nullable ManagedChannel watched;
 
     EagerChannel(NettyChannelBuilder builder) {
         this.builder = builder.maxInboundMessageSize(Connection.LARGEST_MESSAGE_BYTES)
@@ -35,7 +43,31 @@ final class EagerChannel extends Dialer.Line {
             current.shutdown();
             current = builder.build();
         }
+        if (watched != current && current.getState(false) != ConnectivityState.READY) {
+            ManagedChannel connecting = current;
+            watched = connecting;
+            Thread.startVirtualThread(() -> {
+                Waits.sleep(LONGEST_CONNECT);
+                replaceIfStuck(connecting);
+            });
+        }
         return current.newCall(method, options);
+    }
+
+    /** gRPC waits for ever for a handshake that is never answered, and every call on the channel waits with it. */
+    private synchronized void replaceIfStuck(ManagedChannel connecting) {
+        if (connecting != current) {
+            return;
+        }
+        watched = null;
+        if (current.getState(false) == ConnectivityState.CONNECTING) {
+            LOG.warn(
+                    "A connection to {} was not made in {} s, and is tried anew.",
+                    authority(),
+                    LONGEST_CONNECT.toSeconds());
+            current.shutdownNow();
+            current = builder.build();
+        }
     }
 
     @Override
