@@ -56,6 +56,12 @@ only seven widenings of a halo.
 Repair's share of the cores and the client's failover changed after that. At `cc1822f`, seed 14 (`wipe:site+2`,
 `corrupt-pieces:nodes`) and seed 15 (`wipe-in-outage:site+2`) had no violation; the other kinds were not run again.
 
+At `70bfd29`, seeds 21 to 23 went through all 20 kinds between them, with no violation.
+
+After that, `test_large_result.py` failed once at a load of 200: the nodes that it killed had no part in the job. A cold
+client's first handshake had been so slow that a node of another site answered first. The client now chooses again once it
+is warm (`NodesTest`), and the test is unchanged.
+
 **Not explained.** The planted loss was caught in three runs of three. The first also had three violations of `exact`, and
 its folder was removed before anyone had looked. The other two had none: their jobs over lost tiles failed clearly. When
 lost data hides a version that no acknowledgement named, the checker cannot tell which write it holds, and would blame

@@ -143,6 +143,10 @@ final class Nodes implements AutoCloseable {
             }
             if (!currentAnswers) {
                 Pinged chosen = firstToAnswer();
+                if (chosen.node() != current && currentSite.isEmpty()) {
+                    // A cold client's first handshake is slow by itself. That must not send its work to a far site.
+                    chosen = firstToAnswer();
+                }
                 current = chosen.node();
                 currentSite = chosen.pong().getSite();
                 sinceChosen.restart();

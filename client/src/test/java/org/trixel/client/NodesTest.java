@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.error.ErrorCode;
@@ -11,9 +12,34 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Confirmation;
+import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.Pong;
+import org.trixel.protocol.v1.SubmitRequest;
 
 class NodesTest {
+    @Test
+    void aSlowFirstHandshakeDoesNotCostTheFirstNodeItsPlace() {
+        CompletableFuture<Boolean> farAnswered = new CompletableFuture<>();
+        Dialer dialer = (host, _) -> new ScriptedLine(request -> {
+            if (host.equals("far")) {
+                farAnswered.complete(true);
+            } else if (!farAnswered.isDone()) {
+                Waits.join(farAnswered);
+                Waits.sleep(Duration.ofMillis(50));
+            }
+            return request instanceof Empty
+                    ? Pong.newBuilder().setReady(true).setSite(host).build()
+                    : Confirmation.newBuilder().setJob(host).build();
+        });
+        try (Nodes nodes = new Nodes(List.of("near:1", "far:1"), dialer)) {
+            Confirmation reply = nodes.call(
+                    ClientsGrpc.getSubmitMethod(), _ -> SubmitRequest.getDefaultInstance(), Duration.ofMinutes(1));
+            assertThat(reply.getJob()).isEqualTo("near");
+        }
+    }
+
     /** On a busy federation a large job waits minutes for its turn, and may outlive several entry nodes. */
     @Test
     void aRequestThatWasQueuedAtNodesWhichThenDiedGoesOnAtTheNext() {
