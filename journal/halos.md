@@ -39,4 +39,10 @@ swath's "exchanged" row already stores the narrow halo that the benchmark's own 
   node 60 s instead of 2. They are now gathered for many batches at once.
 - Each of a tile's six holders still gathers its own rim. With very many tiny tiles that shows: 246 s for 83 years of
   monthly steps on a small federation (see [long bounds](long-bounds.md)).
+- `Cover.mayBeWithin(trixel, box, 0)` took "within 0 mm of the box" to mean "in the box". But distances are rounded to
+  millimetres, and near a pole a microdegree of longitude is far less than one, so a position across a trixel's edge can be
+  0 mm away. A property test met it by chance; 12 million tries then failed 163 times, and the 30 that we looked at were
+  all at 0 mm and within half a metre of a pole. No answer was wrong, because the cutter knew of this and asked for at
+  least 1 mm, and the only other caller asks only for more than a halo. That was a trap for the next caller, so the mesh
+  now tells "in" from "within 0 mm" itself.
 - An exchange holds a tile's rim in memory, so one over 64 MiB is refused.

@@ -15,12 +15,12 @@ public final class Cover {
     private Cover() {}
 
     public static List<Trixel> ofBox(Box box, int level) {
-        return ofBox(box, 0, level);
+        return descend(Surroundings.inside(box)::mayMeet, level);
     }
 
     /** The trixels within a distance of a box. */
     public static List<Trixel> ofBox(Box box, long millimetres, int level) {
-        return descend(new Surroundings(box, millimetres)::mayMeet, level);
+        return descend(Surroundings.within(box, millimetres)::mayMeet, level);
     }
 
     /** The trixels within a distance of a position. Too many only by 23 cm. */
@@ -38,11 +38,11 @@ public final class Cover {
     }
 
     public static boolean mayTouch(Trixel trixel, Box box) {
-        return mayBeWithin(trixel, box, 0);
+        return Surroundings.inside(box).mayMeet(Shape.of(trixel));
     }
 
     public static boolean mayBeWithin(Trixel trixel, Box box, long millimetres) {
-        return new Surroundings(box, millimetres).mayMeet(Shape.of(trixel));
+        return Surroundings.within(box, millimetres).mayMeet(Shape.of(trixel));
     }
 
     public static boolean mayBeWithin(Trixel trixel, int latitude, int longitude, long millimetres) {

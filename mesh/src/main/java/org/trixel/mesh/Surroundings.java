@@ -30,14 +30,24 @@ final class Surroundings {
         }
     }
 
-    Surroundings(Box box, long millimetres) {
-        outline = millimetres == 0 ? box : widen(box, millimetres);
+    private Surroundings(Box box, Box outline, long millimetres) {
+        this.outline = outline;
         reach = Reach.of(millimetres);
         width = box.width();
         south = new Direction(Math.max(box.south(), -QUARTER_TURN));
         north = new Direction(Math.min(box.north(), QUARTER_TURN));
         west = new Direction(box.west());
         east = new Direction(box.east());
+    }
+
+    /** The box's own positions. */
+    static Surroundings inside(Box box) {
+        return new Surroundings(box, box, 0);
+    }
+
+    /** More than {@link #inside} even at 0: near a pole, positions of different longitudes are 0 mm apart. */
+    static Surroundings within(Box box, long millimetres) {
+        return new Surroundings(box, widen(box, millimetres), millimetres);
     }
 
     static Box widen(Box box, long millimetres) {

@@ -51,6 +51,17 @@ class CoverTest {
                 .isTrue();
     }
 
+    @Test
+    void noDistanceAtAllStillCrossesAMeridianNearAPole() {
+        Position inside = new Position(89_999_996, 89_999_999);
+        Position other = new Position(89_999_996, 90_000_000);
+        Box box = new Box(89_999_996, 89_999_997, 89_999_999, 90_000_000);
+        assertThat(inside.millimetresTo(other)).isZero();
+        assertThat(Cover.mayBeWithin(other.trixel(20), box, 0)).isTrue();
+        assertThat(Cover.ofBox(box, 0, 2)).contains(other.trixel(2));
+        assertThat(Cover.mayTouch(other.trixel(2), box)).isFalse();
+    }
+
     @Property(tries = 5_000)
     void aTrixelLosesNoNeighbour(@ForAll Random random) {
         Position inside = Position.awkward(random);

@@ -21,13 +21,8 @@ record HaloRule(Halo halo) {
     /** A step is copied to every bucket that it reaches, so there has to be an end to them. */
     private static final int MAX_BUCKETS = 50_000;
 
-    /** Never 0: distances are rounded, so even "within 0 km" reaches a little past a trixel's edge. */
-    long millimetres() {
-        return Math.max(1, halo.millimetres());
-    }
-
     boolean reaches(Trixel trixel, int latitude, int longitude) {
-        return Cover.mayBeWithin(trixel, latitude, longitude, millimetres());
+        return Cover.mayBeWithin(trixel, latitude, longitude, halo.millimetres());
     }
 
     boolean reaches(Trixel trixel, RectilinearGrid grid, int row, int column) {
@@ -37,16 +32,16 @@ record HaloRule(Halo halo) {
 
     /** False only if no cell in the box reaches the trixel. For a rectilinear grid, the box must hold the extents. */
     boolean mayReach(Trixel trixel, Box box) {
-        return Cover.mayBeWithin(trixel, box, millimetres());
+        return Cover.mayBeWithin(trixel, box, halo.millimetres());
     }
 
     /** The trixels of a level that {@link #mayReach} a box, in order of id. */
     List<Trixel> trixelsNear(Box box, int level) {
-        return Cover.ofBox(box, millimetres(), level);
+        return Cover.ofBox(box, halo.millimetres(), level);
     }
 
     List<Trixel> trixelsNear(int latitude, int longitude, int level) {
-        return Cover.ofCap(latitude, longitude, millimetres(), level);
+        return Cover.ofCap(latitude, longitude, halo.millimetres(), level);
     }
 
     boolean reaches(TimeRange period, long time) {
