@@ -17,6 +17,7 @@
 
   <!-- Each module may depend only on those above it; ModuleDirectionTest, in cli, says on which. -->
   <modules>
+    <module>testing</module>
     <module>mesh</module>
     <module>model</module>
     <module>job</module>
@@ -103,6 +104,11 @@
         <version>${project.version}</version>
       </dependency>
       <dependency>
+        <groupId>org.trixel</groupId>
+        <artifactId>trixel-testing</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
         <groupId>io.grpc</groupId>
         <artifactId>grpc-bom</artifactId>
         <version>${grpc.version}</version>
@@ -182,12 +188,6 @@
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>net.jqwik</groupId>
-      <artifactId>jqwik</artifactId>
-      <version>1.9.3</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

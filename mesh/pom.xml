@@ -10,4 +10,12 @@
 
   <artifactId>trixel-mesh</artifactId>
   <description>Pure geometry: HTM ids, distances and covers.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>

@@ -16,5 +16,10 @@
       <groupId>org.trixel</groupId>
       <artifactId>trixel-mesh</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -30,5 +30,10 @@
       <version>0.30.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -29,12 +29,13 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.storage.piece.GridPatch;
 import org.trixel.storage.piece.Patch;
+import org.trixel.testing.Search;
 
 class ChunkScanTest {
     private static final String TIME = "from: d\ntime: [2020-02-28, 2020-03-03]\n";
     private static final long NOON = RandomArchives.START + 12 * Calendar.HOUR_MILLIS;
 
-    private final Random random = new Random(1);
+    private final Random random = Search.random();
 
     /** One step of a square grid north-east of 10 N, 10 E. */
     private static Archive square(String name, int side, int microdegrees, IntToDoubleFunction value) {

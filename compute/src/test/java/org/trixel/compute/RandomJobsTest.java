@@ -6,7 +6,6 @@ import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -16,8 +15,8 @@ import org.trixel.job.Job;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
+import org.trixel.testing.Search;
 
-/** More seeds are tried with {@code -Dtrixel.seeds=N}. */
 class RandomJobsTest {
     private static final int JOBS_PER_SEED = 6;
 
@@ -29,13 +28,13 @@ class RandomJobsTest {
             ChunkScan::new);
 
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("trixel.seeds", 60));
+        return Search.seeds(60);
     }
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void anyTilingAndOrderGivesTheNaiveAnswer(int seed) {
-        Random random = new Random(new SplittableRandom(seed).nextLong());
+        Random random = new Random(seed);
         Map<String, Archive> archives = archives(random);
         Tiling tiling = new Tiling(random.nextInt(4), List.of(5, 24, 96).get(random.nextInt(3)) * Calendar.HOUR_MILLIS);
         Store store = new Store(archives, tiling, random);

@@ -23,6 +23,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
+import org.trixel.testing.Search;
 
 /** However a replica is filled, it comes to the same bytes. */
 class ReplicaTest {
@@ -31,7 +32,7 @@ class ReplicaTest {
 
     @Test
     void damagedCommandsNeitherCrashNorSplitReplicas() {
-        Random random = new Random(1);
+        Random random = Search.random();
         try (TestLog log = new TestLog(folder.resolve("first"))) {
             int refused = 0;
             for (int round = 0; round < 3000; round++) {

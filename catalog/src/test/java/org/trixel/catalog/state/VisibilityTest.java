@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.Samples;
 import org.trixel.catalog.StoredBatch;
@@ -28,6 +28,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.IngestManifest;
+import org.trixel.testing.Search;
 
 /** What each snapshot holds. */
 class VisibilityTest {
@@ -36,9 +37,13 @@ class VisibilityTest {
     @TempDir
     Path folder;
 
+    static IntStream seeds() {
+        return Search.seeds(3);
+    }
+
     /** The model is a plain map for each version, from a step to the version that wrote it. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
+    @MethodSource("seeds")
     void randomIngestsAndDeletesAgreeWithAPlainModel(long seed) {
         Random random = new Random(seed);
         List<TreeMap<Long, Long>> model = new ArrayList<>(List.of(new TreeMap<>()));

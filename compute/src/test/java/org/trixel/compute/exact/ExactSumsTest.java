@@ -10,6 +10,7 @@ import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
+import org.trixel.testing.Search;
 
 class ExactSumsTest {
     private static final double[] EDGES = {
@@ -25,9 +26,9 @@ class ExactSumsTest {
 
     @Test
     void sumsAndVariancesAreExactInAnyOrderOfMerging() {
-        for (int seed = 0; seed < 3000; seed++) {
+        for (int seed : Search.seeds(3000).toArray()) {
             Random random = new Random(seed);
-            ToDoubleFunction<Random> kind = KINDS.get(seed % KINDS.size());
+            ToDoubleFunction<Random> kind = KINDS.get(Math.floorMod(seed, KINDS.size()));
             int count = random.nextInt(1, 30);
             ExactSums sums = new ExactSums(4);
             ExactSums squares = new ExactSums(4);

@@ -23,6 +23,7 @@ import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.testing.Search;
 
 /**
  * Whatever the bytes, a file is read or refused. The suite replays the seeds and some random damage to them; with
@@ -93,9 +94,9 @@ class ReadersFuzzTest {
     @Test
     @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void randomDamageIsSurvived() throws IOException {
-        var random = new Random(1);
+        var random = Search.random();
         List<byte[]> files = files();
-        for (int trial = 0; trial < 1000; trial++) {
+        for (int trial = 0; trial < Search.tries(1000); trial++) {
             aFileIsReadOrRefused(damaged(files.get(trial % files.size()), random));
             byte[] edit = new byte[4];
             random.nextBytes(edit);

@@ -23,6 +23,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;
+import org.trixel.testing.Search;
 
 class ScatterTest {
     private static final List<Integer> ITEMS = IntStream.range(0, 40).boxed().toList();
@@ -170,7 +171,7 @@ class ScatterTest {
 
     @Test
     void randomDeathsNeverCountAnItemTwice() {
-        for (int seed = 0; seed < 200; seed++) {
+        for (int seed : Search.seeds(200).toArray()) {
             used.clear();
             Random random = new Random(seed);
             List<Integer> lacking = run(Duration.ZERO, (_, items, answers) -> {

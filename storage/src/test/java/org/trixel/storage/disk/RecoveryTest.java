@@ -22,9 +22,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.storage.piece.PieceBytes;
+import org.trixel.testing.Search;
 
 class RecoveryTest {
     @TempDir
@@ -74,9 +76,13 @@ class RecoveryTest {
         assertThat(temporary).isEmptyDirectory();
     }
 
+    static IntStream seeds() {
+        return Search.seeds(12);
+    }
+
     /** A power loss takes the unsaved index, and may cut the last write short or leave holes in it. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    @MethodSource("seeds")
     void aTornTailCostsOnlyUnconfirmedPieces(int seed, @TempDir Path saved) throws IOException {
         Random random = new Random(seed);
         fill(0, 5);

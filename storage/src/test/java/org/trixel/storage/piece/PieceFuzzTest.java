@@ -11,6 +11,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.storage.codec.Bytes;
 import org.trixel.storage.piece.SamplePieces.Sample;
+import org.trixel.testing.Search;
 
 /**
  * Whatever the bytes, the decoder reads them or reports damage. Checksums are made right first, so that the fuzzer gets
@@ -36,8 +37,8 @@ class PieceFuzzTest {
 
     @Test
     void randomMutationsAreSurvived() {
-        Random random = new Random(1);
-        for (int trial = 0; trial < 3000; trial++) {
+        Random random = Search.random();
+        for (int trial = 0; trial < Search.tries(3000); trial++) {
             byte[] bytes = SamplePieces.ALL
                     .get(trial % SamplePieces.ALL.size())
                     .bytes()

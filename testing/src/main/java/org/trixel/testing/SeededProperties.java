@@ -1,0 +1,36 @@
+package org.trixel.testing;
+
+import net.jqwik.api.AfterFailureMode;
+import net.jqwik.api.lifecycle.AroundPropertyHook;
+import net.jqwik.api.lifecycle.PropagationMode;
+import net.jqwik.api.lifecycle.PropertyAttributes;
+import net.jqwik.api.lifecycle.PropertyExecutionResult;
+import net.jqwik.api.lifecycle.PropertyExecutor;
+import net.jqwik.api.lifecycle.PropertyLifecycleContext;
+
+/** Makes every jqwik property follow {@link Search}; jqwik has no setting for a default seed. It finds this itself. */
+public final class SeededProperties implements AroundPropertyHook {
+    private static final int JQWIK_DEFAULT_TRIES = 1000;
+
+    @Override
+    public PropertyExecutionResult aroundProperty(PropertyLifecycleContext context, PropertyExecutor property)
+            throws Throwable {
+        PropertyAttributes attributes = context.attributes();
+        attributes.setSeed(attributes.seed().orElse(String.valueOf(Search.SEED)));
+        attributes.setTries(Search.tries(attributes.tries().orElse(JQWIK_DEFAULT_TRIES)));
+        // By default a run would start with the sample that failed in the run before.
+        attributes.setAfterFailure(AfterFailureMode.PREVIOUS_SEED);
+        return property.execute();
+    }
+
+    @Override
+    public PropagationMode propagateTo() {
+        return PropagationMode.ALL_DESCENDANTS;
+    }
+
+    /** Runs inside {@code @PropertyDefaults}, which has 10, so as to see its tries. */
+    @Override
+    public int aroundPropertyProximity() {
+        return 20;
+    }
+}
