@@ -17,6 +17,9 @@ public interface CatalogView {
     /** The newest version of an ingest or a delete; 0 before the first. */
     long version();
 
+    /** Of the last log entry that this view has applied; -1 before the first. */
+    long index();
+
     /** In order of name. */
     List<Dataset> datasets();
 
@@ -45,13 +48,13 @@ public interface CatalogView {
      */
     List<StoredBatch> batches(String dataset, TimeRange times, long snapshot);
 
-    /** The next ingests, in order, whether or not they have been replaced since. Deletes, and ingests of no cells, are left out. */
-    List<Ingest> ingestsAfter(long version, int limit);
+    /** The ingests that follow a serial, in order, whether or not they have been replaced since. Deletes, and ingests of no cells, are left out. */
+    List<Ingest> ingestsAfter(long serial, int limit);
 
     /** What a dataset holds at the newest version. */
     Summary summary(String dataset);
 
-    record Ingest(long version, String dataset, List<StoredBatch> batches) {}
+    record Ingest(long serial, String dataset, List<StoredBatch> batches) {}
 
     /**
      * @param times from the first live step to just past the last; for a swath, the times of the batches with a live

@@ -12,6 +12,9 @@ import org.trixel.model.time.TimeRange;
 public interface StoredBatch {
     BatchId id();
 
+    /** The log index of the entry that made it. With its number, this is its place in the catalog. */
+    long serial();
+
     long version();
 
     /** The halo that its pieces were cut with. */

@@ -36,12 +36,12 @@ public final class Custody {
     /** @param lease changes with each renewal */
     public record Open(long lease) implements Fate {}
 
-    public record Committed(long version) implements Fate {}
+    public record Committed(long serial) implements Fate {}
 
     public record Barred() implements Fate {}
 
     /** The pieces of one batch that a node holds as a stand-in. */
-    public record Loan(long version, BatchId batch, List<Tile> tiles) {}
+    public record Loan(long serial, BatchId batch, List<Tile> tiles) {}
 
     private final Store store;
     private final Log log;
@@ -57,12 +57,12 @@ public final class Custody {
 
     /** Empty if the ingest had no cells. */
     public Optional<String> datasetOf(Committed ingest) {
-        return record(ingest.version(), 0).map(BatchRecord::getDataset);
+        return record(ingest.serial(), 0).map(BatchRecord::getDataset);
     }
 
     /** The tiles of a committed batch for which a node stands in. Timeless ones are left out. */
     public List<Tile> lentTo(Member node, Committed ingest, int batch) {
-        return store.get(StandIns.keyOf(node.name(), ingest.version(), batch), TileSetProto.parser())
+        return store.get(StandIns.keyOf(node.name(), ingest.serial(), batch), TileSetProto.parser())
                 .map(TileSetWire::decode)
                 .orElse(List.of());
     }
@@ -71,15 +71,15 @@ public final class Custody {
     public List<Loan> loansTo(Member node, Optional<Loan> after, int enoughTiles) {
         Key all = Table.STAND_INS.key.and(node.name());
         Key from = after.map(last ->
-                        StandIns.keyOf(node.name(), last.version(), last.batch().number() + 1))
+                        StandIns.keyOf(node.name(), last.serial(), last.batch().number() + 1))
                 .orElse(all);
         List<Loan> loans = new ArrayList<>();
         AtomicInteger tiles = new AtomicInteger();
         store.scan(from, all.end(), (key, value) -> {
-            long version = key.numberFromEnd(1);
-            BatchRecord batch = record(version, key.numberFromEnd(0)).orElseThrow();
+            long serial = key.numberFromEnd(1);
+            BatchRecord batch = record(serial, key.numberFromEnd(0)).orElseThrow();
             loans.add(new Loan(
-                    version,
+                    serial,
                     ModelWire.decode(batch.getId()),
                     TileSetWire.decode(Store.parse(value, TileSetProto.parser()))));
             return tiles.addAndGet(loans.getLast().tiles().size()) < enoughTiles;
@@ -106,7 +106,7 @@ public final class Custody {
     public void handBack(Member node, Map<Loan, List<Receipt>> receipts, Duration timeout) {
         Command.HandBack.Builder handBack = Command.HandBack.newBuilder().setNode(node.name());
         receipts.forEach((loan, its) -> handBack.addBatchesBuilder()
-                .setVersion(loan.version())
+                .setSerial(loan.serial())
                 .setNumber(loan.batch().number())
                 .addAllReceipts(its));
         write(Command.newBuilder().setHandBack(handBack), timeout);
@@ -116,8 +116,8 @@ public final class Custody {
         log.write(command.build(), timeout);
     }
 
-    private Optional<BatchRecord> record(long version, long number) {
-        return store.get(Units.batchKey(version, number), BatchRecord.parser());
+    private Optional<BatchRecord> record(long serial, long number) {
+        return store.get(Units.batchKey(serial, number), BatchRecord.parser());
     }
 
     private static Command.Bar.Builder bar(UUID ingest) {

@@ -5,6 +5,7 @@ import java.util.UUID;
 import org.trixel.catalog.store.Key;
 import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.IngestRecord;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
@@ -17,9 +18,9 @@ final class Leases {
 
     /** The store may move on between the reads, but an ending is final, and a stale lease bars nothing. */
     static Custody.Fate fateOf(Store store, UUID ingest) {
-        Optional<Long> version = store.number(key(Table.INGEST_IDS, ingest));
-        if (version.isPresent()) {
-            return new Custody.Committed(version.get());
+        Optional<IngestRecord> committed = store.get(key(Table.INGEST_IDS, ingest), IngestRecord.parser());
+        if (committed.isPresent()) {
+            return new Custody.Committed(committed.get().getSerial());
         }
         return isBarred(store, ingest)
                 ? new Custody.Barred()

@@ -31,6 +31,7 @@ final class LoadedBatch implements StoredBatch {
 
     private final StateView view;
     private final BatchId id;
+    private final long serial;
     private final long version;
     private final Halo halo;
     private final TimeRange times;
@@ -42,13 +43,14 @@ final class LoadedBatch implements StoredBatch {
     private final int[] units;
     private volatile Hidings hidings;
 
-    LoadedBatch(StateView view, long version, int number) {
+    LoadedBatch(StateView view, long serial, int number) {
         // In this order: the store is never behind the view's version.
         long completeThrough = view.version();
-        BatchRecord record = view.record(version, number);
+        BatchRecord record = view.record(serial, number);
         this.view = view;
         this.id = ModelWire.decode(record.getId());
-        this.version = version;
+        this.serial = serial;
+        this.version = record.getVersion();
         this.halo = ModelWire.decode(record.getHalo());
         this.times = ModelWire.decode(record.getTimes());
         this.ownedTimes =
@@ -66,6 +68,11 @@ final class LoadedBatch implements StoredBatch {
     @Override
     public BatchId id() {
         return id;
+    }
+
+    @Override
+    public long serial() {
+        return serial;
     }
 
     @Override
@@ -146,7 +153,7 @@ final class LoadedBatch implements StoredBatch {
         if (snapshot > known.completeThrough()) {
             Head head = view.headAt(snapshot);
             long[] hiddenAt = head.getLastHiding() > known.completeThrough()
-                    ? Longs.toArray(view.record(version, id.number()).getHiddenAtList())
+                    ? Longs.toArray(view.record(serial, id.number()).getHiddenAtList())
                     : known.hiddenAt();
             known = new Hidings(head.getVersion(), hiddenAt);
             hidings = known;

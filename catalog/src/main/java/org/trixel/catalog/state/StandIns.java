@@ -21,8 +21,8 @@ import org.trixel.protocol.v1.TileSetProto;
 
 /** The copies that stand-ins must keep: listed by a commit, and struck off by a hand-back that rechecks the copy rule. */
 record StandIns(Federation federation, TileMap tileMap, CopyRule copyRule) {
-    static Key keyOf(String node, long version, int number) {
-        return Table.STAND_INS.key.and(node).and(version).and(number);
+    static Key keyOf(String node, long serial, int number) {
+        return Table.STAND_INS.key.and(node).and(serial).and(number);
     }
 
     /** Every node keeps timeless tiles for good, so those are not listed. A batch of long steps has both kinds. */
@@ -35,7 +35,7 @@ record StandIns(Federation federation, TileMap tileMap, CopyRule copyRule) {
                 changes.put(
                         keyOf(
                                 standIn.getNode(),
-                                batch.getVersion(),
+                                batch.getSerial(),
                                 batch.getId().getNumber()),
                         TileSetWire.encode(lent));
             }
@@ -46,7 +46,7 @@ record StandIns(Federation federation, TileMap tileMap, CopyRule copyRule) {
     long handBack(Transition transition, Command.HandBack handBack) {
         String node = handBack.getNode();
         for (Command.HandBack.Batch batch : handBack.getBatchesList()) {
-            Key key = keyOf(node, batch.getVersion(), batch.getNumber());
+            Key key = keyOf(node, batch.getSerial(), batch.getNumber());
             transition.store().get(key, TileSetProto.parser()).ifPresent(listed -> {
                 Map<Member, TileSetProto> copies = currentCopies(transition.store(), batch.getReceiptsList());
                 List<Tile> kept = TileSetWire.decode(listed).stream()
@@ -81,7 +81,7 @@ record StandIns(Federation federation, TileMap tileMap, CopyRule copyRule) {
     }
 
     private static void relist(Transition transition, String node, Command.HandBack.Batch batch, List<Tile> kept) {
-        Key batchKey = Units.batchKey(batch.getVersion(), batch.getNumber());
+        Key batchKey = Units.batchKey(batch.getSerial(), batch.getNumber());
         BatchRecord before =
                 transition.store().get(batchKey, BatchRecord.parser()).orElseThrow();
         BatchRecord.Builder after = before.toBuilder().clearStandIns();
@@ -98,7 +98,7 @@ record StandIns(Federation federation, TileMap tileMap, CopyRule copyRule) {
         if (!held.isEmpty()) {
             after.addStandInsBuilder().setNode(node).setTiles(TileSetWire.encode(held));
         }
-        Key key = keyOf(node, batch.getVersion(), batch.getNumber());
+        Key key = keyOf(node, batch.getSerial(), batch.getNumber());
         if (kept.isEmpty()) {
             transition.changes().remove(key);
         } else {

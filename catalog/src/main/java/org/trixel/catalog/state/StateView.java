@@ -47,9 +47,9 @@ final class StateView implements CatalogView {
 
     private record Published(Head head, SortedMap<String, Dataset> datasets) {}
 
-    private record Place(long version, int number) {
+    private record Place(long serial, int number) {
         static final Comparator<Place> ORDER =
-                Comparator.comparingLong(Place::version).thenComparingInt(Place::number);
+                Comparator.comparingLong(Place::serial).thenComparingInt(Place::number);
     }
 
     private record Search(String dataset, TimeRange times, long snapshot) {}
@@ -109,8 +109,8 @@ final class StateView implements CatalogView {
         return published.datasets();
     }
 
-    BatchRecord record(long version, int number) {
-        return store.get(Units.batchKey(version, number), BatchRecord.parser()).orElseThrow();
+    BatchRecord record(long serial, int number) {
+        return store.get(Units.batchKey(serial, number), BatchRecord.parser()).orElseThrow();
     }
 
     Member member(String name) {
@@ -120,6 +120,11 @@ final class StateView implements CatalogView {
     @Override
     public long version() {
         return head().getVersion();
+    }
+
+    @Override
+    public long index() {
+        return head().getIndex();
     }
 
     @Override
@@ -174,22 +179,20 @@ final class StateView implements CatalogView {
     }
 
     @Override
-    public List<Ingest> ingestsAfter(long version, int limit) {
+    public List<Ingest> ingestsAfter(long serial, int limit) {
         List<Ingest> ingests = new ArrayList<>();
-        long newest = version();
-        if (version >= newest) {
+        long newest = index();
+        if (serial >= newest) {
             return ingests;
         }
-        store.scan(Table.BATCHES.key.and(version + 1), Table.BATCHES.key.and(newest + 1), (key, value) -> {
+        store.scan(Table.BATCHES.key.and(serial + 1), Table.BATCHES.key.and(newest + 1), (key, value) -> {
             Place place = new Place(key.numberFromEnd(1), (int) key.numberFromEnd(0));
             if (place.number() == 0) {
                 if (ingests.size() >= limit) {
                     return false;
                 }
                 ingests.add(new Ingest(
-                        place.version(),
-                        Store.parse(value, BatchRecord.parser()).getDataset(),
-                        new ArrayList<>()));
+                        place.serial(), Store.parse(value, BatchRecord.parser()).getDataset(), new ArrayList<>()));
             }
             return ingests.getLast().batches().add(load(place));
         });
@@ -210,12 +213,12 @@ final class StateView implements CatalogView {
                 search.dataset(),
                 search.times(),
                 search.snapshot(),
-                (version, number, _, _) -> places.add(new Place(version, number)));
+                (serial, number, _, _) -> places.add(new Place(serial, number)));
         return places.stream().sorted(Place.ORDER).map(this::load).toList();
     }
 
     private LoadedBatch load(Place place) {
-        return batches.get(place, _ -> new LoadedBatch(this, place.version(), place.number()));
+        return batches.get(place, _ -> new LoadedBatch(this, place.serial(), place.number()));
     }
 
     private Optional<TimeRange> liveTimes(Dataset dataset) {

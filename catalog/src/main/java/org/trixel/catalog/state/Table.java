@@ -14,13 +14,13 @@ enum Table {
     DISKS(4),
     /** Disk → nothing, for those that another has replaced. */
     RETIRED_DISKS(5),
-    /** Ingest id → version. */
+    /** Ingest id → {@code IngestRecord}. */
     INGEST_IDS(6),
-    /** Delete id → version. */
+    /** Delete id → {@code IngestRecord}. */
     DELETE_IDS(7),
     /** Dataset, step or granule → {@code UnitRecord}, for live units only. */
     UNITS(8),
-    /** Version, batch number → {@code BatchRecord}. */
+    /** Serial, batch number → {@code BatchRecord}. */
     BATCHES(9),
     /** See {@link TimeIndex}. */
     TIMES(10),
@@ -32,7 +32,7 @@ enum Table {
     LEASES(13),
     /** Ingest id → nothing, for those that may never commit. */
     BARRED_INGESTS(14),
-    /** Node, version, batch number → the {@code TileSetProto} for which it still stands in. */
+    /** Node, serial, batch number → the {@code TileSetProto} for which it still stands in. */
     STAND_INS(15),
     /** Index → {@code Entry}, for the latest. Last, since it is no part of the state that nodes copy. */
     RECENT_ENTRIES(100);

@@ -14,11 +14,11 @@ import org.trixel.protocol.ModelWire;
  * that last less than 2^n ms. A search then has to begin only that much early, and one long batch does not slow the
  * search among short ones.
  *
- * <p>A row: dataset, span class, start, version, batch number → end, the version that hid the batch's last unit.
+ * <p>A row: dataset, span class, start, serial, batch number → end, its version, the version that hid the batch's last unit.
  */
 final class TimeIndex {
     interface Visitor {
-        void visit(long version, int number, long start, long end);
+        void visit(long serial, int number, long start, long end);
     }
 
     private TimeIndex() {}
@@ -31,10 +31,11 @@ final class TimeIndex {
         changes.put(
                 prefix(batch.getDataset(), spanClass)
                         .and(times.start())
-                        .and(batch.getVersion())
+                        .and(batch.getSerial())
                         .and(batch.getId().getNumber()),
-                ByteBuffer.allocate(2 * Long.BYTES)
+                ByteBuffer.allocate(3 * Long.BYTES)
                         .putLong(times.end())
+                        .putLong(batch.getVersion())
                         .putLong(goneAt)
                         .array());
         return spanClass;
@@ -51,9 +52,9 @@ final class TimeIndex {
             store.scan(prefix.and(times.start() - (1L << spanClass)), prefix.and(times.end()), (key, value) -> {
                 ByteBuffer row = ByteBuffer.wrap(value);
                 long end = row.getLong();
-                long version = key.numberFromEnd(1);
+                long version = row.getLong();
                 if (end > times.start() && version <= snapshot && row.getLong() > snapshot) {
-                    visitor.visit(version, (int) key.numberFromEnd(0), key.numberFromEnd(2), end);
+                    visitor.visit(key.numberFromEnd(1), (int) key.numberFromEnd(0), key.numberFromEnd(2), end);
                 }
                 return true;
             });

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.trixel.catalog.store.Key;
 import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.catalog.v1.IngestRecord;
 import org.trixel.catalog.v1.Totals;
 import org.trixel.catalog.v1.UnitRecord;
 import org.trixel.model.dataset.Dataset;
@@ -30,7 +31,7 @@ final class Units {
     private final Transition transition;
     private final Dataset dataset;
     private final Totals.Builder totals;
-    /** Version, then batch number, to the units that the batch loses. */
+    /** Serial, then batch number, to the units that the batch loses. */
     private final Map<Long, Map<Integer, List<Integer>>> losses = new TreeMap<>();
 
     Units(Transition transition, Dataset dataset) {
@@ -43,8 +44,8 @@ final class Units {
         return store.get(Table.TOTALS.key.and(dataset), Totals.parser()).orElse(Totals.getDefaultInstance());
     }
 
-    static Key batchKey(long version, long number) {
-        return Table.BATCHES.key.and(version).and(number);
+    static Key batchKey(long serial, long number) {
+        return Table.BATCHES.key.and(serial).and(number);
     }
 
     long commit(IngestManifest manifest, ManifestCheck check) {
@@ -61,14 +62,30 @@ final class Units {
     }
 
     private long once(Key id, LongConsumer change) {
-        return transition.store().number(id).orElseGet(() -> {
-            long version = transition.nextVersion();
-            change.accept(version);
-            losses.forEach((loser, batches) -> batches.forEach((number, units) -> hide(loser, number, units, version)));
-            transition.changes().put(Table.TOTALS.key.and(dataset.name()), totals.build());
-            transition.changes().put(id, version);
-            return version;
-        });
+        return transition
+                .store()
+                .get(id, IngestRecord.parser())
+                .map(IngestRecord::getVersion)
+                .orElseGet(() -> {
+                    long version = transition.nextVersion();
+                    change.accept(version);
+                    losses.forEach((loser, batches) ->
+                            batches.forEach((number, units) -> hide(loser, number, units, version)));
+                    transition.changes().put(Table.TOTALS.key.and(dataset.name()), totals.build());
+                    transition
+                            .changes()
+                            .put(
+                                    id,
+                                    IngestRecord.newBuilder()
+                                            .setVersion(version)
+                                            .setSerial(serial())
+                                            .build());
+                    return version;
+                });
+    }
+
+    private long serial() {
+        return transition.head().getIndex();
     }
 
     private void add(IngestManifest manifest, List<BatchRecord.Builder> batches, long version) {
@@ -78,12 +95,12 @@ final class Units {
                         manifest.getGranulesList().stream().map(prefix::and))
                 .toList();
         List<UnitRecord.Builder> units = IntStream.range(0, keys.size())
-                .mapToObj(unit -> UnitRecord.newBuilder().setVersion(version).setUnit(unit))
+                .mapToObj(unit -> UnitRecord.newBuilder().setSerial(serial()).setUnit(unit))
                 .toList();
         for (BatchRecord.Builder batch : batches) {
             batch.getUnitsList()
                     .forEach(unit -> units.get(unit).addBatches(batch.getId().getNumber()));
-            put(batch.setVersion(version).build());
+            put(batch.setSerial(serial()).setVersion(version).build());
             StandIns.list(transition.changes(), batch);
         }
         for (int unit = 0; unit < keys.size(); unit++) {
@@ -121,16 +138,16 @@ final class Units {
     private void lose(UnitRecord unit) {
         totals.setUnits(totals.getUnits() - 1);
         for (int batch : unit.getBatchesList()) {
-            losses.computeIfAbsent(unit.getVersion(), _ -> new TreeMap<>())
+            losses.computeIfAbsent(unit.getSerial(), _ -> new TreeMap<>())
                     .computeIfAbsent(batch, _ -> new ArrayList<>())
                     .add(unit.getUnit());
         }
     }
 
-    private void hide(long batchVersion, int number, List<Integer> units, long version) {
+    private void hide(long serial, int number, List<Integer> units, long version) {
         BatchRecord before = transition
                 .store()
-                .get(batchKey(batchVersion, number), BatchRecord.parser())
+                .get(batchKey(serial, number), BatchRecord.parser())
                 .orElseThrow();
         BatchRecord.Builder after = before.toBuilder();
         units.forEach(unit -> after.setHiddenAt(Collections.binarySearch(before.getUnitsList(), unit), version));
@@ -140,7 +157,7 @@ final class Units {
     }
 
     private void put(BatchRecord batch) {
-        transition.changes().put(batchKey(batch.getVersion(), batch.getId().getNumber()), batch);
+        transition.changes().put(batchKey(batch.getSerial(), batch.getId().getNumber()), batch);
         totals.setSpanClasses(totals.getSpanClasses() | 1L << TimeIndex.put(transition.changes(), batch));
         count(batch, 1);
     }

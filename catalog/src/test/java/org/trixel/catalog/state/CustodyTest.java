@@ -66,11 +66,12 @@ class CustodyTest {
     void aBarAfterTheCommitDoesNothing() {
         Custody.Open seen = (Custody.Open) custody.fateOf(ingest);
         long version = log.commit(manifest);
+        long serial = log.view.index();
         custody.barIfStill(ingest, seen, SOON);
         custody.abandon(ingest, SOON);
         custody.renew(ingest, SOON);
 
-        assertThat(custody.fateOf(ingest)).isEqualTo(new Custody.Committed(version));
+        assertThat(custody.fateOf(ingest)).isEqualTo(new Custody.Committed(serial));
         assertThat(log.commit(manifest)).isEqualTo(version);
     }
 
@@ -101,7 +102,8 @@ class CustodyTest {
         custody.handBack(standIn, Map.of(loan, receipts(holders)), SOON);
         custody.handBack(standIn, Map.of(loan, receipts(holders)), SOON);
         assertThat(loans()).isEmpty();
-        assertThat(custody.lentTo(standIn, new Custody.Committed(1), 0)).isEmpty();
+        assertThat(custody.lentTo(standIn, new Custody.Committed(loan.serial()), 0))
+                .isEmpty();
         assertThat(log.view.ingestsAfter(0, 1).getFirst().batches().getFirst().standIns(TILE))
                 .isEmpty();
     }
@@ -142,8 +144,10 @@ class CustodyTest {
                         0,
                         Samples.batch(log.view, new TimeRange(0, 744 * Samples.HOUR), tiles, IntStream.of(0, 1))
                                 .addReceipts(Samples.receipt(log.view, standIn, tiles)));
-        Custody.Loan loan = new Custody.Loan(log.commit(manifest), new BatchId(ingest, 0), List.of(TILE));
-        assertThat(custody.lentTo(standIn, new Custody.Committed(1), 0)).containsExactly(TILE);
+        log.commit(manifest);
+        Custody.Loan loan = new Custody.Loan(log.view.index(), new BatchId(ingest, 0), List.of(TILE));
+        assertThat(custody.lentTo(standIn, new Custody.Committed(loan.serial()), 0))
+                .containsExactly(TILE);
 
         custody.handBack(standIn, Map.of(loan, receipts(holders)), SOON);
         StoredBatch batch = log.view.ingestsAfter(0, 1).getFirst().batches().getFirst();
@@ -154,7 +158,8 @@ class CustodyTest {
 
     private Custody.Loan commitWithStandIn() {
         manifest.getBatchesBuilder(0).removeReceipts(0).addAllReceipts(receipts(List.of(standIn)));
-        Custody.Loan loan = new Custody.Loan(log.commit(manifest), new BatchId(ingest, 0), List.of(TILE));
+        log.commit(manifest);
+        Custody.Loan loan = new Custody.Loan(log.view.index(), new BatchId(ingest, 0), List.of(TILE));
         assertThat(loans()).containsExactly(loan);
         assertThat(custody.loansTo(standIn, Optional.of(loan), 1)).isEmpty();
         return loan;

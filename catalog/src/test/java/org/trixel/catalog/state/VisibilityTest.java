@@ -65,7 +65,10 @@ class VisibilityTest {
                     for (long step : manifest.getStepsList()) {
                         live.put(step, version);
                     }
-                    held.addAll(log.view.ingestsAfter(version - 1, 1).getFirst().batches());
+                    held.addAll(log.view
+                            .ingestsAfter(log.view.index() - 1, 1)
+                            .getFirst()
+                            .batches());
                 }
                 assertSummary(log.view.summary("rain"), live);
                 for (int snapshot : List.of((int) version, random.nextInt(model.size()))) {
@@ -92,7 +95,7 @@ class VisibilityTest {
                     .containsExactly(List.of(), List.of(1L), List.of(2L), List.of(2L), List.of());
             assertThat(log.view.summary("swath")).isEqualTo(new CatalogView.Summary(0, Optional.empty(), 0, 0));
             assertThat(log.view.ingestsAfter(0, 10))
-                    .map(CatalogView.Ingest::version)
+                    .map(ingest -> ingest.batches().getFirst().version())
                     .containsExactly(1L, 2L);
             assertThat(log.view.ingestsAfter(0, 1))
                     .map(CatalogView.Ingest::dataset)

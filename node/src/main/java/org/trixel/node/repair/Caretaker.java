@@ -46,14 +46,14 @@ public final class Caretaker implements AutoCloseable {
 
     private final List<Thread> threads;
 
-    /** What a survey took for granted. If any but the version changes, the next one starts from the beginning. */
-    private record Basis(long version, long losses, Map<String, Halo> halos) {
+    /** What a survey took for granted. If its losses or halos change, the next one starts from the beginning. */
+    private record Basis(long version, long index, long losses, Map<String, Halo> halos) {
         boolean extendsTo(Basis later) {
             return losses == later.losses && later.halos.entrySet().containsAll(halos.entrySet());
         }
     }
 
-    private volatile Basis surveyed = new Basis(0, 0, Map.of());
+    private volatile Basis surveyed = new Basis(0, 0, 0, Map.of());
 
     public Caretaker(Member self, Tiling tiling, Catalog catalog, LocalPieces pieces, Refill refill) {
         this.catalog = catalog;
@@ -106,13 +106,14 @@ public final class Caretaker implements AutoCloseable {
     private Basis basis() {
         return new Basis(
                 catalog.view().version(),
+                catalog.view().index(),
                 losses.get(),
                 catalog.view().datasets().stream().collect(Collectors.toMap(Dataset::name, Dataset::halo)));
     }
 
     private void survey() {
         Basis basis = basis();
-        duties.forEachBatchAfter(surveyed.extendsTo(basis) ? surveyed.version() : 0, this::review);
+        duties.forEachBatchAfter(surveyed.extendsTo(basis) ? surveyed.index() : 0, this::review);
         surveyed = basis;
     }
 

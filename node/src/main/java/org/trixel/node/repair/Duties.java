@@ -37,17 +37,17 @@ final class Duties {
     }
 
     /** Replaced batches are included: older snapshots still read them. */
-    void forEachBatchAfter(long version, BiConsumer<String, StoredBatch> action) {
-        for (var page = catalog.ingestsAfter(version, INGESTS_AT_ONCE);
+    void forEachBatchAfter(long serial, BiConsumer<String, StoredBatch> action) {
+        for (var page = catalog.ingestsAfter(serial, INGESTS_AT_ONCE);
                 !page.isEmpty();
-                page = catalog.ingestsAfter(page.getLast().version(), INGESTS_AT_ONCE)) {
+                page = catalog.ingestsAfter(page.getLast().serial(), INGESTS_AT_ONCE)) {
             page.forEach(ingest -> forEachBatch(ingest, action));
         }
     }
 
-    /** The version must be that of an ingest. */
-    void forEachBatchAt(long version, BiConsumer<String, StoredBatch> action) {
-        forEachBatch(catalog.ingestsAfter(version - 1, 1).getFirst(), action);
+    /** The serial must be that of an ingest. */
+    void forEachBatchAt(long serial, BiConsumer<String, StoredBatch> action) {
+        forEachBatch(catalog.ingestsAfter(serial - 1, 1).getFirst(), action);
     }
 
     private static void forEachBatch(CatalogView.Ingest ingest, BiConsumer<String, StoredBatch> action) {

@@ -21,9 +21,9 @@ final class Gaps {
     /** @param slots of the tile map, in which a piece is missing */
     record Total(long pieces, BitSet slots) {}
 
-    private record Place(long version, int number) {
+    private record Place(long serial, int number) {
         static Place of(StoredBatch batch) {
-            return new Place(batch.version(), batch.id().number());
+            return new Place(batch.serial(), batch.id().number());
         }
     }
 
@@ -32,7 +32,7 @@ final class Gaps {
     private final Duties duties;
     private final Predicate<PieceKey> isHere;
     private final Map<Place, Gap> gaps =
-            new ConcurrentSkipListMap<>(Comparator.comparingLong(Place::version).thenComparingInt(Place::number));
+            new ConcurrentSkipListMap<>(Comparator.comparingLong(Place::serial).thenComparingInt(Place::number));
 
     Gaps(Duties duties, Predicate<PieceKey> isHere) {
         this.duties = duties;
@@ -69,9 +69,9 @@ final class Gaps {
 
     /** Oldest first. */
     void forEachBatch(BiConsumer<String, StoredBatch> action) {
-        List<Long> versions =
-                gaps.keySet().stream().map(Place::version).distinct().toList();
-        versions.forEach(version -> duties.forEachBatchAt(version, (dataset, batch) -> {
+        List<Long> serials =
+                gaps.keySet().stream().map(Place::serial).distinct().toList();
+        serials.forEach(serial -> duties.forEachBatchAt(serial, (dataset, batch) -> {
             if (gaps.containsKey(Place.of(batch))) {
                 action.accept(dataset, batch);
             }

@@ -104,7 +104,7 @@ final class HandBack {
     private static List<Custody.Loan> narrow(List<Custody.Loan> loans, BiPredicate<Custody.Loan, Tile> test) {
         return loans.stream()
                 .map(loan -> new Custody.Loan(
-                        loan.version(),
+                        loan.serial(),
                         loan.batch(),
                         loan.tiles().stream()
                                 .filter(tile -> test.test(loan, tile))

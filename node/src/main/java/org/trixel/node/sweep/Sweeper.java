@@ -82,7 +82,7 @@ final class Sweeper implements PieceStore.Listener {
     /** A loan may end at any time, by a hand-back that timed out or that was proposed before a restart. */
     void recheckLoans() {
         loans.removeIf(loan -> {
-            boolean hasShrunk = !loan.equals(loanOf(new Custody.Committed(loan.version()), loan.batch()));
+            boolean hasShrunk = !loan.equals(loanOf(new Custody.Committed(loan.serial()), loan.batch()));
             if (hasShrunk) {
                 due.add(loan.batch().ingest());
             }
@@ -135,7 +135,7 @@ final class Sweeper implements PieceStore.Listener {
     }
 
     private Custody.Loan loanOf(Custody.Committed ingest, BatchId batch) {
-        return new Custody.Loan(ingest.version(), batch, custody.lentTo(self, ingest, batch.number()));
+        return new Custody.Loan(ingest.serial(), batch, custody.lentTo(self, ingest, batch.number()));
     }
 
     private void remove(List<PieceKey> keys) {

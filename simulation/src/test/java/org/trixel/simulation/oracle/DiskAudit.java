@@ -25,7 +25,7 @@ public final class DiskAudit {
 
     private final List<Loan> loans = new ArrayList<>();
 
-    private record Loan(Member standIn, long version, PieceKey key) {}
+    private record Loan(Member standIn, long serial, PieceKey key) {}
 
     public DiskAudit(Cluster cluster) {
         this.cluster = cluster;
@@ -34,14 +34,14 @@ public final class DiskAudit {
     }
 
     public void checkNewestCommit() {
-        for (CatalogView.Ingest ingest : catalog.ingestsAfter(catalog.version() - 1, 1)) {
+        for (CatalogView.Ingest ingest : catalog.ingestsAfter(catalog.index() - 1, 1)) {
             for (StoredBatch batch : ingest.batches()) {
                 for (Tile tile : batch.footprint()) {
                     PieceKey key = new PieceKey(batch.id(), tile);
                     committed.add(key);
                     checkRule("commit", key, machine -> countsForCatalog(machine, key));
                     if (!tile.isTimeless()) {
-                        batch.standIns(tile).forEach(node -> loans.add(new Loan(node, ingest.version(), key)));
+                        batch.standIns(tile).forEach(node -> loans.add(new Loan(node, ingest.serial(), key)));
                     }
                 }
                 countMixedLoans(batch);
@@ -66,7 +66,7 @@ public final class DiskAudit {
                     .custody()
                     .lentTo(
                             loan.standIn(),
-                            new Custody.Committed(loan.version()),
+                            new Custody.Committed(loan.serial()),
                             key.batch().number())
                     .contains(key.tile())) {
                 loans.remove(loan);
