@@ -34,7 +34,7 @@ public interface StoredBatch {
     /** Every tile for which it has a piece, be it only of halo cells. */
     List<Tile> footprint();
 
-    /** Whether a tile is in the footprint. */
+    /** Whether a tile, or the one that it was split from, is in the footprint. It then has a piece, which may be empty. */
     boolean has(Tile tile);
 
     /** Whether a unit, named by its index in the ingest, is committed and neither replaced nor deleted at a snapshot, which the view must have reached. */

@@ -2,97 +2,226 @@ package org.trixel.catalog.placement;
 
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
 
 /**
- * Gives each tile its <i>holders</i>, for all datasets alike: two nodes at each of three sites, or three nodes if there
- * is only one site. A tile falls into a slot by a fixed hash, and a table lists each slot's holders. Immutable.
+ * Says which tiles there are and gives each its <i>holders</i>, for all datasets alike. It is a rule plus exceptions: a
+ * tile of the {@link Tiling} falls into a slot by a fixed hash, a {@link Split} names its children's slots, and a table
+ * lists each slot's holders. The tiles that jobs and ingests use are its <i>leaves</i>. Immutable.
  *
- * <p>Stored data is found by this map, so a change to the hash or to the table's construction loses it.
+ * <p>A change is <i>pending</i> while its new places are being filled. Stored data is found by this map, so a change to
+ * the hash loses it.
  */
 public final class TileMap {
     public static final int SLOTS = 4096;
 
-    private final Map<String, List<Member>> membersBySite = new LinkedHashMap<>();
-    private final List<List<Member>> holdersBySlot = new ArrayList<>(SLOTS);
+    private final Federation federation;
+    private final long index;
+    private final List<List<Member>> holdersBySlot;
+    private final SortedMap<Integer, List<Member>> moves;
+    private final Splits splits;
 
-    private TileMap(Federation federation) {
-        List<String> sites = federation.sites();
-        sites.forEach(site -> membersBySite.put(site, federation.membersAt(site)));
-        CopyRule rule = CopyRule.of(federation);
-        Map<String, Integer> turns = new HashMap<>();
-        for (int slot = 0; slot < SLOTS; slot++) {
-            List<Member> holders = deal(emptiestSites(turns), turns);
-            if (!rule.isMet(holders)) {
-                // Sites of a single node cannot always make up the rule. The voters' sites can.
-                holders = deal(sites.subList(0, Voters.SITES), turns);
-            }
-            holders.stream().map(Member::site).distinct().forEach(site -> turns.merge(site, 1, Integer::sum));
-            holdersBySlot.add(holders);
-        }
+    /** Where a walk down from the base tile towards another ends. */
+    private record Place(Tile tile, int slot, boolean isPending, List<Tile> above) {}
+
+    private TileMap(
+            Federation federation,
+            long index,
+            List<List<Member>> holdersBySlot,
+            SortedMap<Integer, List<Member>> moves,
+            Splits splits) {
+        this.federation = federation;
+        this.index = index;
+        this.holdersBySlot = holdersBySlot;
+        this.moves = Collections.unmodifiableSortedMap(moves);
+        this.splits = splits;
     }
 
-    public static TileMap of(Federation federation) {
-        return new TileMap(federation);
+    /** As it is when the federation is founded. */
+    public static TileMap of(Federation founders) {
+        return new TileMap(founders, 0, FirstHolders.bySlot(founders), new TreeMap<>(), new Splits(founders.tiling()));
+    }
+
+    /** Of the log entry that changed it last. */
+    public long index() {
+        return index;
+    }
+
+    public Federation federation() {
+        return federation;
+    }
+
+    public Tiling tiling() {
+        return federation.tiling();
+    }
+
+    /** The leaves into which a tile has been split; itself, if it has not. */
+    public List<Tile> leaves(Tile tile) {
+        Split split = splits.of(tile);
+        return split == null || split.isPending()
+                ? List.of(tile)
+                : split.children().stream()
+                        .flatMap(child -> leaves(child).stream())
+                        .toList();
+    }
+
+    public boolean isLeaf(Tile tile) {
+        Place place = placeOf(tile);
+        return place.tile().equals(tile) && !place.isPending() && !isSplit(tile);
+    }
+
+    /** Whether it was a leaf once, and its children have taken its place. */
+    public boolean isSplit(Tile tile) {
+        Split split = splits.of(tile);
+        return split != null && !split.isPending();
+    }
+
+    /** The tiles from which one was split, or is being split; the smallest first. */
+    public List<Tile> lineage(Tile tile) {
+        Place place = placeOf(tile);
+        return Stream.concat(Stream.of(place.tile()), place.above().reversed().stream())
+                .filter(larger -> !larger.equals(tile))
+                .toList();
+    }
+
+    public Optional<Split> splitOf(Tile tile) {
+        return Optional.ofNullable(splits.of(tile));
+    }
+
+    /** In order of their tiles, as are the {@link #splits}. */
+    public List<Split> pendingSplits() {
+        return splits.pending();
+    }
+
+    public Stream<Split> splits() {
+        return splits.all();
+    }
+
+    /** The pending ones: each slot's next holders. */
+    public SortedMap<Integer, List<Member>> moves() {
+        return moves;
+    }
+
+    /** For a tile that this map does not know, that of the smallest one around it. */
+    public int slotOf(Tile tile) {
+        return placeOf(tile).slot();
     }
 
     /** Site by site. The first at each site is spread evenly over its nodes, and so is the one to ask first. */
     public List<Member> holders(Tile tile) {
-        return holdersBySlot.get(slotOf(tile));
+        return holdersOfSlot(slotOf(tile));
     }
 
     public List<Member> holdersOfSlot(int slot) {
         return holdersBySlot.get(slot);
     }
 
+    /** Whether a node is one of a leaf's holders. */
+    public boolean holds(Member node, Tile tile) {
+        return holders(tile).contains(node) && isLeaf(tile);
+    }
+
+    /** Whether a node holds a tile, or will when the pending changes are switched. */
+    public boolean keeps(Member node, Tile tile) {
+        Place place = placeOf(tile);
+        return place.tile().equals(tile) && keepsSlot(node, place.slot()) && !isSplit(tile);
+    }
+
+    /** A tile's leaves, and the children of those whose split is pending. */
+    public Stream<Tile> leavesNowAndNext(Tile tile) {
+        Split split = splits.of(tile);
+        if (split == null) {
+            return Stream.of(tile);
+        }
+        Stream<Tile> below = split.children().stream().flatMap(this::leavesNowAndNext);
+        return split.isPending() ? Stream.concat(Stream.of(tile), below) : below;
+    }
+
     /** Every node of a site: the tile's holders first, then the others in the order in which they should stand in. */
     public List<Member> candidates(Tile tile, String site) {
-        List<Member> members = new ArrayList<>(membersBySite.getOrDefault(site, List.of()));
-        List<Member> candidates = new ArrayList<>(holders(tile));
+        int slot = slotOf(tile);
+        List<Member> others = new ArrayList<>(federation.membersAt(site));
+        List<Member> candidates = new ArrayList<>(holdersOfSlot(slot));
         candidates.removeIf(holder -> !holder.site().equals(site));
-        members.removeAll(candidates);
-        Collections.rotate(members, slotOf(tile));
-        candidates.addAll(members);
+        others.removeAll(candidates);
+        Collections.rotate(others, slot);
+        candidates.addAll(others);
         return candidates;
     }
 
-    /** A period's trixels take consecutive slots, which spreads even a single period evenly. */
-    public static int slotOf(Tile tile) {
-        long first = Hashing.murmur3_32_fixed().hashLong(tile.period().start()).asInt();
-        return Math.floorMod(first + tile.trixel().id(), SLOTS);
-    }
-
-    private List<String> emptiestSites(Map<String, Integer> turns) {
-        List<String> emptiest = membersBySite.keySet().stream()
-                .sorted(Comparator.comparingDouble(site -> (double) turns.getOrDefault(site, 0)
-                        / membersBySite.get(site).size()))
-                .limit(Voters.SITES)
-                .toList();
-        return membersBySite.keySet().stream().filter(emptiest::contains).toList();
-    }
-
-    /** Nodes take turns. A twin's distance from the first changes each round, so a whole site shares a node's refill. */
-    private List<Member> deal(List<String> sites, Map<String, Integer> turns) {
-        int copiesPerSite = membersBySite.size() == 1 ? 3 : 2;
-        List<Member> holders = new ArrayList<>();
-        for (String site : sites) {
-            List<Member> members = membersBySite.get(site);
-            int count = members.size();
-            int turn = turns.getOrDefault(site, 0);
-            holders.add(members.get(turn % count));
-            for (int twin = 0; twin < Math.min(copiesPerSite, count) - 1; twin++) {
-                int distance = 1 + (turn / count + twin) % (count - 1);
-                holders.add(members.get((turn + distance) % count));
-            }
+    /** What a node keeps by one of the two maps and not by the other, or holds by one only. */
+    public MapDifference differenceFor(Member node, TileMap other) {
+        if (other == this) {
+            return MapDifference.NONE;
         }
-        return List.copyOf(holders);
+        boolean hasMoves = IntStream.range(0, SLOTS)
+                .anyMatch(slot -> keepsSlot(node, slot) != other.keepsSlot(node, slot)
+                        || holdersOfSlot(slot).contains(node)
+                                != other.holdersOfSlot(slot).contains(node));
+        List<Tile> tiles = Stream.concat(splits.notIn(other.splits), other.splits.notIn(splits))
+                .filter(split -> keepsSlot(node, slotOf(split.tile()))
+                        || split.slots().stream().anyMatch(slot -> keepsSlot(node, slot)))
+                .map(split -> tiling().baseOf(split.tile()))
+                .distinct()
+                .toList();
+        return new MapDifference(hasMoves, tiles);
+    }
+
+    public TileMap at(long newIndex) {
+        return new TileMap(federation, newIndex, holdersBySlot, moves, splits);
+    }
+
+    public TileMap withHolders(Map<Integer, List<Member>> changed) {
+        List<List<Member>> table = new ArrayList<>(holdersBySlot);
+        changed.forEach((slot, holders) -> table.set(slot, List.copyOf(holders)));
+        return new TileMap(federation, index, table, moves, splits);
+    }
+
+    public TileMap withMoves(Map<Integer, List<Member>> added, Collection<Integer> removed) {
+        SortedMap<Integer, List<Member>> pending = new TreeMap<>(moves);
+        removed.forEach(pending::remove);
+        pending.putAll(added);
+        return new TileMap(federation, index, holdersBySlot, pending, splits);
+    }
+
+    public TileMap withSplits(Collection<Split> added, Collection<Tile> removed) {
+        return new TileMap(federation, index, holdersBySlot, moves, splits.with(added, removed));
+    }
+
+    private boolean keepsSlot(Member node, int slot) {
+        return holdersOfSlot(slot).contains(node)
+                || moves.getOrDefault(slot, List.of()).contains(node);
+    }
+
+    private Place placeOf(Tile target) {
+        Tile tile = tiling().baseOf(target);
+        // A period's trixels take consecutive slots, which spreads even a single period evenly.
+        long first = Hashing.murmur3_32_fixed().hashLong(tile.period().start()).asInt();
+        int slot = Math.floorMod(first + tile.trixel().id(), SLOTS);
+        boolean isPending = false;
+        List<Tile> above = new ArrayList<>(0);
+        for (Split split = splits.of(tile); split != null; split = splits.of(tile)) {
+            int child = split.indexOf(target);
+            if (child < 0) {
+                break;
+            }
+            above.add(tile);
+            tile = split.child(child);
+            slot = split.slots().get(child);
+            isPending = split.isPending();
+        }
+        return new Place(tile, slot, isPending, above);
     }
 }

@@ -112,7 +112,7 @@ final class LoadedBatch implements StoredBatch {
 
     @Override
     public boolean has(Tile tile) {
-        return footprint.contains(tile);
+        return footprint.contains(view.tileMap().tiling().baseOf(tile));
     }
 
     @Override

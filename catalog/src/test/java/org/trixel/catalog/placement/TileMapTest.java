@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -21,9 +23,20 @@ import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
 class TileMapTest {
-    /** Level 5 has twice as many trixels as there are slots. */
-    private static final List<Tile> EVERY_SLOT =
-            Trixel.all(5).stream().limit(TileMap.SLOTS).map(Tile::timeless).toList();
+    /** A tile of each slot. */
+    private static final List<Tile> EVERY_SLOT = tileOfEachSlot();
+
+    private static List<Tile> tileOfEachSlot() {
+        TileMap map = TileMap.of(Samples.federation(1));
+        Map<Integer, Tile> bySlot = new HashMap<>();
+        for (long time = 0; bySlot.size() < TileMap.SLOTS; time += Tiling.DEFAULT.bucketMillis()) {
+            for (Trixel trixel : Trixel.all(Tiling.DEFAULT.level())) {
+                Tile tile = new Tile(trixel, Tiling.DEFAULT.bucketOf(time));
+                bySlot.put(map.slotOf(tile), tile);
+            }
+        }
+        return List.copyOf(bySlot.values());
+    }
 
     @ParameterizedTest
     @ValueSource(

@@ -22,6 +22,15 @@ public record Tile(Trixel trixel, TimeRange period) implements Comparable<Tile> 
         return period.equals(TimeRange.ALWAYS);
     }
 
+    /** Whether it owns every cell that another tile owns, as it does if that was split from it, or is itself. */
+    public boolean contains(Tile other) {
+        return isTimeless() == other.isTimeless()
+                && period.start() <= other.period.start()
+                && other.period.end() <= period.end()
+                && trixel.level() <= other.trixel.level()
+                && other.trixel.ancestor(trixel.level()).equals(trixel);
+    }
+
     @Override
     public int compareTo(Tile other) {
         return ORDER.compare(this, other);

@@ -30,6 +30,13 @@ public record Tiling(int level, long bucketMillis) {
         return new TimeRange(start, start + bucketMillis);
     }
 
+    /** The tile of this tiling from which another was split, or that one itself. */
+    public Tile baseOf(Tile tile) {
+        return new Tile(
+                tile.trixel().ancestor(Math.min(level, tile.trixel().level())),
+                tile.isTimeless() ? TimeRange.ALWAYS : bucketOf(tile.period().start()));
+    }
+
     /** The buckets that overlap a range, earliest first. */
     public List<TimeRange> bucketsOver(TimeRange range) {
         List<TimeRange> buckets = new ArrayList<>();

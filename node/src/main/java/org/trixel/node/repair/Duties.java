@@ -88,6 +88,10 @@ final class Duties {
                 .map(tile -> new Duty(dataset, batch, new PieceKey(batch.id(), tile, halo)));
     }
 
+    int slotOf(Tile tile) {
+        return catalog.tileMap().slotOf(tile);
+    }
+
     private boolean isMine(Tile tile) {
         return tile.isTimeless() || catalog.tileMap().holders(tile).contains(self);
     }

@@ -10,7 +10,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.trixel.catalog.StoredBatch;
-import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.tile.PieceKey;
 
 /**
@@ -56,7 +55,7 @@ final class Gaps {
         // A rim can be gathered again from any copies of its neighbours, so lacking one puts nothing at risk.
         List<Integer> slots = lacking.stream()
                 .filter(duty -> !duty.isRim())
-                .map(duty -> TileMap.slotOf(duty.key().tile()))
+                .map(duty -> duties.slotOf(duty.key().tile()))
                 .distinct()
                 .toList();
         gaps.put(Place.of(batch), new Gap(lacking.size(), Shorts.toArray(slots)));

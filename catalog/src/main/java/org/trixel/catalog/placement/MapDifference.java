@@ -1,0 +1,18 @@
+package org.trixel.catalog.placement;
+
+import java.util.List;
+import org.trixel.model.tile.Tile;
+
+/**
+ * How two tile maps differ for one node.
+ *
+ * @param hasMoves whether its slots differ, which may concern any tile
+ * @param splitTiles the base tiles in which the splits that concern it differ
+ */
+public record MapDifference(boolean hasMoves, List<Tile> splitTiles) {
+    public static final MapDifference NONE = new MapDifference(false, List.of());
+
+    public boolean isEmpty() {
+        return equals(NONE);
+    }
+}

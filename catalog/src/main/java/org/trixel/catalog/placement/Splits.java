@@ -1,0 +1,81 @@
+package org.trixel.catalog.placement;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.TimeRange;
+
+/** All splits, by bucket, so that a change copies only the buckets that it touches. Immutable. */
+final class Splits {
+    private final Tiling tiling;
+    private final Map<TimeRange, Map<Tile, Split>> byBucket;
+    private final SortedMap<Tile, Split> pending;
+
+    Splits(Tiling tiling) {
+        this(tiling, Map.of(), new TreeMap<>());
+    }
+
+    private Splits(Tiling tiling, Map<TimeRange, Map<Tile, Split>> byBucket, SortedMap<Tile, Split> pending) {
+        this.tiling = tiling;
+        this.byBucket = byBucket;
+        this.pending = pending;
+    }
+
+    @Nullable
+    Split of(Tile tile) {
+        return byBucket.isEmpty() || tile.isTimeless()
+                ? null
+                : byBucket.getOrDefault(bucketOf(tile), Map.of()).get(tile);
+    }
+
+    List<Split> pending() {
+        return List.copyOf(pending.values());
+    }
+
+    /** In order of their tiles. */
+    Stream<Split> all() {
+        return byBucket.keySet().stream()
+                .sorted(Comparator.comparingLong(TimeRange::start))
+                .flatMap(bucket -> byBucket.get(bucket).values().stream().sorted(Comparator.comparing(Split::tile)));
+    }
+
+    /** Those that the other has not, or has in another form. */
+    Stream<Split> notIn(Splits other) {
+        return byBucket.entrySet().stream()
+                .filter(bucket -> !bucket.getValue().equals(other.byBucket.get(bucket.getKey())))
+                .flatMap(bucket -> bucket.getValue().values().stream())
+                .filter(split -> !split.equals(other.of(split.tile())));
+    }
+
+    Splits with(Collection<Split> added, Collection<Tile> removed) {
+        Map<TimeRange, Map<Tile, Split>> touched = new HashMap<>();
+        Function<Tile, Map<Tile, Split>> copyOfBucket = tile ->
+                touched.computeIfAbsent(bucketOf(tile), key -> new HashMap<>(byBucket.getOrDefault(key, Map.of())));
+        SortedMap<Tile, Split> stillPending = new TreeMap<>(pending);
+        for (Tile tile : removed) {
+            copyOfBucket.apply(tile).remove(tile);
+            stillPending.remove(tile);
+        }
+        for (Split split : added) {
+            copyOfBucket.apply(split.tile()).put(split.tile(), split);
+            stillPending.compute(split.tile(), (_, _) -> split.isPending() ? split : null);
+        }
+        Map<TimeRange, Map<Tile, Split>> all = new HashMap<>(byBucket);
+        touched.forEach(
+                (bucket, splits) -> all.compute(bucket, (_, _) -> splits.isEmpty() ? null : Map.copyOf(splits)));
+        return new Splits(tiling, all, stillPending);
+    }
+
+    private TimeRange bucketOf(Tile tile) {
+        return tiling.bucketOf(tile.period().start());
+    }
+}
