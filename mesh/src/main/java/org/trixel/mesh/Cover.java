@@ -41,6 +41,21 @@ public final class Cover {
         return Surroundings.inside(box).mayMeet(Shape.of(trixel));
     }
 
+    /** True only if the trixel holds every position of the box. Unlike the other answers, it may be no too often. */
+    public static boolean surelyHolds(Trixel trixel, Box box) {
+        Surroundings inside = Surroundings.inside(box);
+        for (int level = trixel.level(); level >= 0; level--) {
+            long id = trixel.ancestor(level).id();
+            int siblings = level == 0 ? 8 : 4;
+            for (long other = id & -siblings; other <= (id | siblings - 1); other++) {
+                if (other != id && inside.mayMeet(Shape.of(new Trixel(other)))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
     public static boolean mayBeWithin(Trixel trixel, Box box, long millimetres) {
         return Surroundings.within(box, millimetres).mayMeet(Shape.of(trixel));
     }

@@ -7,8 +7,13 @@ import java.util.function.Predicate;
 
 /** What covers need to know of a trixel. Coarse shapes are computed once and shared by all threads. */
 final class Shape {
-    /** The finest level of tiles. All shapes down to it take some 30 MB, but only those asked for are made. */
+    /** The finest level of base tiles. All shapes down to it take some 30 MB, but only those asked for are made. */
     private static final int FINEST_KEPT = 6;
+
+    private static final int RECENT_BITS = 12;
+
+    /** Finer shapes, by a hash of their id: a split tile is asked about for cell after cell. Filled as children are. */
+    private static final Shape[] RECENT = new Shape[1 << RECENT_BITS];
 
     private static final List<Shape> ROOTS =
             Triangle.ROOTS.stream().map(root -> new Shape(root, 0)).toList();
@@ -77,12 +82,13 @@ final class Shape {
     }
 
     Shape child(int digit) {
-        Shape child = children[digit];
-        if (child == null) {
+        long id = 4 * triangle.id() + digit;
+        Shape[] kept = level < FINEST_KEPT ? children : RECENT;
+        int place = level < FINEST_KEPT ? digit : (int) (id * 0x9E3779B97F4A7C15L >>> -RECENT_BITS);
+        Shape child = kept[place];
+        if (child == null || child.triangle.id() != id) {
             child = new Shape(triangle.child(digit), level + 1);
-            if (level < FINEST_KEPT) {
-                children[digit] = child;
-            }
+            kept[place] = child;
         }
         return child;
     }

@@ -19,6 +19,10 @@ public record TimeRange(long start, long end) {
         return time >= start && time < end;
     }
 
+    public boolean contains(TimeRange other) {
+        return other.start >= start && other.end <= end;
+    }
+
     public boolean overlaps(TimeRange other) {
         return Math.max(start, other.start) < Math.min(end, other.end);
     }

@@ -139,7 +139,12 @@ public final class RimExchange {
                 cpu.upkeep(),
                 request.getSourcesCount(),
                 item -> pieces.readIntact(ModelWire.decode(request.getSources(item)))
-                        .map(source -> Rims.extract(Piece.open(PieceBytes.of(source)), dataset, target, halo)
+                        .map(source -> Rims.extract(
+                                        Piece.open(PieceBytes.of(source)),
+                                        dataset,
+                                        target,
+                                        halo,
+                                        catalog.tileMap().tiling())
                                 .orElse(new byte[0])),
                 (rim, item) -> rim.ifPresent(bytes -> out.accept(JobFrame.newBuilder()
                         .setHalo(Answer.newBuilder()

@@ -34,11 +34,16 @@ public final class Block {
         return withTrailer(content.array(), length, 0);
     }
 
-    /** Verifies a block and returns its content. */
-    public static ByteReader open(byte[] block) {
+    /** Checks the checksum alone. */
+    public static void verify(byte[] block) {
         Damage.check(block.length >= TRAILER_BYTES, "a block has no trailer");
         int checked = block.length - Integer.BYTES;
         Damage.checkChecksum("block", Bytes.intAt(block, checked), Bytes.checksum(block, 0, checked));
+    }
+
+    /** Verifies a block and returns its content. */
+    public static ByteReader open(byte[] block) {
+        verify(block);
         int size = block.length - TRAILER_BYTES;
         int length = Bytes.intAt(block, size);
         return length == 0 ? new ByteReader(block, 0, size) : decompress(block, size, length);

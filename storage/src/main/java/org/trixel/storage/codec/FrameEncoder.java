@@ -103,11 +103,16 @@ public final class FrameEncoder {
     private int writeNonZeros(Packing packing, int count) {
         int flags = Coding.encode(numbers, count, codes).ordinal() << CODING_SHIFT;
         if (!packing.equals(Packing.NONE)) {
-            flags |= PACKED_FLAG;
-            out.writeLong(Double.doubleToRawLongBits(packing.scale()));
-            out.writeLong(Double.doubleToRawLongBits(packing.offset()));
+            flags |= writePacking(packing, out);
         }
         PackedCodes.write(codes, count, out);
         return flags;
+    }
+
+    /** Returns the flag that says it is there. */
+    static int writePacking(Packing packing, ByteWriter out) {
+        out.writeLong(Double.doubleToRawLongBits(packing.scale()));
+        out.writeLong(Double.doubleToRawLongBits(packing.offset()));
+        return PACKED_FLAG;
     }
 }

@@ -62,6 +62,24 @@ public final class Frames {
         return nonZero;
     }
 
+    /** The frame as it is stored. */
+    public byte[] toBytes() {
+        return Arrays.copyOfRange(bytes, starts[current], starts[current + 1]);
+    }
+
+    Coding coding() {
+        return coding;
+    }
+
+    PackedCodes codes() {
+        return codes;
+    }
+
+    @Nullable
+    Packing packing() {
+        return packing;
+    }
+
     public boolean isFloat32() {
         return packing == null && coding.givesFloats(codes);
     }

@@ -48,8 +48,9 @@ record HaloRule(Halo halo) {
         return time >= period.start() - halo.millis() && time < period.end() + halo.millis();
     }
 
-    boolean reaches(TimeRange period, Unit.Step step) {
-        return reaches(period, step.time()) || (period.overlaps(step.bounds()) && !step.isLong(period.length()));
+    /** The period may be a part of a bucket. Whether a step is long goes by whole buckets all the same. */
+    boolean reaches(TimeRange period, Unit.Step step, Tiling tiling) {
+        return reaches(period, step.time()) || (period.overlaps(step.bounds()) && !step.isLong(tiling.bucketMillis()));
     }
 
     /** The buckets that a step reaches, its own included, and the timeless period if it is long. */

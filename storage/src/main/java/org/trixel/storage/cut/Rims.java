@@ -13,6 +13,7 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
 import org.trixel.storage.piece.Patch;
 import org.trixel.storage.piece.Piece;
 import org.trixel.storage.piece.PieceBytes;
@@ -48,19 +49,17 @@ public final class Rims {
     }
 
     /**
-     * Returns a piece with the cells that {@code source} owns and that lie in the halo of another tile, as halo
-     * patches. Its units keep their indexes, hidden ones too.
+     * Returns a piece with the cells that {@code source} owns and that lie in the target's halo, as halo patches. The
+     * two tiles may overlap: cells that the target owns are left out. Units keep their indexes, hidden ones too.
      */
-    public static Optional<byte[]> extract(Piece source, Dataset dataset, Tile target, Halo halo) {
-        List<Patch> patches = source.patches(dataset, _ -> true);
-        int mostCells = patches.stream().mapToInt(Patch::cellCount).max().orElse(0);
-        RimCutter cutter = new RimCutter(dataset.schema(), target, new HaloRule(halo), mostCells);
+    public static Optional<byte[]> extract(Piece source, Dataset dataset, Tile target, Halo halo, Tiling tiling) {
+        PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
         PieceWriter rim = new PieceWriter();
-        for (Patch patch : patches) {
-            if (patch.isOwned()) {
-                cutter.cut(patch).ifPresent(rim::add);
-            }
-        }
+        source.patches(dataset, _ -> true).stream()
+                .filter(Patch::isOwned)
+                .flatMap(patch -> cutter.partsOf(patch).apply(target).stream())
+                .filter(part -> !part.isOwned())
+                .forEach(part -> rim.add(part.encode()));
         return rim.isEmpty() ? Optional.empty() : Optional.of(rim.toBytes());
     }
 

@@ -88,6 +88,18 @@ public final class GridShape implements Shape {
         }
     }
 
+    /** Undoes {@link #spread}. */
+    long[] gather(long[] byRow) {
+        long[] byCell = new long[GridPatch.ROWS + 1];
+        for (int row = 0, cell = 0; row < GridPatch.ROWS; row++) {
+            long bits = Long.compress(byRow[row], rowMasks[row]);
+            byCell[cell >> 6] |= bits << cell;
+            byCell[(cell >> 6) + 1] |= bits >>> 1 >>> ~cell;
+            cell += Long.bitCount(rowMasks[row]);
+        }
+        return byCell;
+    }
+
     /** Rows are written only where they differ from the one before, as the columns at which runs begin and end. */
     void write(ByteWriter out) {
         out.writeVarint(firstRow / GridPatch.ROWS);

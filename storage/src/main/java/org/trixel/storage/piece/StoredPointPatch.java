@@ -44,7 +44,7 @@ final class StoredPointPatch extends StoredPatch implements PointPatch {
         return shape.hasTimes() ? points().positions().times()[cell] : steps.time(step);
     }
 
-    private Points points() {
+    Points points() {
         if (points == null) {
             points = Points.decode(shape, entry.readBlock(bytes, 0));
         }

@@ -64,14 +64,15 @@ class HaloPropertiesTest {
         targets.removeIf(wide::isSecondCopy);
         Collections.shuffle(targets, new Random(seed));
         for (Tile target : targets.subList(0, Math.min(8, targets.size()))) {
-            byte[] rim = gather(narrow, wide.dataset(), target);
+            byte[] rim = gather(narrow, wide, target);
             Piece.verify(rim);
             assertThat(Cell.of(rim, wide.dataset(), Patch::isOwned)).isEmpty();
             CutterPropertiesTest.assertSameCells(Cell.of(rim, wide.dataset(), _ -> true), halos.get(target));
         }
     }
 
-    private static byte[] gather(List<Batch> batches, Dataset dataset, Tile target) {
+    private static byte[] gather(List<Batch> batches, Scenario wide, Tile target) {
+        Dataset dataset = wide.dataset();
         List<byte[]> rims = new ArrayList<>();
         for (Batch batch : batches) {
             batch.pieces().forEach((source, piece) -> {
@@ -82,7 +83,7 @@ class HaloPropertiesTest {
                         && !source.equals(target)
                         && Rims.neighbours(dataset, target.trixel(), dataset.halo())
                                 .contains(source.trixel())) {
-                    Rims.extract(Piece.open(PieceBytes.of(piece)), dataset, target, dataset.halo())
+                    Rims.extract(Piece.open(PieceBytes.of(piece)), dataset, target, dataset.halo(), wide.tiling())
                             .ifPresent(rims::add);
                 }
             });

@@ -1,0 +1,109 @@
+package org.trixel.storage.piece;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.cells.Positions;
+import org.trixel.storage.codec.Block;
+import org.trixel.storage.codec.FrameEncoder;
+import org.trixel.storage.codec.FrameSlicer;
+import org.trixel.storage.codec.Frames;
+
+/**
+ * Makes smaller patches of one that is stored. It reads and verifies each block once, when it is first needed, and keeps
+ * it. Not thread-safe.
+ */
+public final class PatchSlicer {
+    private final StoredPatch patch;
+    private final FrameSlicer slicer;
+    private final byte[] @Nullable [] blocks;
+    private final @Nullable Frames[] frames;
+
+    /** The patch must be one of {@link Piece#patches}. */
+    public PatchSlicer(Patch patch, FrameSlicer slicer) {
+        this.patch = (StoredPatch) patch;
+        this.slicer = slicer;
+        this.blocks = new byte[this.patch.entry.blockCount()][];
+        this.frames = new Frames[blocks.length];
+    }
+
+    /** Of a {@link PointPatch}. */
+    public Positions positions() {
+        return points().positions();
+    }
+
+    /**
+     * Returns some cells at some steps. The whole patch keeps its blocks as they are.
+     *
+     * @param cells at least one of the patch's, laid out as the bitmaps of a {@link Layer} are
+     * @param steps at least one, ascending
+     */
+    public EncodedPatch slice(boolean isOwned, long[] cells, int[] steps) {
+        int count = Arrays.stream(cells).mapToInt(Long::bitCount).sum();
+        Shape shape = patch.entry.shape();
+        List<byte[]> sliced = new ArrayList<>(blocks.length);
+        if (count == shape.cellCount()) {
+            for (int block = 0; block < blocks.length; block++) {
+                boolean isWhole = block < shape.leadingBlocks() || steps.length == patch.steps.frameCount();
+                sliced.add(isWhole ? verified(block) : someSteps(block, steps));
+            }
+            return new EncodedPatch(isOwned, shape, units(steps), sliced);
+        }
+        long[] byCell = shape instanceof GridShape grid ? grid.gather(cells) : cells;
+        for (int block = shape.leadingBlocks(); block < blocks.length; block++) {
+            sliced.add(someCells(block, steps, byCell, count));
+        }
+        if (shape instanceof GridShape grid) {
+            GridShape part = new GridShape(grid.firstRow(), grid.firstColumn(), cells.clone());
+            return new EncodedPatch(isOwned, part, units(steps), sliced);
+        }
+        return somePoints(cells).toPatch(isOwned, units(steps), sliced);
+    }
+
+    private Points.Encoded somePoints(long[] cells) {
+        Points points = points();
+        int[] indexes = IntStream.range(0, patch.cellCount())
+                .filter(cell -> (cells[cell >> 6] >>> cell & 1) != 0)
+                .toArray();
+        return Points.encode(points.positions(), indexes, cell -> points.indexesInFile()[cell]);
+    }
+
+    private byte[] someSteps(int block, int[] steps) {
+        return FrameEncoder.seal(Arrays.stream(steps)
+                .mapToObj(step -> frame(block, step).toBytes())
+                .toList());
+    }
+
+    private byte[] someCells(int block, int[] steps, long[] cells, int count) {
+        return FrameEncoder.seal(Arrays.stream(steps)
+                .mapToObj(step -> slicer.slice(frame(block, step), cells, count))
+                .toList());
+    }
+
+    private Steps units(int[] steps) {
+        return new Steps(
+                Arrays.stream(steps).mapToObj(patch.steps.entries()::get).toList());
+    }
+
+    private Points points() {
+        return ((StoredPointPatch) patch).points();
+    }
+
+    private Frames frame(int block, int step) {
+        if (frames[block] == null) {
+            frames[block] = new Frames(verified(block), patch.steps.frameCount(), patch.cellCount());
+        }
+        return frames[block].at(patch.steps.frames()[step]);
+    }
+
+    private byte[] verified(int block) {
+        if (blocks[block] == null) {
+            byte[] bytes = patch.entry.readBlock(patch.bytes, block);
+            Block.verify(bytes);
+            blocks[block] = bytes;
+        }
+        return blocks[block];
+    }
+}
