@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.UUID;
 import org.trixel.catalog.state.Custody;
+import org.trixel.catalog.state.Enrolment;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.protocol.v1.DeleteRequest;
@@ -75,6 +76,9 @@ public interface Catalog extends AutoCloseable {
 
     /** Says which pieces may be removed, and makes it so. */
     Custody custody();
+
+    /** Changes who the members are. */
+    Enrolment enrolment();
 
     /** Always the same object, which moves forward with the log. */
     CatalogView view();

@@ -3,8 +3,10 @@ package org.trixel.catalog;
 import java.util.List;
 import java.util.Optional;
 import org.trixel.catalog.placement.CopyRule;
+import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.JobRecord;
@@ -32,6 +34,12 @@ public interface CatalogView {
 
     /** How often that disk's node had started when it registered last; 0 if it never has. */
     long startsOf(Member member);
+
+    /** The present members. Like the tile map and the copy rule, they change: ask again for each operation. */
+    Federation federation();
+
+    /** The one in force, from which the copy rule follows. */
+    SeatPlan seatPlan();
 
     /** The nodes that hold the catalog's seats, with whichever disk. */
     List<Member> voters();

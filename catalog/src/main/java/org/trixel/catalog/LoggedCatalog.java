@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import org.trixel.catalog.peer.SharedWrites;
 import org.trixel.catalog.peer.Writer;
 import org.trixel.catalog.state.Custody;
+import org.trixel.catalog.state.Enrolment;
 import org.trixel.catalog.state.Replica;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.dataset.Dataset;
@@ -94,6 +95,11 @@ public abstract class LoggedCatalog implements Catalog {
     @Override
     public Custody custody() {
         return replica().custody(this::write);
+    }
+
+    @Override
+    public Enrolment enrolment() {
+        return replica().enrolment(this::write);
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.trixel.catalog.membership.Membership;
 import org.trixel.catalog.peer.CatalogService;
+import org.trixel.catalog.peer.Configured;
 import org.trixel.catalog.peer.Follower;
 import org.trixel.catalog.peer.Identity;
 import org.trixel.catalog.peer.LocalNode;
@@ -46,11 +47,12 @@ public final class RatisCatalog extends LoggedCatalog {
             RaftSettings settings, Path folder, Function<Member, Channel> channels, Background background) {
         super(background.threads());
         this.background = background;
-        Federation federation = settings.federation();
+        Federation founders = settings.configured().founders();
         // The replica comes first: its lock keeps a second process away from the folder.
-        Replica replica = new Replica(folder, federation, settings.retention().entries(), background::announceChange);
+        Replica replica = new Replica(folder, founders, settings.retention().entries(), background::announceChange);
         try {
-            node = new LocalNode(federation, settings.self(), new Identity(folder, settings.self()), replica);
+            node = new LocalNode(
+                    settings.configured(), settings.self(), new Identity(folder, settings.self()), replica);
             Peers peers = new Peers(node, channels);
             Follower follower = new Follower(node, peers);
             writer = new Writer(node, peers, follower, background.threads());
@@ -74,7 +76,7 @@ public final class RatisCatalog extends LoggedCatalog {
      * @throws TrixelException if the folder cannot be used, or belongs to a federation that differs
      */
     public static Catalog start(
-            Federation federation,
+            Configured configured,
             Member self,
             Path folder,
             Credentials credentials,
@@ -84,7 +86,7 @@ public final class RatisCatalog extends LoggedCatalog {
         try {
             return new RatisCatalog(
                     new RaftSettings(
-                            federation,
+                            configured,
                             self,
                             credentials,
                             bindAddress,

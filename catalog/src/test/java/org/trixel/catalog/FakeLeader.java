@@ -22,6 +22,7 @@ import org.apache.ratis.thirdparty.io.grpc.Grpc;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.TlsChannelCredentials;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.trixel.catalog.peer.Configured;
 import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.Retention;
@@ -56,7 +57,12 @@ final class FakeLeader implements AutoCloseable {
                 .addSeats(RIVAL.id())
                 .build();
         RaftSettings settings = new RaftSettings(
-                federation, member, keys, TestNode.LOOPBACK, Retention.DEFAULT, RaftSettings.LONGEST_SILENCE);
+                Configured.of(federation),
+                member,
+                keys,
+                TestNode.LOOPBACK,
+                Retention.DEFAULT,
+                RaftSettings.LONGEST_SILENCE);
         ChannelCredentials tls = TlsChannelCredentials.newBuilder()
                 .keyManager(keys.certificate().toFile(), keys.key().toFile())
                 .trustManager(keys.authority().toFile())

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trixel.catalog.peer.Configured;
 import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.Retention;
@@ -148,7 +149,7 @@ class LostDisksTest {
             Founding founding = nodes.describe("a1").getFounding();
             each(nodes.names(), nodes::stop);
             RaftSettings settings = new RaftSettings(
-                    nodes.federation,
+                    Configured.of(nodes.federation),
                     nodes.federation.member("a3"),
                     TestNode.credentials(root),
                     TestNode.LOOPBACK,

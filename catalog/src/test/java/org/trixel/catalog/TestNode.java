@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.trixel.catalog.peer.Configured;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.Retention;
 import org.trixel.model.error.TrixelException;
@@ -40,7 +41,8 @@ final class TestNode implements AutoCloseable {
         for (Member member : federation.members()) {
             channels.put(member, connect(member, credentials));
         }
-        RaftSettings settings = new RaftSettings(federation, self, credentials, LOOPBACK, retention, longestSilence);
+        RaftSettings settings =
+                new RaftSettings(Configured.of(federation), self, credentials, LOOPBACK, retention, longestSilence);
         try {
             catalog = new RatisCatalog(settings, root.resolve(self.name()), channels::get, fatal::complete);
         } catch (RuntimeException e) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.trixel.catalog.peer.Configured;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -95,7 +96,7 @@ public record Deployment(Federation federation, Path data, boolean allowSmall) {
                         member.name(),
                         data,
                         "0.0.0.0",
-                        federation,
+                        Configured.of(federation),
                         beside,
                         token.sha256(),
                         Limits.DEFAULT,

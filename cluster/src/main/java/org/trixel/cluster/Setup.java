@@ -9,6 +9,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.trixel.catalog.peer.Configured;
 import org.trixel.catalog.placement.CopyRule;
 import org.trixel.cluster.link.Routes;
 import org.trixel.model.federation.Federation;
@@ -48,7 +49,7 @@ final class Setup {
                             name,
                             data,
                             Routes.LOOPBACK,
-                            federation,
+                            Configured.of(federation),
                             credentials,
                             token.sha256(),
                             spec.limits(),

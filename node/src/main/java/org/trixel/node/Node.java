@@ -10,12 +10,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.RatisCatalog;
-import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.node.job.KeptChunks;
 import org.trixel.node.net.GrpcNetwork;
 import org.trixel.node.net.GrpcServer;
-import org.trixel.node.net.LinkBudget;
 import org.trixel.node.net.Routes;
 import org.trixel.node.sweep.Ballast;
 import org.trixel.protocol.rpc.Dialer;
@@ -38,7 +36,7 @@ public final class Node implements AutoCloseable {
 
     /** Returns once the node listens; it joins the catalog in the background. */
     public static Node start(NodeConfig config) throws IOException {
-        NodeConfig.checkSize(config.federation(), config.allowSmall());
+        NodeConfig.checkSize(config.members().founders(), config.allowSmall());
         System.getProperties()
                 .putIfAbsent(
                         CARRIERS,
@@ -55,29 +53,30 @@ public final class Node implements AutoCloseable {
     }
 
     private synchronized void assemble(NodeConfig config) throws IOException {
-        Federation federation = config.federation();
+
         Member self = config.self();
         Path dir = Files.createDirectories(config.dir());
         own(new Ballast(dir));
         Routes routes = new Routes();
-        LinkBudget budget = new LinkBudget(config.repairMbit()
-                * 1e6
-                / Byte.SIZE
-                / federation.membersAt(self.site()).size());
+
         PieceStore store = own(DiskPieceStore.open(dir.resolve("pieces")));
-        GrpcNetwork network =
-                own(new GrpcNetwork(federation, self, Dialer.with(Tls.forPeer(config.credentials())), routes, budget));
+        GrpcNetwork network = own(new GrpcNetwork(
+                config.members().founders(),
+                self,
+                Dialer.with(Tls.forPeer(config.credentials())),
+                routes,
+                config.repairMbit() * 1e6 / Byte.SIZE));
         Catalog catalog = own(RatisCatalog.start(
-                federation,
+                config.members(),
                 self,
                 dir.resolve("catalog"),
                 config.credentials(),
                 config.listen(),
                 network::channel,
                 stopped::completeExceptionally));
+        network.follow(catalog.view());
         own(new Services(
                 network,
-                federation,
                 config.limits(),
                 config.sweepAfter(),
                 catalog,
@@ -87,7 +86,7 @@ public final class Node implements AutoCloseable {
         own(new GrpcServer(
                 config.listen(),
                 self,
-                federation,
+                catalog.view()::federation,
                 config.credentials(),
                 config.tokenSha256(),
                 routes,

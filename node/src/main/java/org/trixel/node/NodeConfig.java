@@ -10,12 +10,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.peer.Configured;
 import org.trixel.catalog.placement.CopyRule;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.federation.Standing;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Durations;
 import org.trixel.node.job.Limits;
@@ -37,7 +40,7 @@ public record NodeConfig(
         String name,
         Path dir,
         String listen,
-        Federation federation,
+        Configured members,
         Credentials credentials,
         String tokenSha256,
         Limits limits,
@@ -68,11 +71,13 @@ public record NodeConfig(
             @Nullable Double repairMbit,
             @Nullable String sweepAfter,
             boolean allowSmall,
-            List<Member> nodes) {}
+            List<Member> nodes,
+            @Nullable List<Member> joined,
+            @Nullable Double weight) {}
 
     public NodeConfig {
-        List<Member> members = federation.members();
-        for (Member member : members) {
+        List<Member> all = members.all();
+        for (Member member : all) {
             if (member.name() == null
                     || member.site() == null
                     || member.host() == null
@@ -84,14 +89,14 @@ public record NodeConfig(
                         member.name());
             }
         }
-        if (members.stream().map(Member::name).distinct().count() < members.size()) {
+        if (all.stream().map(Member::name).distinct().count() < all.size()) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Two of 'nodes' have the same name. Give each its own.");
         }
         if (!(repairMbit > 0)) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "'repair_mbit' must be above 0, not %s.", repairMbit);
         }
         Sweeping.checkPatience(sweepAfter);
-        federation.member(name);
+        find(members, name);
     }
 
     public static void checkSize(Federation federation, boolean allowSmall) {
@@ -105,12 +110,46 @@ public record NodeConfig(
     }
 
     public Member self() {
-        return federation.member(name);
+        return find(members, name);
+    }
+
+    private static Member find(Configured members, String name) {
+        return new Federation(members.all(), members.founders().tiling()).member(name);
+    }
+
+    /** The same, but for what it says of later nodes. */
+    public NodeConfig withJoined(List<Member> joined) {
+        return copy(name, dir, new Configured(members.founders(), joined, members.weight()), credentials);
+    }
+
+    /** For a new node of the same federation, with the same settings. */
+    public NodeConfig forNewcomer(Member newcomer, double weight, Path itsDir, Credentials itsCredentials) {
+        List<Member> joined =
+                Stream.concat(members.joined().stream(), Stream.of(newcomer)).toList();
+        return copy(newcomer.name(), itsDir, new Configured(members.founders(), joined, weight), itsCredentials);
+    }
+
+    private NodeConfig copy(String itsName, Path itsDir, Configured itsMembers, Credentials itsCredentials) {
+        return new NodeConfig(
+                itsName,
+                itsDir,
+                listen,
+                itsMembers,
+                itsCredentials,
+                tokenSha256,
+                limits,
+                repairMbit,
+                sweepAfter,
+                allowSmall);
     }
 
     public static NodeConfig read(Path path) {
+        return read(path, path.toAbsolutePath().getParent());
+    }
+
+    /** @param folder against which the file's paths are resolved */
+    public static NodeConfig read(Path path, Path folder) {
         File file = parse(path);
-        Path folder = path.toAbsolutePath().getParent();
         Tiling tiling = new Tiling(
                 Objects.requireNonNullElse(file.tileLevel(), Tiling.DEFAULT.level()),
                 file.bucket() == null
@@ -120,7 +159,10 @@ public record NodeConfig(
                 required("name", file.name()),
                 folder.resolve(required("dir", file.dir())),
                 Objects.requireNonNullElse(file.listen(), "127.0.0.1"),
-                new Federation(List.copyOf(required("nodes", file.nodes())), tiling),
+                new Configured(
+                        new Federation(List.copyOf(required("nodes", file.nodes())), tiling),
+                        Objects.requireNonNullElse(file.joined(), List.of()),
+                        Objects.requireNonNullElse(file.weight(), Standing.DEFAULT.weight())),
                 new Credentials(
                         folder.resolve(required("authority", file.authority())),
                         folder.resolve(required("certificate", file.certificate())),
@@ -145,14 +187,16 @@ public record NodeConfig(
                         credentials.certificate().toString(),
                         credentials.key().toString(),
                         tokenSha256,
-                        federation.tiling().level(),
-                        Durations.format(federation.tiling().bucketMillis()),
+                        members.founders().tiling().level(),
+                        Durations.format(members.founders().tiling().bucketMillis()),
                         limits.resultBytes(),
                         limits.crossSiteBytes(),
                         repairMbit,
                         Durations.format(sweepAfter.toMillis()),
                         allowSmall,
-                        federation.members()));
+                        members.founders().members(),
+                        members.joined(),
+                        members.weight()));
     }
 
     private static File parse(Path path) {

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import org.trixel.catalog.Catalog;
-import org.trixel.model.federation.Federation;
 import org.trixel.node.data.Datasets;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.RimExchange;
@@ -43,7 +42,6 @@ import org.trixel.storage.disk.PieceStore;
 public final class Services implements AutoCloseable {
 
     private final Network network;
-    private final Federation federation;
     private final Catalog catalog;
     private final Routes routes;
     private final Cpu cpu = new Cpu(Runtime.getRuntime().availableProcessors());
@@ -55,7 +53,6 @@ public final class Services implements AutoCloseable {
 
     public Services(
             Network network,
-            Federation federation,
             Limits limits,
             Duration sweepAfter,
             Catalog catalog,
@@ -63,14 +60,13 @@ public final class Services implements AutoCloseable {
             KeptChunks kept,
             Routes routes) {
         this.network = network;
-        this.federation = federation;
         this.catalog = catalog;
         this.routes = routes;
         pieces = new LocalPieces(store);
         datasets = new Datasets(catalog);
         rims = new RimExchange(network, catalog.view(), datasets, pieces, cpu);
         Refill refill = new Refill(network, catalog.view(), pieces, rims, cpu);
-        caretaker = new Caretaker(network.self(), federation.tiling(), catalog, pieces, refill);
+        caretaker = new Caretaker(network.self(), catalog.view().federation().tiling(), catalog, pieces, refill);
 
         sweeping = new Sweeping(network, catalog, store, sweepAfter);
         routeUpkeep(refill);
@@ -81,7 +77,7 @@ public final class Services implements AutoCloseable {
     }
 
     private void routeUpkeep(Refill refill) {
-        Census census = new Census(network, federation, catalog, caretaker, refill, pieces);
+        Census census = new Census(network, catalog, caretaker, refill, pieces);
         routes.unary(
                 ClientsGrpc.getPingMethod(),
                 _ -> Pong.newBuilder()
@@ -94,7 +90,7 @@ public final class Services implements AutoCloseable {
     }
 
     private void routeDatasets() {
-        Widening widening = new Widening(network, federation, catalog, datasets, caretaker);
+        Widening widening = new Widening(network, catalog, datasets, caretaker);
         routes.unary(ClientsGrpc.getCreateDatasetMethod(), request -> {
             catalog.create(
                     UUID.fromString(request.getId()),
@@ -107,8 +103,8 @@ public final class Services implements AutoCloseable {
                 request -> DatasetList.newBuilder()
                         .addAllDatasets(
                                 datasets.describe(request.getDataset(), Duration.ofMillis(request.getTimeoutMillis())))
-                        .setTileLevel(federation.tiling().level())
-                        .setBucketMillis(federation.tiling().bucketMillis())
+                        .setTileLevel(catalog.view().federation().tiling().level())
+                        .setBucketMillis(catalog.view().federation().tiling().bucketMillis())
                         .setRenewalMillis(sweeping.renewalPeriod().toMillis())
                         .build());
         routes.stream(ClientsGrpc.getAlterDatasetMethod(), (_, request, replies) -> widening.widen(request, replies));
@@ -116,12 +112,11 @@ public final class Services implements AutoCloseable {
     }
 
     private void routeIngests() {
-        SiteRelay relay = new SiteRelay(network, federation, catalog, pieces);
-        routes.unary(
-                ClientsGrpc.getReplicateMethod(), new Replicator(network, federation, catalog.view(), cpu)::replicate);
+        SiteRelay relay = new SiteRelay(network, catalog, pieces);
+        routes.unary(ClientsGrpc.getReplicateMethod(), new Replicator(network, catalog.view(), cpu)::replicate);
         routes.unary(PeersGrpc.getRelayMethod(), relay::relay);
         routes.unary(PeersGrpc.getStoreMethod(), relay::store);
-        Committer committer = new Committer(network, federation, catalog);
+        Committer committer = new Committer(network, catalog);
         routes.unary(
                 ClientsGrpc.getCommitMethod(),
                 request -> committed(
@@ -140,9 +135,9 @@ public final class Services implements AutoCloseable {
     }
 
     private void routeJobs(Limits limits, KeptChunks kept) {
-        Plans plans = new Plans(catalog, datasets, federation.tiling());
+        Plans plans = new Plans(catalog, datasets, catalog.view().federation().tiling());
         Admission admission = new Admission(network, catalog, plans, limits);
-        Coordinator coordinator = new Coordinator(network, federation, admission, limits);
+        Coordinator coordinator = new Coordinator(network, catalog.view(), admission, limits);
 
         Summaries summaries = new Summaries(network, catalog.view(), plans, pieces, cpu);
         routes.unary(ClientsGrpc.getExplainMethod(), admission::explain);

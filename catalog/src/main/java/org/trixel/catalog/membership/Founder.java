@@ -29,14 +29,12 @@ final class Founder {
 
     Founder(LocalNode node) {
         this.node = node;
-        this.voters = Voters.of(node.federation());
+        this.voters = Voters.of(node.configured().founders());
     }
 
     /** Whom to ask about the founding, and about this node's past. */
     List<Member> whomToAsk(Peers peers) {
-        return node.identity().founding().isEmpty() && node.self().equals(voters.getFirst())
-                ? eligibleBut(Set.of())
-                : peers.contacts();
+        return node.identity().founding().isEmpty() && mayFound() ? eligibleBut(Set.of()) : peers.contacts();
     }
 
     /** Returns whether this node belongs to a founding now. Throws if it cannot belong with those who answered. */
@@ -78,10 +76,10 @@ final class Founder {
         if (2 * differing.size() >= voters.size()) {
             checkFederation(differing.getFirst());
         }
-        if (!node.self().equals(voters.getFirst()) || answers.size() < voters.size() - 1 || !differing.isEmpty()) {
+        if (!mayFound() || answers.size() < voters.size() - 1 || !differing.isEmpty()) {
             return Optional.empty();
         }
-        if (Voters.couldBeMajority(node.federation(), eligibleBut(allAnswers.keySet()))) {
+        if (Voters.couldBeMajority(node.configured().founders(), eligibleBut(allAnswers.keySet()))) {
             return Optional.empty();
         }
         Founding.Builder founding = Founding.newBuilder()
@@ -92,8 +90,14 @@ final class Founder {
         return Optional.of(founding.build());
     }
 
+    /** If nodes have joined, there is a catalog already, and its seats may be with them whatever became of the founders. */
+    private boolean mayFound() {
+        return node.self().equals(voters.getFirst())
+                && node.configured().joined().isEmpty();
+    }
+
     private List<Member> eligibleBut(Set<Member> left) {
-        return Voters.eligible(node.federation()).stream()
+        return Voters.eligible(node.configured().founders()).stream()
                 .filter(member -> !member.equals(node.self()) && !left.contains(member))
                 .toList();
     }
@@ -103,7 +107,7 @@ final class Founder {
                 .map(Description::getFoundingId)
                 .filter(id -> !id.isEmpty() && !id.equals(node.identity().foundingId()))
                 .count();
-        if (2 * strangers > voters.size()) {
+        if (2 * strangers > node.voters().size()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "The data of node %s belongs to another federation than the one now running, which was founded on"

@@ -20,7 +20,7 @@ import org.trixel.model.federation.Member;
 
 /**
  * Takes a node from whatever its disk holds to its place in the catalog, and keeps it there: it finds the founding,
- * starts Ratis if the node votes and may, and registers the disk.
+ * enrols a new node, starts Ratis if the node votes and may, and registers the disk.
  */
 public final class Membership implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -64,6 +64,9 @@ public final class Membership implements AutoCloseable {
      * @throws TrixelException if the node must stop
      */
     public void step() throws InterruptedException, IOException {
+        if (node.federation().hasLeft(node.self())) {
+            throw node.farewell();
+        }
         Optional<Voter> voter = node.voter();
         if (voter.isPresent()) {
             tend(voter.get());
@@ -149,13 +152,21 @@ public final class Membership implements AutoCloseable {
 
     private void register() {
         Registration start = node.identity().registration();
-        if (write(Command.newBuilder().setRegister(start))) {
+        if (enrol() && write(Command.newBuilder().setRegister(start))) {
             ready = node.replica().isRegistered(start);
             if (!ready) {
                 LOG.warn("The disk of {} was rolled back. It counts as a new one from now on.", node.self());
                 renewDisk();
             }
         }
+    }
+
+    /** A new node enrols itself: its certificate is its warrant, and a node that never starts is never waited for. */
+    private boolean enrol() {
+        return node.federation().members().contains(node.self())
+                || attempt(() -> node.replica()
+                        .enrolment(writer::write)
+                        .join(node.self(), node.configured().weight(), WRITE_TIMEOUT));
     }
 
     private void renewDisk() {
@@ -165,8 +176,12 @@ public final class Membership implements AutoCloseable {
     }
 
     private boolean write(Command.Builder command) {
+        return attempt(() -> writer.write(command.build(), WRITE_TIMEOUT));
+    }
+
+    private static boolean attempt(Runnable write) {
         try {
-            writer.write(command.build(), WRITE_TIMEOUT);
+            write.run();
             return true;
         } catch (TrixelException e) {
             if (e.code().isRefusal()) {

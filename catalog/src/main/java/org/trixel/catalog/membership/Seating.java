@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,12 +19,13 @@ import org.trixel.catalog.peer.Peers;
 import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.raft.Voter;
 import org.trixel.catalog.v1.Description;
+import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 
 /**
  * The leader's task of keeping the seats filled. A seat goes to its node's new disk, or, after a long silence, to a
- * spare node of its site. Only seats that do not vote are touched, so a change never costs the group a vote. Nor is a
- * seat ever handed back for its own sake.
+ * spare node of its site. It also follows the {@link SeatPlan}, and takes the seats of draining nodes. A seat that votes is given up only for
+ * one that has caught up, or if the plan has fewer. Nor is a seat ever handed back for its own sake.
  */
 final class Seating {
     private static final Logger LOG = LoggerFactory.getLogger(Seating.class);
@@ -47,18 +49,19 @@ final class Seating {
         if (!change.isDone()) {
             return;
         }
+        if (!refill(leader)) {
+            followPlan(leader);
+        }
+    }
+
+    /** Returns whether it began a change. */
+    private boolean refill(Voter leader) throws InterruptedException, IOException {
         List<Seat> seats = leader.seats();
         Map<Seat, Member> heirs = chooseHeirs(seats, leader.silences());
-        Map<Member, Description> answers = peers.offerSeats(List.copyOf(heirs.values()));
+        Map<Member, Seat> accepted = offerSeats(List.copyOf(heirs.values()));
         Map<Seat, Seat> successors = heirs.entrySet().stream()
-                .filter(heir -> answers.containsKey(heir.getValue()))
-                .filter(heir -> answers.get(heir.getValue()).getRunsRaft())
-                .map(heir -> Map.entry(
-                        heir.getKey(),
-                        new Seat(
-                                heir.getValue().name(),
-                                answers.get(heir.getValue()).getDisk())))
-                .filter(heir -> isRegistered(heir.getValue()))
+                .filter(heir -> accepted.containsKey(heir.getValue()))
+                .map(heir -> Map.entry(heir.getKey(), accepted.get(heir.getValue())))
                 // The voters that stay must be a majority by themselves.
                 .limit((seats.size() - 1) / 2)
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
@@ -68,6 +71,49 @@ final class Seating {
                     .map(seat -> successors.getOrDefault(seat, seat))
                     .toList());
         }
+        return !successors.isEmpty();
+    }
+
+    private void followPlan(Voter leader) throws InterruptedException, IOException {
+        List<Seat> seats = leader.seats();
+        Federation federation = node.federation();
+        Reseating reseating =
+                new Reseating(federation, node.replica().view().seatPlan().next(federation), seats, leader.silences());
+        if (reseating.isDone()) {
+            return;
+        }
+        Optional<Seat> nextLeader = reseating.successorOf(node.identity().seat());
+        if (nextLeader.isPresent()) {
+            LOG.info(
+                    "Passing the lead to {}, before this seat is given up.",
+                    nextLeader.get().id());
+            change = leader.passLead(nextLeader.get());
+            return;
+        }
+        List<Member> heirs = new ArrayList<>();
+        for (Map.Entry<String, Integer> vacant : reseating.vacancies().entrySet()) {
+            liveSpares(vacant.getKey(), seats.stream().map(this::holder).toList(), 0).stream()
+                    .limit(vacant.getValue())
+                    .forEach(heirs::add);
+        }
+        List<Seat> next = reseating.step(
+                List.copyOf(offerSeats(heirs).values()), node.identity().seat());
+        if (!next.equals(seats)) {
+            LOG.info("Changing the seats to {}.", next.stream().map(Seat::node).toList());
+            change = leader.changeSeats(next);
+        }
+    }
+
+    /** Returns the seats of those that run Ratis by now. */
+    private Map<Member, Seat> offerSeats(List<Member> heirs) throws InterruptedException {
+        Map<Member, Seat> accepted = new LinkedHashMap<>();
+        peers.offerSeats(heirs).forEach((heir, answer) -> {
+            Seat seat = new Seat(heir.name(), answer.getDisk());
+            if (answer.getRunsRaft() && isRegistered(seat)) {
+                accepted.put(heir, seat);
+            }
+        });
+        return accepted;
     }
 
     private Map<Seat, Member> chooseHeirs(List<Seat> seats, Map<Seat, Duration> silences) throws InterruptedException {
@@ -97,10 +143,10 @@ final class Seating {
         return heirs;
     }
 
-    /** The site's nodes without a seat that answer and have caught up, beginning with the one whose turn it is. */
+    /** The site's active nodes without a seat that answer and have caught up, beginning with the one whose turn it is. */
     private List<Member> liveSpares(String site, List<Member> voters, long turn) throws InterruptedException {
         List<Member> spares = new ArrayList<>(node.federation().membersAt(site));
-        spares.removeAll(voters);
+        spares.removeIf(spare -> voters.contains(spare) || !node.federation().isActive(spare));
         long leastIndex = node.replica().index() - MOST_ENTRIES_BEHIND;
         Map<Member, Description> answers = peers.survey(spares);
         spares.removeIf(spare -> Optional.ofNullable(answers.get(spare))

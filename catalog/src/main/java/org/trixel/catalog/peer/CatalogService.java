@@ -26,6 +26,7 @@ import org.trixel.catalog.v1.ProposeReply;
 import org.trixel.catalog.v1.ProposeRequest;
 import org.trixel.catalog.v1.StatePage;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
 
 /** Answers other nodes' catalogs. */
 public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
@@ -104,6 +105,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
 
     private Description describe(DescribeRequest request) {
         Identity identity = node.identity();
+        Federation federation = node.federation();
         Optional<Founding> founding = identity.founding();
         String seat = new Seat(request.getAsker().getNode(), request.getAsker().getDisk()).id();
         long heard = node.voter()
@@ -117,6 +119,10 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
                 .setLeader(node.leader())
                 .setRegistered(node.replica().isRegistered(identity.registration()))
                 .setRunsRaft(node.voter().isPresent())
+                .setAskerHasLeft(federation
+                        .find(request.getAsker().getNode())
+                        .filter(federation::hasLeft)
+                        .isPresent())
                 .setAskerIsRolledBack(node.replica().isRolledBack(request.getAsker()))
                 .setAskerAcknowledged(Math.max(heard, node.replica().head().getAcknowledgedOrDefault(seat, -1)));
         if (request.getWantsFounding()) {

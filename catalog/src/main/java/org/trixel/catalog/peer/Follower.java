@@ -40,9 +40,7 @@ public final class Follower {
     /** Who leads, by Raft or by the last word of a source. Only a hint. */
     public Optional<Member> leader() {
         String name = node.leader();
-        return Optional.of(name.isEmpty() ? heardLeader : name)
-                .filter(leader -> !leader.isEmpty())
-                .map(node.federation()::member);
+        return Optional.of(name.isEmpty() ? heardLeader : name).flatMap(node.federation()::find);
     }
 
     /** Follows one source for as long as that is useful, and pauses. To be called in a loop, by one thread. */
@@ -50,7 +48,10 @@ public final class Follower {
         String leader = node.leader();
         if (!leader.isEmpty()) {
             lastFedNanos = System.nanoTime();
-            checkForStandstill(node.federation().member(leader));
+            Optional<Member> known = node.federation().find(leader);
+            if (known.isPresent()) {
+                checkForStandstill(known.get());
+            }
         } else if (node.identity().founding().isPresent() && System.nanoTime() - lastFedNanos >= ELECTION.toNanos()) {
             Optional<Member> source = chooseSource();
             if (source.isPresent() && follow(source.get())) {

@@ -11,28 +11,52 @@ import org.trixel.catalog.raft.Voter;
 import org.trixel.catalog.state.Replica;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.ProposeReply;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
 
 /** What the parts of one node's catalog share. Thread-safe. */
 public final class LocalNode {
-    private final Federation federation;
+    private final Configured configured;
     private final Member self;
     private final Identity identity;
     private final Replica replica;
     private final SeatOffer offer = new SeatOffer();
     private volatile @Nullable Voter voter;
 
-    public LocalNode(Federation federation, Member self, Identity identity, Replica replica) {
-        this.federation = federation;
+    public LocalNode(Configured configured, Member self, Identity identity, Replica replica) {
+        this.configured = configured;
         this.self = self;
         this.identity = identity;
         this.replica = replica;
     }
 
+    public Configured configured() {
+        return configured;
+    }
+
+    /** As far as the replica knows. A new node is not in it until it has caught up. */
     public Federation federation() {
-        return federation;
+        return replica.view().federation();
+    }
+
+    /** The nodes that the replica or the configuration knows of, unless they are known to have left. */
+    public List<Member> known() {
+        Federation federation = federation();
+        return Stream.concat(federation.members().stream(), configured.joined().stream())
+                .distinct()
+                .filter(member -> !federation.hasLeft(member))
+                .toList();
+    }
+
+    /** Why a node that has left stops. */
+    public TrixelException farewell() {
+        return new TrixelException(
+                ErrorCode.BAD_ARGUMENT,
+                "Node %s has left the federation, which no longer needs its data. Its machine can join again, as a new node.",
+                self);
     }
 
     public Member self() {
@@ -72,10 +96,10 @@ public final class LocalNode {
 
     /** The federation as a founding records it. */
     public List<String> federationText() {
-        Tiling tiling = federation.tiling();
+        Tiling tiling = configured.founders().tiling();
         return Stream.concat(
                         Stream.of("tiles of level %d and %d ms".formatted(tiling.level(), tiling.bucketMillis())),
-                        federation.members().stream()
+                        configured.founders().members().stream()
                                 .map(member -> "node %s of site %s at %s, ports %d and %d"
                                         .formatted(
                                                 member.name(),

@@ -17,7 +17,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.trixel.catalog.placement.Voters;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribeRequest;
 import org.trixel.catalog.v1.Description;
@@ -42,7 +41,7 @@ public final class Peers {
      */
     public List<Member> contacts() {
         List<Member> voters = node.voters();
-        List<Member> others = new ArrayList<>(Voters.eligible(node.federation()));
+        List<Member> others = new ArrayList<>(node.known());
         others.removeAll(voters);
         Collections.shuffle(others);
         return Stream.concat(voters.stream(), others.stream().limit(OTHERS_ASKED))
@@ -84,6 +83,9 @@ public final class Peers {
         Map<Member, Description> answers = new LinkedHashMap<>();
         for (int left = members.size(); left > 0; left--) {
             Optional<Map.Entry<Member, Description>> arrival = arrivals.take();
+            if (arrival.filter(answer -> saysThisNodeHasLeft(answer.getValue())).isPresent()) {
+                throw node.farewell();
+            }
             arrival.ifPresent(answer -> answers.put(answer.getKey(), answer.getValue()));
             if (arrival.filter(answer -> enough.test(answer.getKey(), answer.getValue()))
                     .isPresent()) {
@@ -91,6 +93,12 @@ public final class Peers {
             }
         }
         return answers;
+    }
+
+    /** It cannot read that in the log, which is closed to it from then on. */
+    private boolean saysThisNodeHasLeft(Description answer) {
+        String founding = node.identity().foundingId();
+        return answer.getAskerHasLeft() && (founding.isEmpty() || founding.equals(answer.getFoundingId()));
     }
 
     <R> CompletableFuture<R> call(

@@ -1,6 +1,7 @@
 package org.trixel.catalog.placement;
 
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +25,25 @@ public final class CopyRule {
         this.spareVoters = Math.min(MOST_NODES_LOST, spareVoters);
     }
 
-    public static CopyRule of(Federation federation) {
-        List<Member> voters = Voters.of(federation);
-        boolean spansSites = federation.sites().size() >= Voters.SITES;
-        int left = spansSites ? outsideFullestSite(voters) : voters.size();
-        return new CopyRule(spansSites, left - (voters.size() / 2 + 1));
+    /** The rule with which a federation starts. */
+    public static CopyRule of(Federation founders) {
+        return of(SeatPlan.of(Voters.of(founders)));
+    }
+
+    static CopyRule of(SeatPlan plan) {
+        boolean spansSites = plan.seatsBySite().size() >= Voters.SITES;
+        int left =
+                plan.seats() - (spansSites ? Collections.max(plan.seatsBySite().values()) : 0);
+        return new CopyRule(spansSites, left - (plan.seats() / 2 + 1));
+    }
+
+    /** Whether a federation under this rule survives all that one under the other does. */
+    public boolean implies(CopyRule other) {
+        if (spansSites == other.spansSites) {
+            return spareVoters >= other.spareVoters;
+        }
+        // A site is at least one node. A rule that spans sites is never given up, since its copies stay where they are.
+        return spansSites && spareVoters >= 0 && spareVoters + 1 >= other.spareVoters;
     }
 
     /** A node that is listed twice counts once. */

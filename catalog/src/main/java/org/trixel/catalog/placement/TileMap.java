@@ -149,13 +149,14 @@ public final class TileMap {
         return split.isPending() ? Stream.concat(Stream.of(tile), below) : below;
     }
 
-    /** Every node of a site: the tile's holders first, then the others in the order in which they should stand in. */
+    /** A site's holders of the tile, then its other active nodes in the order in which they should stand in. */
     public List<Member> candidates(Tile tile, String site) {
         int slot = slotOf(tile);
         List<Member> others = new ArrayList<>(federation.membersAt(site));
         List<Member> candidates = new ArrayList<>(holdersOfSlot(slot));
         candidates.removeIf(holder -> !holder.site().equals(site));
-        others.removeAll(candidates);
+        // Timeless tiles lie on every node, draining or not.
+        others.removeIf(other -> candidates.contains(other) || !(federation.isActive(other) || tile.isTimeless()));
         Collections.rotate(others, slot);
         candidates.addAll(others);
         return candidates;
@@ -181,6 +182,10 @@ public final class TileMap {
 
     public TileMap at(long newIndex) {
         return new TileMap(federation, newIndex, holdersBySlot, moves, splits);
+    }
+
+    public TileMap withFederation(Federation present) {
+        return present.equals(federation) ? this : new TileMap(present, index, holdersBySlot, moves, splits);
     }
 
     public TileMap withHolders(Map<Integer, List<Member>> changed) {

@@ -5,7 +5,7 @@ import java.util.List;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 
-/** Where the seats of the catalog's Raft group are: five at each of the first three sites. A seat never leaves its site. */
+/** Where the seats of the catalog's Raft group are: five at each of the first three sites, until a {@link SeatPlan} says otherwise. */
 public final class Voters {
     /** Of 15 voters, a majority of 8 remains after the loss of a site and two more. No smaller group does that. */
     static final int SITES = 3;
@@ -14,7 +14,7 @@ public final class Voters {
 
     private Voters() {}
 
-    /** The first voters. Seats may have passed to others since, but their number at each site stays. */
+    /** The first voters. Seats may have passed to others since. */
     public static List<Member> of(Federation federation) {
         return federation.sites().stream()
                 .limit(SITES)
@@ -22,7 +22,7 @@ public final class Voters {
                 .toList();
     }
 
-    /** The nodes that may ever hold a seat. */
+    /** The nodes to which the first voters' seats may pass. */
     public static List<Member> eligible(Federation federation) {
         return federation.sites().stream()
                 .limit(SITES)

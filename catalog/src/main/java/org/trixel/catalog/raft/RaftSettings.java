@@ -15,6 +15,7 @@ import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import org.trixel.catalog.peer.Configured;
 import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.placement.Voters;
 import org.trixel.catalog.state.Proposals;
@@ -28,7 +29,7 @@ import org.trixel.protocol.security.Credentials;
  * @param longestSilence after which a voter's seat passes to another node of its site
  */
 public record RaftSettings(
-        Federation federation,
+        Configured configured,
         Member self,
         Credentials credentials,
         String bindAddress,
@@ -40,7 +41,7 @@ public record RaftSettings(
     /** A proposal and its stamps. */
     static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf(Proposals.MOST_PACKED_BYTES + (64 << 10));
 
-    RaftPeer peer(Seat seat) {
+    static RaftPeer peer(Seat seat, Federation federation) {
         Member member = federation.member(seat.node());
         return RaftPeer.newBuilder()
                 .setId(seat.id())
@@ -89,7 +90,8 @@ public record RaftSettings(
         Rpc.setTimeoutMin(properties, millis(1000));
         Rpc.setTimeoutMax(properties, millis(2000));
         // Until a leader is first heard of. Standing early is harmless, since a pre-vote comes first.
-        boolean alone = Voters.of(federation).size() == 1;
+        boolean alone = Voters.of(configured.founders()).size() == 1
+                && configured.joined().isEmpty();
         Rpc.setFirstElectionTimeoutMin(properties, millis(alone ? 10 : 400));
         Rpc.setFirstElectionTimeoutMax(properties, millis(alone ? 20 : 1500));
         // A leader that lost its majority may have the longest log, and so be the only one that can win.

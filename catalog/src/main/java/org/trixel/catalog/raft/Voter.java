@@ -26,6 +26,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -33,6 +34,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ExitUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.state.Proposals;
 import org.trixel.catalog.state.Replica;
@@ -43,6 +45,9 @@ import org.trixel.catalog.v1.Proposal;
 public final class Voter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
 
+    /** Writes wait meanwhile. */
+    private static final long PASS_LEAD_MILLIS = 2000;
+
     static {
         // Ratis would end the whole process for a port that is taken.
         ExitUtils.disableSystemExit();
@@ -51,7 +56,7 @@ public final class Voter implements AutoCloseable {
     /** The indices up to which a voter's own log is on its disk, and known by it to be committed. */
     public record Progress(long synced, long committed) {}
 
-    private final RaftSettings settings;
+    private final CatalogView view;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final ReplicaFeeder feeder;
@@ -59,9 +64,8 @@ public final class Voter implements AutoCloseable {
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
 
-    private Voter(RaftSettings settings, RaftServer server, RaftGroupId group, ReplicaFeeder feeder)
-            throws IOException {
-        this.settings = settings;
+    private Voter(CatalogView view, RaftServer server, RaftGroupId group, ReplicaFeeder feeder) throws IOException {
+        this.view = view;
         this.server = server;
         this.division = server.getDivision(group);
         this.feeder = feeder;
@@ -85,7 +89,7 @@ public final class Voter implements AutoCloseable {
         ReplicaFeeder feeder = new ReplicaFeeder(replica, new Checkpoint(folder), acknowledged);
         List<RaftPeer> founders = founding.getSeatsList().stream()
                 .map(Seat::parse)
-                .map(settings::peer)
+                .map(first -> RaftSettings.peer(first, settings.configured().founders()))
                 .toList();
         // Ratis wants a newcomer to start knowing nobody. A leader will find it.
         boolean isFounder = founding.getSeatsList().contains(seat.id());
@@ -99,7 +103,7 @@ public final class Voter implements AutoCloseable {
                 .build();
         try {
             server.start();
-            return new Voter(settings, server, group, feeder);
+            return new Voter(replica.view(), server, group, feeder);
         } catch (IOException | RuntimeException e) {
             // Ratis would leave its port and its lock behind if it were closed by an interrupted thread.
             boolean interrupted = Thread.interrupted();
@@ -192,7 +196,21 @@ public final class Voter implements AutoCloseable {
                         division.getId(),
                         division.getMemberId().getGroupId(),
                         calls.incrementAndGet(),
-                        seats.stream().map(settings::peer).toList()))
+                        seats.stream()
+                                .map(seat -> RaftSettings.peer(seat, view.federation()))
+                                .toList()))
+                .thenApply(RaftClientReply::isSuccess);
+    }
+
+    /** For the leader. */
+    public CompletableFuture<Boolean> passLead(Seat successor) throws IOException {
+        return server.transferLeadershipAsync(new TransferLeadershipRequest(
+                        client,
+                        division.getId(),
+                        division.getMemberId().getGroupId(),
+                        calls.incrementAndGet(),
+                        RaftPeerId.valueOf(successor.id()),
+                        PASS_LEAD_MILLIS))
                 .thenApply(RaftClientReply::isSuccess);
     }
 

@@ -48,15 +48,15 @@ public final class Replica implements AutoCloseable {
      * @param entriesKept how many of the latest entries followers can get from here
      * @param onChange called after all but jobs have changed; must not block
      */
-    public Replica(Path folder, Federation federation, long entriesKept, Runnable onChange) {
-        this(folder, new RocksStore(folder.resolve("state")), federation, entriesKept, onChange);
+    public Replica(Path folder, Federation founders, long entriesKept, Runnable onChange) {
+        this(folder, new RocksStore(folder.resolve("state")), founders, entriesKept, onChange);
     }
 
-    public Replica(Path folder, Store store, Federation federation, long entriesKept, Runnable onChange) {
+    public Replica(Path folder, Store store, Federation founders, long entriesKept, Runnable onChange) {
         this.folder = folder;
         this.store = store;
-        this.view = new StateView(store, federation);
-        this.rules = new Rules(store, federation, view.tileMap(), view.copyRule());
+        this.view = new StateView(store, founders);
+        this.rules = new Rules(store);
         this.entriesKept = entriesKept;
         this.onChange = onChange;
     }
@@ -68,6 +68,10 @@ public final class Replica implements AutoCloseable {
     /** @param log puts a command into the log that feeds this replica */
     public Custody custody(Custody.Log log) {
         return new Custody(store, log);
+    }
+
+    public Enrolment enrolment(Custody.Log log) {
+        return new Enrolment(view::roll, log);
     }
 
     public Head head() {
@@ -84,7 +88,7 @@ public final class Replica implements AutoCloseable {
             return;
         }
         checkState(entry.getIndex() == index() + 1, "Entry %s cannot follow entry %s", entry.getIndex(), index());
-        Rules.Outcome outcome = rules.apply(head(), view.datasetsByName(), entry);
+        Rules.Outcome outcome = rules.apply(view, entry);
         outcome.changes().put(Table.HEAD.key, outcome.head());
         outcome.changes().put(Table.RECENT_ENTRIES.key.and(entry.getIndex()), entry);
         outcome.changes().remove(Table.RECENT_ENTRIES.key.and(entry.getIndex() - entriesKept));
@@ -94,7 +98,7 @@ public final class Replica implements AutoCloseable {
             store.sync();
         }
         switch (outcome.kind()) {
-            case CREATE, BEGIN_WIDENING, FINISH_WIDENING -> view.publishFromStore();
+            case CREATE, BEGIN_WIDENING, FINISH_WIDENING, JOIN, RESTAND, SETTLE -> view.publishFromStore();
             default -> view.publish(outcome.head());
         }
         CompletableFuture<Long> waiter = expected.get(entry.getProposal().getId());

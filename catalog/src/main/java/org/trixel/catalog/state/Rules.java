@@ -1,10 +1,7 @@
 package org.trixel.catalog.state;
 
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.trixel.catalog.placement.CopyRule;
-import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.store.Changes;
 import org.trixel.catalog.store.Store;
 import org.trixel.catalog.store.StoreFailure;
@@ -12,7 +9,6 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.Proposal;
-import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -37,26 +33,21 @@ final class Rules {
             @Nullable TrixelException refusal) {}
 
     private final Store store;
-    private final Federation federation;
-    private final ManifestCheck manifests;
-    private final StandIns standIns;
 
-    Rules(Store store, Federation federation, TileMap tileMap, CopyRule copyRule) {
+    Rules(Store store) {
         this.store = store;
-        this.federation = federation;
-        this.manifests = new ManifestCheck(store, federation, tileMap, copyRule);
-        this.standIns = new StandIns(federation, tileMap, copyRule);
     }
 
-    Outcome apply(Head before, Map<String, Dataset> datasets, Entry entry) {
-        Head head = advance(before, entry);
+    /** @param before as published, which is up to date on the thread that applies entries */
+    Outcome apply(StateView before, Entry entry) {
+        Head head = advance(before.head(), entry);
         if (!entry.hasProposal()) {
             return unchanged(head, null);
         }
         Transition transition = new Transition(store, head.toBuilder(), new Changes());
         try {
             Command command = Proposals.unpack(entry.getProposal());
-            long value = run(command, new Datasets(transition, datasets), transition);
+            long value = run(command, before, transition);
             return new Outcome(transition.head().build(), transition.changes(), command.getKindCase(), value, null);
         } catch (StoreFailure e) {
             throw e;
@@ -71,21 +62,31 @@ final class Rules {
         }
     }
 
-    private long run(Command command, Datasets datasets, Transition transition) {
+    private long run(Command command, StateView before, Transition transition) {
+        Datasets datasets = new Datasets(transition, before.datasetsByName());
+        Federation federation = before.federation();
+        RollRules members = new RollRules(transition, before.roll(), before.tileMap());
         return switch (command.getKindCase()) {
             case CREATE -> datasets.create(command.getCreate());
             case BEGIN_WIDENING -> datasets.beginWidening(command.getBeginWidening());
             case FINISH_WIDENING -> datasets.finishWidening(command.getFinishWidening());
             case COMMIT ->
                 new Units(transition, datasets.named(command.getCommit().getDataset()))
-                        .commit(command.getCommit(), manifests);
+                        .commit(
+                                command.getCommit(),
+                                new ManifestCheck(store, federation, before.tileMap(), before.copyRule()));
             case DELETE ->
                 new Units(transition, datasets.named(command.getDelete().getDataset())).delete(command.getDelete());
             case CONFIRM -> Jobs.confirm(transition, command.getConfirm());
             case REGISTER -> Disks.register(transition, federation, command.getRegister());
             case RENEW -> Leases.renew(transition, command.getRenew());
             case BAR -> Leases.bar(transition, command.getBar());
-            case HAND_BACK -> standIns.handBack(transition, command.getHandBack());
+            case HAND_BACK ->
+                new StandIns(federation, before.tileMap(), before.copyRule())
+                        .handBack(transition, command.getHandBack());
+            case JOIN -> members.join(command.getJoin());
+            case RESTAND -> members.restand(command.getRestand());
+            case SETTLE -> members.settle();
             case LAGGING ->
                 transition
                         .head()

@@ -19,6 +19,7 @@ import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.catalog.placement.CopyRule;
 import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.Voters;
 import org.trixel.catalog.store.Key;
@@ -45,7 +46,7 @@ final class StateView implements CatalogView {
     private static final long CACHED_ANSWER_BYTES = 48 << 20;
     private static final int FIXED_ANSWER_BYTES = 200;
 
-    private record Published(Head head, SortedMap<String, Dataset> datasets) {}
+    private record Published(Head head, SortedMap<String, Dataset> datasets, Roll roll, TileMap tileMap) {}
 
     private record Place(long serial, int number) {
         static final Comparator<Place> ORDER =
@@ -55,9 +56,7 @@ final class StateView implements CatalogView {
     private record Search(String dataset, TimeRange times, long snapshot) {}
 
     private final Store store;
-    private final Federation federation;
-    private final TileMap tileMap;
-    private final CopyRule copyRule;
+    private final Federation founders;
     private final Cache<Place, LoadedBatch> batches = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(CACHED_BATCH_BYTES)
@@ -73,24 +72,36 @@ final class StateView implements CatalogView {
 
     private volatile Published published;
 
-    StateView(Store store, Federation federation) {
+    StateView(Store store, Federation founders) {
         this.store = store;
-        this.federation = federation;
-        this.tileMap = TileMap.of(federation);
-        this.copyRule = CopyRule.of(federation);
-        this.published = new Published(storedHead(), Datasets.load(store, Map.of()));
+        this.founders = founders;
+        Roll roll = Roll.load(store, founders);
+        this.published = new Published(
+                storedHead(),
+                Datasets.load(store, Map.of()),
+                roll,
+                TileMap.of(founders).withFederation(roll.federation()));
     }
 
     void publish(Head head) {
-        published = new Published(head, published.datasets());
+        published = new Published(head, published.datasets(), roll(), tileMap());
     }
 
     void publishFromStore() {
-        published = new Published(storedHead(), Datasets.load(store, published.datasets()));
+        Roll roll = Roll.load(store, founders);
+        published = new Published(
+                storedHead(),
+                Datasets.load(store, published.datasets()),
+                roll,
+                tileMap().withFederation(roll.federation()));
     }
 
     Head head() {
         return published.head();
+    }
+
+    Roll roll() {
+        return published.roll();
     }
 
     Head headAt(long snapshot) {
@@ -114,7 +125,7 @@ final class StateView implements CatalogView {
     }
 
     Member member(String name) {
-        return federation.member(name);
+        return federation().member(name);
     }
 
     @Override
@@ -156,20 +167,28 @@ final class StateView implements CatalogView {
     public List<Member> voters() {
         List<String> seats = head().getSeatsList();
         return seats.isEmpty()
-                ? Voters.of(federation)
-                : seats.stream()
-                        .map(id -> federation.member(Seat.parse(id).node()))
-                        .toList();
+                ? Voters.of(founders)
+                : seats.stream().map(id -> member(Seat.parse(id).node())).toList();
     }
 
     @Override
     public TileMap tileMap() {
-        return tileMap;
+        return published.tileMap();
     }
 
     @Override
     public CopyRule copyRule() {
-        return copyRule;
+        return seatPlan().copyRule();
+    }
+
+    @Override
+    public Federation federation() {
+        return roll().federation();
+    }
+
+    @Override
+    public SeatPlan seatPlan() {
+        return roll().seats();
     }
 
     @Override

@@ -34,6 +34,8 @@ enum Table {
     BARRED_INGESTS(14),
     /** Node, serial, batch number → the {@code TileSetProto} for which it still stands in. */
     STAND_INS(15),
+    /** The one {@code RollRecord}. */
+    ROLL(25),
     /** Index → {@code Entry}, for the latest. Last, since it is no part of the state that nodes copy. */
     RECENT_ENTRIES(100);
 

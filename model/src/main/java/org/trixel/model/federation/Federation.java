@@ -1,12 +1,25 @@
 package org.trixel.model.federation;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tiling;
 
-/** What every node's configuration must agree on. */
-public record Federation(List<Member> members, Tiling tiling) {
+/**
+ * The nodes at one moment, and the tiling. The configurations give the founders; the catalog knows the present ones.
+ *
+ * @param members in the order in which they joined; draining ones too
+ * @param standings by name, where it is not the default
+ * @param gone those that have left. Old records still name them, so their names are never used again.
+ */
+public record Federation(List<Member> members, Tiling tiling, Map<String, Standing> standings, List<Member> gone) {
+    public Federation(List<Member> founders, Tiling tiling) {
+        this(founders, tiling, Map.of(), List.of());
+    }
 
     /** In order of first mention. */
     public List<String> sites() {
@@ -17,11 +30,57 @@ public record Federation(List<Member> members, Tiling tiling) {
         return members.stream().filter(member -> member.site().equals(site)).toList();
     }
 
-    public Member member(String name) {
-        return members.stream()
+    /** Finds those that have left too. */
+    public Optional<Member> find(String name) {
+        return Stream.concat(members.stream(), gone.stream())
                 .filter(member -> member.name().equals(name))
-                .findFirst()
+                .findFirst();
+    }
+
+    /** Finds those that have left too. */
+    public Member member(String name) {
+        return find(name)
                 .orElseThrow(
                         () -> new TrixelException(ErrorCode.BAD_ARGUMENT, "The federation has no node '%s'.", name));
+    }
+
+    public Standing standing(Member member) {
+        return standings.getOrDefault(member.name(), Standing.DEFAULT);
+    }
+
+    public double weight(Member member) {
+        return standing(member).weight();
+    }
+
+    /** Whether it neither drains nor has left. */
+    public boolean isActive(Member member) {
+        return !standing(member).draining() && !hasLeft(member);
+    }
+
+    public boolean hasLeft(Member member) {
+        return gone.contains(member);
+    }
+
+    public List<Member> active() {
+        return members.stream().filter(this::isActive).toList();
+    }
+
+    /** Adds a member, or changes its standing. */
+    public Federation with(Member member, Standing standing) {
+        Map<String, Standing> changed = new HashMap<>(standings);
+        changed.compute(member.name(), (_, _) -> standing.equals(Standing.DEFAULT) ? null : standing);
+        return new Federation(
+                Stream.concat(members.stream(), Stream.of(member)).distinct().toList(),
+                tiling,
+                Map.copyOf(changed),
+                gone);
+    }
+
+    public Federation without(Member member) {
+        return new Federation(
+                members.stream().filter(other -> !other.equals(member)).toList(),
+                tiling,
+                with(member, Standing.DEFAULT).standings,
+                Stream.concat(gone.stream(), Stream.of(member)).toList());
     }
 }

@@ -13,7 +13,6 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.node.net.Network;
@@ -34,12 +33,10 @@ public final class Committer {
     private record Place(int batch, int receipt) {}
 
     private final Network network;
-    private final Federation federation;
     private final Catalog catalog;
 
-    public Committer(Network network, Federation federation, Catalog catalog) {
+    public Committer(Network network, Catalog catalog) {
         this.network = network;
-        this.federation = federation;
         this.catalog = catalog;
     }
 
@@ -84,7 +81,8 @@ public final class Committer {
                         .filter(blank ->
                                 !blank.equals(receipt.toBuilder().clearTiles().build()))
                         .isPresent()) {
-                    places.computeIfAbsent(federation.member(receipt.getNode()), _ -> new ArrayList<>())
+                    places.computeIfAbsent(
+                                    catalog.view().federation().member(receipt.getNode()), _ -> new ArrayList<>())
                             .add(new Place(batch, index));
                 }
             }
@@ -94,7 +92,7 @@ public final class Committer {
 
     /** As the node would sign one now. Empty for a name that the catalog does not know. */
     private Optional<Receipt> blankReceipt(String name) {
-        return federation.members().stream()
+        return catalog.view().federation().members().stream()
                 .filter(member -> member.name().equals(name))
                 .findFirst()
                 .flatMap(member -> catalog.view()

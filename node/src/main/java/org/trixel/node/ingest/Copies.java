@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import org.trixel.catalog.CatalogView;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
@@ -13,20 +14,28 @@ import org.trixel.protocol.v1.Receipts;
 
 /** The receipts for one parcel so far. Thread-safe. */
 final class Copies {
-    private final Federation federation;
+    private final CatalogView catalog;
     private final Receipts.Builder receipts = Receipts.newBuilder();
     private final Map<Tile, Set<Member>> nodesByTile = new HashMap<>();
 
-    Copies(Federation federation) {
-        this.federation = federation;
+    Copies(CatalogView catalog) {
+        this.catalog = catalog;
     }
 
     synchronized void add(Receipt receipt) {
         receipts.addReceipts(receipt);
-        Member node = federation.member(receipt.getNode());
-        for (Tile tile : TileSetWire.decode(receipt.getTiles())) {
-            nodesByTile.computeIfAbsent(tile, _ -> new LinkedHashSet<>()).add(node);
-        }
+        // A node that has just joined may be unknown here yet, and one that has left counts no more.
+        Federation federation = catalog.federation();
+        federation
+                .find(receipt.getNode())
+                .filter(node -> !federation.hasLeft(node))
+                .ifPresent(node -> {
+                    for (Tile tile : TileSetWire.decode(receipt.getTiles())) {
+                        nodesByTile
+                                .computeIfAbsent(tile, _ -> new LinkedHashSet<>())
+                                .add(node);
+                    }
+                });
     }
 
     synchronized void add(Receipts more) {

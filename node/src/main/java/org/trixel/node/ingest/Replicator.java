@@ -13,7 +13,6 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.CatalogView;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.net.Network;
@@ -42,14 +41,12 @@ public final class Replicator {
     private static final Duration PAUSE = Duration.ofMillis(500);
 
     private final Network network;
-    private final Federation federation;
     private final CatalogView catalog;
     private final Cpu cpu;
     private final AtomicInteger relayTurn = new AtomicInteger();
 
-    public Replicator(Network network, Federation federation, CatalogView catalog, Cpu cpu) {
+    public Replicator(Network network, CatalogView catalog, Cpu cpu) {
         this.network = network;
-        this.federation = federation;
         this.catalog = catalog;
         this.cpu = cpu;
     }
@@ -61,14 +58,15 @@ public final class Replicator {
                 () -> parcel.getPiecesList()
                         .forEach(piece -> Piece.verify(piece.getPiece().toByteArray())));
         Patience patience = new Patience(Duration.ofMillis(request.getTimeoutMillis()));
-        Copies copies = new Copies(federation);
+        Copies copies = new Copies(catalog);
         List<TilePiece> lacking = parcel.getPiecesList();
         for (int round = 0; ; round++) {
             List<TilePiece> pieces = lacking;
-            Set<String> failing = round == 0 ? silentSites() : Set.copyOf(federation.sites());
+            Set<String> failing =
+                    round == 0 ? silentSites() : Set.copyOf(catalog.federation().sites());
             int turn = relayTurn.incrementAndGet();
             Crew.forEach(
-                    federation.sites(),
+                    catalog.federation().sites(),
                     site -> relay(site, turn, request(parcel, pieces, site, failing, copies), copies));
             lacking = pieces.stream()
                     .filter(piece -> !catalog.copyRule().isMet(copies.of(tileOf(piece))))
@@ -85,8 +83,8 @@ public final class Replicator {
     }
 
     private Set<String> silentSites() {
-        return federation.sites().stream()
-                .filter(site -> federation.membersAt(site).stream().allMatch(network::isSuspect))
+        return catalog.federation().sites().stream()
+                .filter(site -> catalog.federation().membersAt(site).stream().allMatch(network::isSuspect))
                 .collect(Collectors.toSet());
     }
 
@@ -107,7 +105,7 @@ public final class Replicator {
     }
 
     private int wantedAt(String site, Tile tile, Set<String> failing) {
-        int nodes = federation.membersAt(site).size();
+        int nodes = catalog.federation().membersAt(site).size();
         if (tile.isTimeless()) {
             // Any tile may be joined with it.
             return nodes;
@@ -125,7 +123,9 @@ public final class Replicator {
             return;
         }
         List<Member> relays = new ArrayList<>(
-                site.equals(network.self().site()) ? List.of(network.self()) : federation.membersAt(site));
+                site.equals(network.self().site())
+                        ? List.of(network.self())
+                        : catalog.federation().membersAt(site));
         Collections.rotate(relays, turn);
         for (Member relay : relays) {
             try {

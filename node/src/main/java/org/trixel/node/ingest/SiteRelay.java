@@ -9,7 +9,6 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
@@ -31,20 +30,18 @@ public final class SiteRelay {
     private static final Logger LOG = LoggerFactory.getLogger(SiteRelay.class);
 
     private final Network network;
-    private final Federation federation;
     private final Catalog catalog;
     private final LocalPieces pieces;
 
-    public SiteRelay(Network network, Federation federation, Catalog catalog, LocalPieces pieces) {
+    public SiteRelay(Network network, Catalog catalog, LocalPieces pieces) {
         this.network = network;
-        this.federation = federation;
         this.catalog = catalog;
         this.pieces = pieces;
     }
 
     /** Makes as many of the copies as the site can. The sender judges whether that is enough. */
     public Receipts relay(RelayRequest request) {
-        Copies copies = new Copies(federation);
+        Copies copies = new Copies(catalog.view());
         Set<Member> failed = ConcurrentHashMap.newKeySet();
         for (var shares = shares(request, copies, failed);
                 !shares.isEmpty();

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.catalog.CatalogView;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
@@ -34,13 +35,13 @@ public final class Coordinator {
     private static final int MOST_CHUNKS_AT_ONCE = 16;
 
     private final Network network;
-    private final Federation federation;
+    private final CatalogView catalog;
     private final Admission admission;
     private final Limits limits;
 
-    public Coordinator(Network network, Federation federation, Admission admission, Limits limits) {
+    public Coordinator(Network network, CatalogView catalog, Admission admission, Limits limits) {
         this.network = network;
-        this.federation = federation;
+        this.catalog = catalog;
         this.admission = admission;
         this.limits = limits;
     }
@@ -112,12 +113,15 @@ public final class Coordinator {
      * bringing them here would pass the limit: then it is computed again at this site.
      */
     private List<Member> mergers(Plan plan) {
+        Federation federation = catalog.federation();
         Member home = federation.member(plan.record().getHome());
         boolean fromHome = plan.record().getDetached()
+                && !federation.hasLeft(home)
                 && (network.isAtThisSite(home) || plan.estimate().resultBytes() < limits.crossSiteBytes() / 2);
         Member first = fromHome ? home : network.self();
         List<Member> site = new ArrayList<>(federation.membersAt(first.site()));
         Collections.rotate(site, -site.indexOf(first));
-        return site;
+        // A node that is joining may not have seen itself in the catalog yet.
+        return site.isEmpty() ? List.of(first) : site;
     }
 }

@@ -4,15 +4,17 @@ import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.StatusRuntimeException;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -22,16 +24,16 @@ import org.trixel.protocol.security.Tls;
 import org.trixel.protocol.security.Token;
 import org.trixel.protocol.v1.ClientsGrpc;
 
-/** Lets a call in before its request is read. A node's certificate opens every service; a token only the clients'. */
+/** Lets a call in before its request is read. A member's certificate opens every service; a token only the clients'. */
 final class Gate implements ServerInterceptor {
     static final Context.Key<Member> CALLER = Context.key("caller");
 
-    private final Map<String, Member> membersBySubject = new HashMap<>();
+    private final Supplier<Federation> members;
     private final Member self;
     private final String tokenSha256;
 
-    Gate(Federation federation, Member self, String tokenSha256) {
-        federation.members().forEach(member -> membersBySubject.put("CN=" + member.name(), member));
+    Gate(Supplier<Federation> members, Member self, String tokenSha256) {
+        this.members = members;
         this.self = self;
         this.tokenSha256 = tokenSha256;
     }
@@ -39,27 +41,44 @@ final class Gate implements ServerInterceptor {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-        Member peer = peerOf(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
-        if (peer == null
-                && !ClientsGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName())) {
-            return refuse(call, "Only the federation's own nodes may make this call.");
+        Optional<String> name = nameOf(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
+        MethodDescriptor<Q, R> method = call.getMethodDescriptor();
+        if (name.isEmpty() && !ClientsGrpc.SERVICE_NAME.equals(method.getServiceName())) {
+            return refuse(call, ErrorCode.BAD_TOKEN, "Only the federation's own nodes may make this call.");
         }
-        if (peer == null && !hasToken(headers)) {
+        if (name.isEmpty() && !hasToken(headers)) {
             return refuse(
                     call,
+                    ErrorCode.BAD_TOKEN,
                     "The federation does not know this token. Check TRIXEL_TOKEN, or ask the operator for a new one.");
         }
-        return Contexts.interceptCall(
-                Context.current().withValue(CALLER, peer == null ? self : peer), call, headers, next);
+        Federation federation = members.get();
+        Optional<Member> peer = name.flatMap(federation::find);
+        if (name.isPresent() && !isOpenTo(peer, federation, method)) {
+            // Not a refusal of the request: to a caller that has just joined, this node is behind, and another will do.
+            return refuse(
+                    call,
+                    ErrorCode.NODE_UNREACHABLE,
+                    "Node %s does not count %s as a member.".formatted(self, name.get()));
+        }
+        return Contexts.interceptCall(Context.current().withValue(CALLER, peer.orElse(self)), call, headers, next);
     }
 
-    private @Nullable Member peerOf(@Nullable SSLSession session) {
+    /** A newcomer needs the catalog in order to join. A node that has left may only ask, and is told so. */
+    private static boolean isOpenTo(Optional<Member> peer, Federation federation, MethodDescriptor<?, ?> method) {
+        return peer.map(known -> !federation.hasLeft(known)
+                        || method.getFullMethodName()
+                                .equals(CatalogPeerGrpc.getDescribeMethod().getFullMethodName()))
+                .orElseGet(() -> CatalogPeerGrpc.SERVICE_NAME.equals(method.getServiceName()));
+    }
+
+    private static Optional<String> nameOf(@Nullable SSLSession session) {
         try {
             return session == null
-                    ? null
-                    : membersBySubject.get(session.getPeerPrincipal().getName());
+                    ? Optional.empty()
+                    : Optional.of(session.getPeerPrincipal().getName().substring("CN=".length()));
         } catch (SSLPeerUnverifiedException _) {
-            return null;
+            return Optional.empty();
         }
     }
 
@@ -70,8 +89,8 @@ final class Gate implements ServerInterceptor {
                 && Token.matches(header.substring(Tls.BEARER.length()), tokenSha256);
     }
 
-    private static <Q> ServerCall.Listener<Q> refuse(ServerCall<Q, ?> call, String reason) {
-        StatusRuntimeException refusal = Failures.encode(new TrixelException(ErrorCode.BAD_TOKEN, "%s", reason));
+    private static <Q> ServerCall.Listener<Q> refuse(ServerCall<Q, ?> call, ErrorCode code, String reason) {
+        StatusRuntimeException refusal = Failures.encode(new TrixelException(code, "%s", reason));
         call.close(refusal.getStatus(), refusal.getTrailers());
         return new ServerCall.Listener<>() {};
     }

@@ -9,8 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.catalog.CatalogView;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -31,7 +33,6 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     private static final Duration FIRST_RECHECK = Duration.ofMillis(250);
     private static final Duration SLOWEST_RECHECK = Duration.ofSeconds(2);
 
-    private final Federation federation;
     private final Member self;
     private final Dialer dialer;
     private final Routes routes;
@@ -40,14 +41,22 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     private final Set<Member> beingChecked = ConcurrentHashMap.newKeySet();
     private final Set<Member> suspects = ConcurrentHashMap.newKeySet();
     private final Map<Member, Long> lastCheckNanos = new ConcurrentHashMap<>();
+    private volatile Supplier<Federation> members;
     private volatile boolean closed;
 
-    public GrpcNetwork(Federation federation, Member self, Dialer dialer, Routes routes, LinkBudget linkBudget) {
-        this.federation = federation;
+    /** @param repairBytesPerSecond what this whole site may send to another for repairs */
+    public GrpcNetwork(Federation founders, Member self, Dialer dialer, Routes routes, double repairBytesPerSecond) {
+        this.members = () -> founders;
         this.self = self;
         this.dialer = dialer;
         this.routes = routes;
-        this.linkBudget = linkBudget;
+        this.linkBudget = new LinkBudget(() -> repairBytesPerSecond
+                / Math.max(1, members.get().membersAt(self.site()).size()));
+    }
+
+    /** The catalog needs a network to start, so the network learns of it afterwards. */
+    public void follow(CatalogView catalog) {
+        members = catalog::federation;
     }
 
     @Override
@@ -60,6 +69,9 @@ public final class GrpcNetwork implements Network, AutoCloseable {
         if (to.equals(self)) {
             routes.handlerOf(method).handle(self, request, replies);
             return;
+        }
+        if (members.get().hasLeft(to)) {
+            throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s has left the federation.", to);
         }
         try {
             connection(to).stream(method, request, replies);
@@ -75,6 +87,9 @@ public final class GrpcNetwork implements Network, AutoCloseable {
 
     @Override
     public boolean isSuspect(Member member) {
+        if (members.get().hasLeft(member)) {
+            return true;
+        }
         if (!suspects.contains(member)) {
             return false;
         }
@@ -104,9 +119,9 @@ public final class GrpcNetwork implements Network, AutoCloseable {
             // Its neighbours were checked when it was first in doubt.
             return;
         }
-        List<Member> site = federation.membersAt(doubtful.site());
+        List<Member> site = members.get().membersAt(doubtful.site());
         int index = site.indexOf(doubtful);
-        for (int step = 0; step <= NEIGHBOURS_CHECKED; step++) {
+        for (int step = 0; index >= 0 && step <= NEIGHBOURS_CHECKED; step++) {
             Member neighbour = site.get((index + step) % site.size());
             Long last = lastCheckNanos.get(neighbour);
             if (!neighbour.equals(self) && (last == null || System.nanoTime() - last > SLOWEST_RECHECK.toNanos())) {
@@ -130,7 +145,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
 
     private void pingUntilItAnswers(Member member) {
         Duration pause = FIRST_RECHECK;
-        for (int failures = 0; !closed; failures++) {
+        for (int failures = 0; !closed && !members.get().hasLeft(member); failures++) {
             try {
                 Waits.join(connection(member).ping());
                 if (suspects.remove(member) && failures > 0) {

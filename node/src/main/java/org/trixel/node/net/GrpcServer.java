@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.Connection;
@@ -25,7 +26,7 @@ public final class GrpcServer implements AutoCloseable {
     public GrpcServer(
             String address,
             Member self,
-            Federation federation,
+            Supplier<Federation> members,
             Credentials credentials,
             String tokenSha256,
             Routes routes,
@@ -42,7 +43,7 @@ public final class GrpcServer implements AutoCloseable {
                 .addService(define(ClientsGrpc.getServiceDescriptor(), routes))
                 .addService(define(PeersGrpc.getServiceDescriptor(), routes))
                 .addService(catalog)
-                .intercept(new Gate(federation, self, tokenSha256))
+                .intercept(new Gate(members, self, tokenSha256))
                 .build()
                 .start();
     }

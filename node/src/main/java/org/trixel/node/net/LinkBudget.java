@@ -3,6 +3,7 @@ package org.trixel.node.net;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
 import org.trixel.protocol.rpc.Stopwatch;
 
 /**
@@ -13,7 +14,7 @@ public final class LinkBudget {
     /** Of each pause that others cause, repair is spared all beyond this, so that it slows but never stops. */
     private static final int MOST_SLOWDOWN = 4;
 
-    private final double nanosPerByte;
+    private final DoubleSupplier bytesPerSecond;
     private final Stopwatch clock = new Stopwatch();
     private final Map<String, Link> links = new HashMap<>();
 
@@ -22,9 +23,9 @@ public final class LinkBudget {
         long othersBytes;
     }
 
-    /** @param bytesPerSecond this node's share of its site's budget */
-    public LinkBudget(double bytesPerSecond) {
-        nanosPerByte = 1e9 / bytesPerSecond;
+    /** @param bytesPerSecond this node's share of its site's budget, which changes as nodes come and go */
+    public LinkBudget(DoubleSupplier bytesPerSecond) {
+        this.bytesPerSecond = bytesPerSecond;
     }
 
     /** Notes bytes of a job or an ingest. */
@@ -36,6 +37,7 @@ public final class LinkBudget {
     public synchronized Duration reserve(String site, long bytes) {
         Link link = links.computeIfAbsent(site, _ -> new Link());
         long now = clock.elapsed().toNanos();
+        double nanosPerByte = 1e9 / bytesPerSecond.getAsDouble();
         long start = Math.max(now, link.freeAtNanos);
         link.freeAtNanos = start + (long) (Math.min(bytes + link.othersBytes, MOST_SLOWDOWN * bytes) * nanosPerByte);
         link.othersBytes = 0;

@@ -25,21 +25,13 @@ public final class Census {
     private static final Duration SURVEY_WAIT = Duration.ofSeconds(2);
 
     private final Network network;
-    private final Federation federation;
     private final Catalog catalog;
     private final Caretaker caretaker;
     private final Refill refill;
     private final LocalPieces pieces;
 
-    public Census(
-            Network network,
-            Federation federation,
-            Catalog catalog,
-            Caretaker caretaker,
-            Refill refill,
-            LocalPieces pieces) {
+    public Census(Network network, Catalog catalog, Caretaker caretaker, Refill refill, LocalPieces pieces) {
         this.network = network;
-        this.federation = federation;
         this.catalog = catalog;
         this.caretaker = caretaker;
         this.refill = refill;
@@ -51,6 +43,7 @@ public final class Census {
         HealthRequest request =
                 HealthRequest.newBuilder().setVersion(catalog.view().version()).build();
         Map<Member, NodeStatus> nodes = new ConcurrentHashMap<>();
+        Federation federation = catalog.view().federation();
         Crew.forEach(federation.members(), member -> nodes.put(member, ask(member, request)));
         boolean allWhole = nodes.values().stream().allMatch(node -> node.getCaughtUp() && node.getMissingPieces() == 0);
         List<Member> voters = catalog.view().voters();

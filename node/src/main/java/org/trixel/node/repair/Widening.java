@@ -1,6 +1,7 @@
 package org.trixel.node.repair;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -8,7 +9,6 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.node.data.Datasets;
 import org.trixel.node.net.Network;
@@ -29,14 +29,12 @@ public final class Widening {
     private static final Duration CATALOG_WAIT = Duration.ofSeconds(10);
 
     private final Network network;
-    private final Federation federation;
     private final Catalog catalog;
     private final Datasets datasets;
     private final Caretaker caretaker;
 
-    public Widening(Network network, Federation federation, Catalog catalog, Datasets datasets, Caretaker caretaker) {
+    public Widening(Network network, Catalog catalog, Datasets datasets, Caretaker caretaker) {
         this.network = network;
-        this.federation = federation;
         this.catalog = catalog;
         this.datasets = datasets;
         this.caretaker = caretaker;
@@ -54,12 +52,12 @@ public final class Widening {
                 .setHalo(ModelWire.encode(halo))
                 .build();
         AtomicInteger done = new AtomicInteger();
-        Crew.forEach(federation.members(), member -> {
+        List<Member> members = catalog.view().federation().members();
+        Crew.forEach(members, member -> {
             askToBackfill(member, backfill);
             synchronized (done) {
                 replies.accept(Progress.newBuilder()
-                        .setFraction((double) done.incrementAndGet()
-                                / federation.members().size())
+                        .setFraction((double) done.incrementAndGet() / members.size())
                         .build());
             }
         });

@@ -60,9 +60,11 @@ class CommitterTest {
     }
 
     private long commit() {
-        CatalogView view = Reflection.newProxy(
-                CatalogView.class,
-                (_, method, _) -> method.getName().equals("diskOf") ? Optional.of("disk") : (Object) startsInView);
+        CatalogView view = Reflection.newProxy(CatalogView.class, (_, method, _) -> switch (method.getName()) {
+            case "diskOf" -> Optional.of("disk");
+            case "federation" -> new Federation(List.of(A1, A2), Tiling.DEFAULT);
+            default -> startsInView;
+        });
         Catalog catalog = Reflection.newProxy(
                 Catalog.class,
                 (_, method, arguments) ->
@@ -71,8 +73,7 @@ class CommitterTest {
                 .setIngest(UUID.randomUUID().toString())
                 .addBatches(BatchManifest.newBuilder().addReceipts(receipt(1)))
                 .build();
-        return new Committer(network, new Federation(List.of(A1, A2), Tiling.DEFAULT), catalog)
-                .commit(manifest, Duration.ZERO);
+        return new Committer(network, catalog).commit(manifest, Duration.ZERO);
     }
 
     private long judge(IngestManifest manifest) {

@@ -65,11 +65,12 @@ class GateTest {
                 (caller, _, replies) -> replies.accept(
                         NodeStatus.newBuilder().setName(caller.name()).build()));
         credentials = authority.issue("self", List.of(HOST), folder);
-        Federation federation = new Federation(List.of(self, new Member("peer", "site", HOST, 1, 1)), Tiling.DEFAULT);
+        Federation federation = new Federation(List.of(self, new Member("peer", "site", HOST, 1, 1)), Tiling.DEFAULT)
+                .without(new Member("gone", "site", HOST, 2, 2));
         server = new GrpcServer(
                 HOST,
                 self,
-                federation,
+                () -> federation,
                 credentials,
                 token.sha256(),
                 routes,
@@ -116,7 +117,9 @@ class GateTest {
         assertThat(health(Tls.forPeer(authority.issue("peer", List.of(HOST), folder)))
                         .getName())
                 .isEqualTo("peer");
-        assertShutOut(Tls.forPeer(authority.issue("stranger", List.of(HOST), folder)), ErrorCode.BAD_TOKEN);
+        for (String name : List.of("stranger", "gone")) {
+            assertShutOut(Tls.forPeer(authority.issue(name, List.of(HOST), folder)), ErrorCode.NODE_UNREACHABLE);
+        }
     }
 
     @Test

@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 
 class LinkBudgetTest {
     /** A byte a second, so that the time which the test itself takes does not show. */
-    private final LinkBudget budget = new LinkBudget(1);
+    private final LinkBudget budget = new LinkBudget(() -> 1);
 
     @Test
     void repairWaitsForItsOwnBytesOnEachLinkApart() {

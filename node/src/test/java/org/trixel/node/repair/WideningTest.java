@@ -57,7 +57,7 @@ class WideningTest implements Network {
                 Calendar.STANDARD,
                 List.of(new Variable("v", "", List.of())));
         catalog.create(UUID.randomUUID(), new Dataset("rain", schema, Halo.DEFAULT, Map.of()), WAIT);
-        widening = new Widening(this, federation, catalog, new Datasets(catalog), null);
+        widening = new Widening(this, catalog, new Datasets(catalog), null);
     }
 
     @AfterEach

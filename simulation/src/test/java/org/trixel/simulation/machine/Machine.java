@@ -12,14 +12,13 @@ import org.trixel.node.Services;
 import org.trixel.node.job.KeptChunks;
 import org.trixel.node.job.Limits;
 import org.trixel.node.net.GrpcNetwork;
-import org.trixel.node.net.LinkBudget;
 import org.trixel.node.net.Routes;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
 /** A node's hardware, which outlives its processes. It starts the real {@link Services}, wired as {@link Node} does. */
 public final class Machine {
-    private static final double REPAIR_BYTES_A_SECOND = 1e5;
+    private static final double REPAIR_BYTES_A_SECOND = 4e5;
 
     /** All that the disk held at some moment. */
     public static final class Image {
@@ -142,17 +141,15 @@ public final class Machine {
         Federation federation = cluster.federation();
         Routes routes = new Routes();
         try {
+            GrpcNetwork network = new GrpcNetwork(
+                    federation, member, cluster.sockets().dialerOf(process), routes, REPAIR_BYTES_A_SECOND);
+            SimulatedCatalog replica = new SimulatedCatalog(this, process, cluster.log(), catalog, federation);
+            network.follow(replica.view());
             var _ = new Services(
-                    new GrpcNetwork(
-                            federation,
-                            member,
-                            cluster.sockets().dialerOf(process),
-                            routes,
-                            new LinkBudget(REPAIR_BYTES_A_SECOND)),
-                    federation,
+                    network,
                     Limits.DEFAULT,
                     world.knobs().sweepAfter(),
-                    new SimulatedCatalog(this, process, cluster.log(), catalog, federation),
+                    replica,
                     disk.openedBy(process),
                     new KeptChunks(cluster.folder().resolve(member.name())),
                     routes);

@@ -1,0 +1,71 @@
+package org.trixel.catalog.placement;
+
+import com.google.common.collect.ImmutableSortedMap;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+
+/**
+ * How many of the catalog's seats each site has. The {@link CopyRule} follows from it, since there is no use in data that
+ * outlives its catalog.
+ */
+public record SeatPlan(Map<String, Integer> seatsBySite) {
+    public SeatPlan {
+        seatsBySite = ImmutableSortedMap.copyOf(seatsBySite);
+    }
+
+    public static SeatPlan of(Collection<Member> voters) {
+        return new SeatPlan(voters.stream().collect(Collectors.toMap(Member::site, _ -> 1, Integer::sum)));
+    }
+
+    public int seats() {
+        return seatsBySite.values().stream().mapToInt(Integer::intValue).sum();
+    }
+
+    public int seatsAt(String site) {
+        return seatsBySite.getOrDefault(site, 0);
+    }
+
+    public CopyRule copyRule() {
+        return CopyRule.of(this);
+    }
+
+    /**
+     * The plan to work towards. It changes only for a stronger rule, or because a site has too few active nodes for its
+     * seats: more seats can make a catalog weaker, as four, three and three are than three at each.
+     */
+    public SeatPlan next(Federation federation) {
+        Map<String, Integer> room = new LinkedHashMap<>();
+        federation
+                .active()
+                .forEach(member -> room.merge(member.site(), 1, (had, _) -> Math.min(Voters.SEATS_PER_SITE, had + 1)));
+        SeatPlan fullest = new SeatPlan(room.keySet().stream()
+                .sorted(Comparator.comparing((String site) -> -room.get(site)).thenComparing(site -> -seatsAt(site)))
+                .limit(Voters.SITES)
+                .collect(Collectors.toMap(site -> site, room::get)));
+        boolean fits = seatsBySite.keySet().stream().allMatch(site -> room.getOrDefault(site, 0) >= seatsAt(site));
+        boolean isStronger =
+                fullest.copyRule().implies(copyRule()) && !copyRule().implies(fullest.copyRule());
+        return fits && !isStronger ? this : fullest;
+    }
+
+    /** Whether these are its voters, and every slot's holders meet its rule, now and after the pending moves. */
+    public boolean isMetBy(Collection<Member> voters, TileMap map) {
+        CopyRule rule = copyRule();
+        return equals(of(voters))
+                && IntStream.range(0, TileMap.SLOTS)
+                        .mapToObj(map::holdersOfSlot)
+                        .allMatch(rule::isMet)
+                && map.moves().values().stream().allMatch(rule::isMet);
+    }
+
+    /** Whether the federation's active nodes can keep all that this plan promises. */
+    public boolean canBeKeptBy(Federation federation) {
+        return !federation.active().isEmpty() && next(federation).copyRule().implies(copyRule());
+    }
+}

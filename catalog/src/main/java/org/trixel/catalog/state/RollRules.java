@@ -1,0 +1,91 @@
+package org.trixel.catalog.state;
+
+import com.google.errorprone.annotations.FormatMethod;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.placement.SeatPlan;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.MemberRecord;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.federation.Standing;
+
+/** The commands that change the {@link Roll}. None of them moves data, and none ever weakens the copy rule. */
+record RollRules(Transition transition, Roll roll, TileMap map) {
+    /** What a command returns that was made for an older roll. */
+    static final long OUTDATED = -1;
+
+    long join(Command.Join join) {
+        Member newcomer = Roll.memberOf(join.getMember());
+        Federation federation = roll.federation();
+        if (federation.members().contains(newcomer)) {
+            return 0;
+        }
+        if (federation.find(newcomer.name()).isPresent()) {
+            throw refusal(
+                    "The federation has, or once had, a node named %s. Give the new node a name of its own.", newcomer);
+        }
+        for (Member other : federation.members()) {
+            if (other.host().equals(newcomer.host())
+                    && !Collections.disjoint(
+                            List.of(other.port(), other.raftPort()), List.of(newcomer.port(), newcomer.raftPort()))) {
+                throw refusal(
+                        "Node %s has the address of node %s. Remove that one first, or choose other ports.",
+                        newcomer, other);
+            }
+        }
+        return save(federation.with(newcomer, new Standing(join.getMember().getWeight(), false)));
+    }
+
+    long restand(Command.Restand restand) {
+        if (restand.getRollIndex() != roll.index()) {
+            return OUTDATED;
+        }
+        Federation federation = roll.federation();
+        for (MemberRecord record : restand.getMembersList()) {
+            Member member = federation.member(record.getName());
+            if (federation.hasLeft(member)) {
+                throw refusal("Node %s has left the federation. Its machine can join again, as a new node.", member);
+            }
+            federation = federation.with(member, Roll.standingOf(record));
+        }
+        if (!roll.seats().canBeKeptBy(federation)) {
+            throw refusal(
+                    "The remaining nodes could not keep the promise that data survives %s. That takes as many as %s. Add nodes first.",
+                    roll.seats().copyRule().description(),
+                    roll.seats().seatsBySite().entrySet().stream()
+                            .map(site -> site.getValue() + " at " + site.getKey())
+                            .collect(Collectors.joining(", ")));
+        }
+        return save(federation);
+    }
+
+    long settle() {
+        SeatPlan next = roll.seats().next(roll.federation());
+        if (next.isMetBy(voters(), map)) {
+            Roll.save(transition, roll.federation(), next);
+        }
+        return 0;
+    }
+
+    private List<Member> voters() {
+        return transition.head().getSeatsList().stream()
+                .map(id -> roll.federation().member(Seat.parse(id).node()))
+                .toList();
+    }
+
+    private long save(Federation federation) {
+        Roll.save(transition, federation, roll.seats());
+        return 0;
+    }
+
+    @FormatMethod
+    private static TrixelException refusal(String format, Object... arguments) {
+        return new TrixelException(ErrorCode.BAD_ARGUMENT, "%s", format.formatted(arguments));
+    }
+}
