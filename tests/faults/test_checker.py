@@ -1,15 +1,13 @@
 """The checker accepts an honest history, and rejects each doctored copy of it for the right reason."""
 
-import json
 import shutil
 
-import netCDF4
 import pytest
 
+from harness.doctor import Doctor
 from harness.honest import HonestCommands
-from trixel_chaos.checker import check
 from trixel_chaos.faults import KINDS, draw_schedule
-from trixel_chaos.history import History, read
+from trixel_chaos.history import History
 from trixel_chaos.workload import Federation, Workload, data, jobs
 
 # The version once every dataset has been filled.
@@ -41,37 +39,6 @@ def honest(tmp_path_factory):
     return history.folder
 
 
-class Doctor:
-    def __init__(self, folder):
-        self.folder, self.events = folder, read(folder / "history.jsonl")
-
-    def __getitem__(self, label):
-        return next(event for event in self.events if event.get("label") == label)
-
-    def answer_like(self, label, other):
-        """Gives one job another's values, under its own snapshot."""
-        shutil.copy(self.folder / self[other]["output"], self.folder / self[label]["output"])
-        with self.output(label) as file:
-            file.snapshot = self[label]["reply"]["snapshot"]
-
-    def output(self, label):
-        return netCDF4.Dataset(self.folder / self[label]["output"], "a")
-
-    def fail(self, label, status=3, message="Unreachable."):
-        self[label].update(status=status, reply={"error": {"code": "CODE", "message": message}}, output_before=None)
-        (self.folder / self[label]["output"]).unlink()
-
-    def fault(self, **details):
-        start, end = self.events[0]["began"], self.events[-1]["ended"]
-        times = {"began": start, "injected": start, "healing": end, "ended": end}
-        fault = {"event": "fault", "id": 0, "kind": "partition", "nodes": [], "sites": [], "covered": True}
-        self.events.append(fault | times | details)
-
-    def broken(self):
-        (self.folder / "history.jsonl").write_text("".join(json.dumps(event) + "\n" for event in self.events))
-        return {violation.check for violation in check(self.folder)[1]}
-
-
 @pytest.fixture
 def doctor(honest, tmp_path):
     return Doctor(shutil.copytree(honest, tmp_path / "copy"))
@@ -82,10 +49,7 @@ def test_an_honest_history_passes(doctor):
 
 
 def test_one_wrong_bit(doctor):
-    with doctor.output("late") as file:
-        values = file["total"][:].data
-        values.view("u8")[values == values] ^= 1
-        file["total"][:] = values
+    doctor.flip_a_bit("late")
     assert doctor.broken() == {"exact"}
 
 

@@ -3,8 +3,7 @@
 from pathlib import Path
 
 from ..history import of_type, read
-from . import answers, errors, liveness, order, saved
-from .timeline import Timeline
+from . import contents, errors, liveness, order, saved
 
 
 def check(folder, faults_file=None):
@@ -12,11 +11,9 @@ def check(folder, faults_file=None):
     folder = Path(folder)
     events = read(folder / "history.jsonl") + (_outside_faults(faults_file) if faults_file else [])
     commands = of_type(events, "command")
-    timeline = Timeline(folder, commands)
     return events, [
-        *timeline.violations,
+        *contents.violations(folder, commands),
         *order.violations(commands),
-        *answers.violations(folder, commands, timeline),
         *saved.violations(events),
         *errors.violations(folder, commands),
         *liveness.violations(events),

@@ -2,6 +2,8 @@
 
 Acknowledged writes say their version. Each other version must hold one write of unknown outcome, wholly, or change
 nothing; the audit's censuses of that version say which. All answers are then held to this one timeline.
+
+Where a census failed, they may not say. Such a version is `hidden`, and holds nothing unless `guesses` names its write.
 """
 
 from copy import copy
@@ -14,11 +16,12 @@ from .violation import Violation, describe
 
 
 class Timeline:
-    def __init__(self, folder, commands):
+    def __init__(self, folder, commands, guesses=None):
         self.folder, self.archive, self.violations = folder, Archive(), []
         self._sightings, self._unknown = Sightings(commands), of_unknown_outcome(commands)
         self._censuses = [each for each in succeeded(commands, "run") if "census" in each]
-        self._suspects = {}
+        self._suspects, self._datasets_in_doubt = {}, set()
+        self.hidden = {}  # For each hidden version, the writes that it may hold, newest first.
         for each in succeeded(commands, "dataset create"):
             # No answer depends on a halo, and clients keep within the one that was acknowledged.
             self.archive.create(each["dataset"], folder / each["like"], halo_km=20_000, halo_time="100d")
@@ -27,6 +30,8 @@ class Timeline:
         for version, write in sorted(writes + unclaimed, key=lambda pair: pair[0]):
             if write:
                 self._replay(write, version)
+            elif guesses and version in guesses:
+                self._adopt([guesses[version]], version)
             else:
                 self._explain(version)
         self._check_each_committed_once()
@@ -42,18 +47,30 @@ class Timeline:
     def _explain(self, version):
         censuses = [each for each in self._censuses if version_of(each) == version]
         changed = [each for each in censuses if not self._agrees(self.archive, each)]
+        datasets = {each["census"] for each in changed}
+        # A change that a census found here rules out another, unless it may stem from an earlier hidden version.
+        if datasets <= self._datasets_in_doubt:
+            self._note_if_hidden(version, set(self.archive.datasets) - {each["census"] for each in censuses})
         if not changed:
             return
-        datasets = {each["census"] for each in changed}
         possible = [each for each in self._unknown if {each["dataset"]} == datasets]
         suspects = [each for each in possible if self._explains(each, version, changed)]
         if suspects:
-            # They all have the same effect here. Deletes can.
-            self._apply(self.archive, suspects[0], version)
-            self._suspects[version] = [each["id"] for each in suspects]
+            self._adopt(suspects, version)
         else:
             evidence = f"no one write of unknown outcome makes version {version} what {describe(changed[0])} found"
             self.violations.append(Violation("atomic", evidence))
+
+    def _note_if_hidden(self, version, unread):
+        writes = [each for each in self._unknown if each["dataset"] in unread and self._sightings.allow(each, version)]
+        if writes:
+            self.hidden[version] = sorted(writes, key=lambda each: -each["began"])
+            self._datasets_in_doubt |= unread
+
+    def _adopt(self, suspects, version):
+        """They all have the same effect here. Deletes can."""
+        self._apply(self.archive, suspects[0], version)
+        self._suspects[version] = [each["id"] for each in suspects]
 
     def _explains(self, write, version, censuses):
         if not self._sightings.allow(write, version):

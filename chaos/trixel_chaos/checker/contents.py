@@ -1,0 +1,57 @@
+"""What the versions held and what the answers said, also where lost data hides which write a version holds.
+
+Blame is lifted only if one guess at the hidden writes makes every answer of the run right. It is still a guess, so the
+verdict is `cannot-tell`; and the run has broken `saved` in any case, since a version could not be read back.
+"""
+
+from itertools import islice
+
+from . import answers
+from .timeline import Timeline
+from .violation import Violation
+
+# Each costs a replay of all writes. Past this many the blame stands.
+_MOST_GUESSES = 200
+_NEED_THE_TIMELINE = ("exact", "atomic")
+
+
+def violations(folder, commands):
+    timeline = Timeline(folder, commands)
+    of_answers = [(each, list(answers.violations(folder, [each], timeline))) for each in commands]
+    found = timeline.violations + [violation for _, violations in of_answers for violation in violations]
+    if not (timeline.hidden and (blame := list(_blame(found)))):
+        return found
+    likeliest_to_fail_first = [each for each, _ in sorted(of_answers, key=lambda pair: not pair[1])]
+    for guesses in islice(_guesses(timeline.hidden), _MOST_GUESSES):
+        if _fits(folder, likeliest_to_fail_first, Timeline(folder, commands, guesses)):
+            return [each for each in found if each not in blame] + [_cannot_tell(each, guesses) for each in blame]
+    return found
+
+
+def _blame(violations):
+    return (each for each in violations if each.check in _NEED_THE_TIMELINE)
+
+
+def _fits(folder, commands, timeline):
+    return not (any(_blame(timeline.violations)) or any(_blame(answers.violations(folder, commands, timeline))))
+
+
+def _guesses(hidden):
+    """Every choice of a write or none for each version, but not none for all. Few and recent writes come first."""
+    for total in range(1, sum(map(len, hidden.values())) + 1):
+        yield from _with_ranks_adding_up_to(total, list(hidden.items()))
+
+
+def _with_ranks_adding_up_to(total, hidden):
+    if total == 0:
+        yield {}
+    elif hidden:
+        (version, writes), *later = hidden
+        for rank, write in enumerate(writes[:total], start=1):
+            yield from ({version: write} | rest for rest in _with_ranks_adding_up_to(total - rank, later))
+        yield from _with_ranks_adding_up_to(total, later)
+
+
+def _cannot_tell(violation, guesses):
+    held = " and ".join(f"version {version} holds #{write['id']}" for version, write in guesses.items())
+    return Violation("cannot-tell", f"all is right if {held}, which could not be read back; if not, {violation}")
