@@ -34,6 +34,23 @@ def test_a_site_that_is_cut_off_never_passes_an_old_version_for_the_newest(feder
     cluster.await_full_replication()
 
 
+def test_a_site_that_is_cut_off_delivers_what_was_confirmed_before_and_confirms_nothing(federation, weather):
+    cluster = federation.cluster
+    alone, *others = cluster.sites()
+    job, entry = federation.write(MAIN_JOB), cluster.names(alone)[0]
+    cluster.await_full_replication()
+    submitted = cluster.json("submit", job, node=entry)
+    for other in others:
+        trixel("cluster", "partition", alone, other, dir=cluster.folder).succeeded()
+    federation.ingest("rain", weather.rain(day=0), site=others[0])
+
+    output = federation.folder / "confirmed.nc"
+    fetched = cluster.json("result", submitted["job"], "-o", output, node=entry)
+    assert fetched["snapshot"] == submitted["snapshot"]
+    federation.verify(fetched | {"job_file": job, "output": output})
+    cluster.call("submit", job, snapshot=submitted["snapshot"], node=entry, timeout="3s", json=True).failed(3)
+
+
 def test_the_byte_counters_agree_with_the_links(federation, weather):
     cluster = federation.cluster
     here, there, _ = cluster.sites()

@@ -176,6 +176,17 @@ class RulesTest {
     }
 
     @Test
+    void leadersWhoseClocksAreEachFurtherAheadDoNotAgeJobs() {
+        log.confirm("job");
+        for (int change = 0; change < 400; change++) {
+            log.term++;
+            log.leaderMillis += Duration.ofDays(1).toMillis();
+            log.confirm();
+        }
+        assertThat(log.view.job("job")).isPresent();
+    }
+
+    @Test
     void stampsThatGoBackAndForthDoNotAgeJobs() {
         log.confirm("job");
         for (int stamp = 0; stamp < 400; stamp++) {

@@ -1,0 +1,48 @@
+package org.trixel.catalog.peer;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.trixel.catalog.v1.Command;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+class SharedWritesTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    /** The earlier write may have its place in the log before an ingest that was acknowledged since. */
+    @Test
+    void aWriteThatWasSentAlreadyConfirmsNobodyWhoCameLater() throws Exception {
+        CompletableFuture<Void> firstSent = new CompletableFuture<>();
+        CompletableFuture<Void> firstApplied = new CompletableFuture<>();
+        AtomicInteger sent = new AtomicInteger();
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            SharedWrites writes = new SharedWrites(
+                    (Command _, Duration _) -> {
+                        if (sent.incrementAndGet() > 1) {
+                            throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Cut off since the first write.");
+                        }
+                        firstSent.complete(null);
+                        firstApplied.join();
+                        return 0;
+                    },
+                    threads);
+            Future<?> first = threads.submit(() -> writes.write(Optional.empty(), PATIENCE));
+            firstSent.get();
+            try {
+                assertThatThrownBy(() -> writes.write(Optional.empty(), PATIENCE))
+                        .hasRootCauseMessage("Cut off since the first write.");
+            } finally {
+                firstApplied.complete(null);
+            }
+            first.get();
+        }
+    }
+}
