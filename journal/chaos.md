@@ -62,7 +62,22 @@ After that, `test_large_result.py` failed once at a load of 200: the nodes that 
 client's first handshake had been so slow that a node of another site answered first. The client now chooses again once it
 is warm (`NodesTest`), and the test is unchanged.
 
-**Not explained.** The planted loss was caught in three runs of three. The first also had three violations of `exact`, and
-its folder was removed before anyone had looked. The other two had none: their jobs over lost tiles failed clearly. When
-lost data hides a version that no acknowledgement named, the checker cannot tell which write it holds, and would blame
-right answers. That is the likely cause, but it was not shown.
+## The checker blamed right answers
+
+The planted loss was caught in three runs of three. The first also had three violations of `exact`, and its folder was
+removed before anyone had looked. Had the system answered from lost tiles? Two more runs were made, with seed 1, and kept.
+One had no violation of `exact`, and the other had two.
+
+In that run a client was killed in an ingest of one month, which committed as version 45. The audit could not read version
+45, since other months of it were lost, so the checker took it to hold nothing. Version 49 replaced those months, could be
+read again, and still showed the killed client's. The two blamed answers were both at snapshot 49. With that ingest as
+version 45, all 284 answers of the run are right, bit for bit. In both runs every job that failed without a fault said
+`DATA_UNAVAILABLE`. So the checker was wrong, not the system. The three first violations can no longer be examined.
+
+| option | |
+|---|---|
+| Excuse every answer after a version that could not be read. | Not built. It would hide wrong answers just where they are likeliest: over lost data. |
+| Let each answer choose the hidden write that suits it. | Not built. A write could be in for one job and out for the next. |
+| Chosen: look for one guess that makes every answer right, and then say `cannot-tell`. | It only ever comes with a violation of `saved`, so no run passes that failed before. If one answer is really wrong, no guess fits, and right ones may be blamed with it. |
+
+`test_checker_after_loss.py` has such histories. The old checker found `exact` and `atomic` broken in the three honest ones.

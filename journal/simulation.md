@@ -50,6 +50,10 @@ Bugs were planted at the same commit, one at a time, and seeds played from 1:
 | One holder's receipt suffices for a hand-back | 3 | too few copies at a hand-back |
 | A barred ingest may commit | 118 | too few copies at a removal |
 
+Those seeds hold for that commit only, and the 300 of the usual run catch a rare bug by luck. "A barred ingest may commit"
+failed 13 of seeds 1 to 1,500 just before `53cf448`, 12 at it, and 12 at `c0ef874`, where the first was seed 556. So the usual
+run missed it there; `CustodyTest` did not.
+
 ## Bugs that it found
 
 A seed changes its meaning with the code, so each has a test of its own.
