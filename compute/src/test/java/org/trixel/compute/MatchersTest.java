@@ -133,7 +133,7 @@ class MatchersTest {
             List<byte[]> summaries = partners.keySet().stream()
                     .filter(other ->
                             other.trixel().ancestor(level).equals(tile.trixel().ancestor(level)))
-                    .map(other -> TrixelSummary.of(join, owned(partners.get(other))))
+                    .map(other -> TrixelSummary.of(join, tile.trixel().ancestor(level), owned(partners.get(other))))
                     .toList();
             return new TileInput(tile, owned(driving), Map.of(), Map.of(join.alias(), summaries));
         }

@@ -60,6 +60,11 @@ public final class Cover {
         return Surroundings.within(box, millimetres).mayMeet(Shape.of(trixel));
     }
 
+    /** For trixels of any two levels. */
+    public static boolean mayBeWithin(Trixel trixel, Trixel other, long millimetres) {
+        return Shape.of(trixel).isWithin(Reach.of(millimetres), Shape.of(other));
+    }
+
     public static boolean mayBeWithin(Trixel trixel, int latitude, int longitude, long millimetres) {
         return Shape.of(trixel).isWithin(Reach.of(millimetres), Vector.near(latitude, longitude));
     }

@@ -33,6 +33,11 @@ public record Trixel(long id) implements Comparable<Trixel> {
         return new Trixel(id >> 2 * (level() - level));
     }
 
+    /** Whether the other is this one or lies in it. */
+    public boolean contains(Trixel other) {
+        return level() <= other.level() && other.ancestor(level()).equals(this);
+    }
+
     @Override
     public int compareTo(Trixel other) {
         return Long.compare(id, other.id);

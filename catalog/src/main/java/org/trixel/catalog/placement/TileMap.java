@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.model.federation.Federation;
@@ -69,11 +70,17 @@ public final class TileMap {
 
     /** The leaves into which a tile has been split; itself, if it has not. */
     public List<Tile> leaves(Tile tile) {
+        return leaves(tile, _ -> true);
+    }
+
+    /** Leaves out the smaller tiles that are not wanted, with all that they were split into. */
+    public List<Tile> leaves(Tile tile, Predicate<Tile> wanted) {
         Split split = splits.of(tile);
         return split == null || split.isPending()
                 ? List.of(tile)
                 : split.children().stream()
-                        .flatMap(child -> leaves(child).stream())
+                        .filter(wanted)
+                        .flatMap(child -> leaves(child, wanted).stream())
                         .toList();
     }
 

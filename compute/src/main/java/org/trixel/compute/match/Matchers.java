@@ -31,7 +31,7 @@ public final class Matchers {
             return new TrixelSummary(join, input.summaries().get(join.alias()));
         }
         long reach = reachMillimetres(join);
-        List<Patch> partners = inReach(job, join, reach, input.partners().get(join.alias()));
+        List<Patch> partners = inReach(job, join, reach, input);
         if (!(join.dataset().schema().geometry() instanceof Geometry.Swath)) {
             return new GridMatcher(join, reach, partners);
         }
@@ -51,14 +51,16 @@ public final class Matchers {
                 : join.reach().millimetres();
     }
 
-    /** A small job should not index a whole tile. */
-    private static List<Patch> inReach(Job job, Join join, long millimetres, List<Patch> partners) {
+    /** A small job should not index a whole tile, nor a split tile all of the timeless one around it. */
+    private static List<Patch> inReach(Job job, Join join, long millimetres, TileInput input) {
         Box region = Cover.around(job.region(), millimetres);
         TimeRange time = join.eligibility() instanceof Eligibility.Within within
                 ? job.time().widenedBy(within.millis())
                 : TimeRange.ALWAYS;
-        return partners.stream()
+        boolean isTimeless = join.dataset().schema().isTimeless();
+        return input.partners().get(join.alias()).stream()
                 .filter(patch -> patch.times().overlaps(time) && patch.extent().overlaps(region))
+                .filter(patch -> !isTimeless || Cover.mayBeWithin(input.tile().trixel(), patch.extent(), millimetres))
                 .toList();
     }
 }

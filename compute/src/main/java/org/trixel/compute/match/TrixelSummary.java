@@ -1,6 +1,7 @@
 package org.trixel.compute.match;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.trixel.compute.match.reduce.RunReducer;
 import org.trixel.compute.match.reduce.Totals;
@@ -11,6 +12,9 @@ import org.trixel.compute.wire.WireWriter;
 import org.trixel.job.join.Eligibility;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
+import org.trixel.mesh.Cover;
+import org.trixel.mesh.HtmLocator;
+import org.trixel.mesh.Trixel;
 import org.trixel.model.cells.Unit;
 import org.trixel.model.time.TimeRange;
 import org.trixel.storage.piece.Layer;
@@ -24,6 +28,8 @@ import org.trixel.storage.piece.Patch;
  * and, under {@code within: bounds}, its bounds; and then each time's {@link Totals}.
  */
 public final class TrixelSummary implements Matcher {
+    private record Part(Patch patch, BitSet cells) {}
+
     private final Timeline timeline;
     private final Totals byTime;
     private final RunReducer reducer;
@@ -45,11 +51,17 @@ public final class TrixelSummary implements Matcher {
         reducer = new RunReducer(byTime, timeline.size());
     }
 
-    /** Summarises the patches of the join's dataset that one tile owns. */
-    public static byte[] of(Join join, List<Patch> owned) {
-        Timeline timeline = Timeline.of(join.eligibility(), owned);
+    /** Summarises the cells in a trixel, of those of the join's dataset that one tile owns. */
+    public static byte[] of(Join join, Trixel trixel, List<Patch> owned) {
+        List<Part> parts = owned.stream()
+                .map(patch -> new Part(patch, cellsIn(trixel, patch)))
+                .filter(part -> !part.cells().isEmpty())
+                .toList();
+        Timeline.Builder times = new Timeline.Builder(join.eligibility());
+        parts.forEach(part -> times.add(part.patch(), part.cells().stream()));
+        Timeline timeline = times.build();
         Totals totals = totals(join, timeline.size());
-        owned.forEach(patch -> addValues(patch, join.layers(), timeline, totals));
+        parts.forEach(part -> addValues(part, join.layers(), timeline, totals));
         WireWriter out = new WireWriter();
         writeTimes(join, timeline, out);
         for (int number = 0; number < timeline.size(); number++) {
@@ -82,19 +94,32 @@ public final class TrixelSummary implements Matcher {
         return new Totals(((Match.InTrixel) join.match()).reduce(), join.layers().length, times);
     }
 
-    private static void addValues(Patch patch, int[] layers, Timeline timeline, Totals totals) {
+    private static BitSet cellsIn(Trixel trixel, Patch patch) {
+        BitSet cells = new BitSet();
+        if (Cover.surelyHolds(trixel, patch.extent())) {
+            cells.set(0, patch.cellCount());
+        } else if (Cover.mayTouch(trixel, patch.extent())) {
+            HtmLocator locator = new HtmLocator(trixel.level());
+            for (int cell = 0; cell < patch.cellCount(); cell++) {
+                cells.set(cell, locator.idOf(patch.latitude(cell), patch.longitude(cell)) == trixel.id());
+            }
+        }
+        return cells;
+    }
+
+    private static void addValues(Part part, int[] layers, Timeline timeline, Totals totals) {
+        Patch patch = part.patch();
         List<Layer> stored = Arrays.stream(layers).mapToObj(patch::layer).toList();
         double[][] values = new double[layers.length][Patch.MAX_CELLS];
         for (int step = 0; step < patch.stepCount(); step++) {
             for (int layer = 0; layer < layers.length; layer++) {
                 stored.get(layer).decode(step, values[layer]);
             }
-            if (patch.unit(step) instanceof Unit.Step(long time, var _)) {
-                totals.add(timeline.numberOf(time), values, 0, patch.cellCount());
-            } else {
-                for (int cell = 0; cell < patch.cellCount(); cell++) {
-                    totals.add(timeline.numberOf(patch.time(step, cell)), values, cell, cell + 1);
-                }
+            boolean sharesTime = patch.unit(step) instanceof Unit.Step;
+            for (int from = part.cells().nextSetBit(0); from >= 0; ) {
+                int to = sharesTime ? part.cells().nextClearBit(from) : from + 1;
+                totals.add(timeline.numberOf(patch.time(step, from)), values, from, to);
+                from = part.cells().nextSetBit(to);
             }
         }
     }

@@ -24,11 +24,7 @@ public record Tile(Trixel trixel, TimeRange period) implements Comparable<Tile> 
 
     /** Whether it owns every cell that another tile owns, as it does if that was split from it, or is itself. */
     public boolean contains(Tile other) {
-        return isTimeless() == other.isTimeless()
-                && period.start() <= other.period.start()
-                && other.period.end() <= period.end()
-                && trixel.level() <= other.trixel.level()
-                && other.trixel.ancestor(trixel.level()).equals(trixel);
+        return isTimeless() == other.isTimeless() && period.contains(other.period) && trixel.contains(other.trixel);
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.model.error.ErrorCode;
@@ -65,6 +66,18 @@ public final class LocalPieces {
             return bytes;
         } catch (TrixelException e) {
             if (!discardIfDamaged(key, e)) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    /** Works on a piece without reading all of it. Empty if it is absent, or damaged where it was read. */
+    public <T> Optional<T> read(PieceKey key, Function<Piece, T> work) {
+        try {
+            return store.open(key).map(Piece::open).map(work);
+        } catch (TrixelException e) {
+            if (e.code() != ErrorCode.DATA_UNAVAILABLE && !discardIfDamaged(key, e)) {
                 throw e;
             }
             return Optional.empty();

@@ -14,12 +14,14 @@ import org.trixel.catalog.StoredBatch;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
 import org.trixel.node.net.Meter;
 import org.trixel.node.net.Network;
 import org.trixel.node.net.Scatter;
@@ -32,8 +34,6 @@ import org.trixel.protocol.v1.ExtractRequest;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.storage.cut.Rims;
-import org.trixel.storage.piece.Piece;
-import org.trixel.storage.piece.PieceBytes;
 
 /**
  * Gathers the halo cells that a batch was not cut with, from the tiles that own them. A job with {@code halo:
@@ -61,20 +61,35 @@ public final class RimExchange {
         this.cpu = cpu;
     }
 
-    /** The batch's other tiles that may own cells within the halo of a target. With none, its rim is empty. */
-    public static Stream<Tile> sources(Dataset dataset, StoredBatch batch, Tile target, Halo halo) {
-        List<Trixel> neighbours = Rims.neighbours(dataset, target.trixel(), halo);
+    /**
+     * The batch's base tiles that may own cells within the halo of a target: the target's own too, if it was split from
+     * that. With none, its rim is empty.
+     */
+    public static Stream<Tile> sources(Dataset dataset, StoredBatch batch, Tile target, Halo halo, Tiling tiling) {
+        List<Trixel> neighbours = Rims.neighbours(dataset, tiling.baseOf(target).trixel(), halo).stream()
+                .filter(trixel -> Rims.areNeighbours(dataset, trixel, target.trixel(), halo))
+                .toList();
         return batch.ownedTimes().stream()
                 .filter(owned -> owned.mayReach(target.period(), halo))
                 .flatMap(owned -> neighbours.stream().map(trixel -> new Tile(trixel, owned.period())))
                 .filter(tile -> !tile.equals(target) && batch.has(tile));
     }
 
+    /** A step's bounds may reach far from the period that owns it. Nothing else reaches further than the halo. */
+    private static boolean mayGive(Dataset dataset, Tile source, Tile target, Halo halo) {
+        return !target.contains(source)
+                && Rims.areNeighbours(dataset, source.trixel(), target.trixel(), halo)
+                && (dataset.schema().timing() == Schema.Timing.BOUNDED
+                        || source.period().widenedBy(halo.millis()).overlaps(target.period()));
+    }
+
     /** Returns each batch's rim in parts, or fails with {@link ErrorCode#DATA_UNAVAILABLE}. */
     public Map<BatchId, List<byte[]>> gather(
             Dataset dataset, List<StoredBatch> batches, Tile target, Halo halo, Meter meter) {
         List<Source> sources = batches.stream()
-                .flatMap(batch -> sources(dataset, batch, target, halo).map(tile -> new Source(batch, tile)))
+                .flatMap(batch -> sources(
+                                dataset, batch, target, halo, catalog.tileMap().tiling())
+                        .map(tile -> new Source(batch, tile)))
                 .toList();
         ExtractRequest template = ExtractRequest.newBuilder()
                 .setDataset(dataset.name())
@@ -99,8 +114,12 @@ public final class RimExchange {
                     });
                 });
         TileReplicas<Source> replicas = new TileReplicas<>(catalog, Source::tile, source -> List.of(source.batch()));
-        List<Source> lacking =
-                new Scatter<>(network, replicas, task, new Patience(Duration.ZERO), meter::countRetry).run(sources);
+        List<Source> lacking = new Scatter<>(network, replicas, task, new Patience(Duration.ZERO), meter::countRetry)
+                .dividedBy(source ->
+                        catalog.tileMap().leaves(source.tile(), tile -> mayGive(dataset, tile, target, halo)).stream()
+                                .map(leaf -> new Source(source.batch(), leaf))
+                                .toList())
+                .run(sources);
         if (!lacking.isEmpty()) {
             throw new TrixelException(
                     ErrorCode.DATA_UNAVAILABLE,
@@ -129,22 +148,19 @@ public final class RimExchange {
         }
     }
 
-    /** Answers for each source piece that this node has intact; with no content if none of its cells are in reach. */
+    /** Answers for each source piece that this node can read; with no content if none of its cells are in reach. */
     public void extract(Member caller, ExtractRequest request, Consumer<JobFrame> replies) {
         Consumer<JobFrame.Builder> out = new Meter(network).replyingTo(caller, replies);
         Dataset dataset = datasets.require(request.getDataset(), CATALOG_WAIT);
         Tile target = ModelWire.decode(request.getTarget());
         Halo halo = ModelWire.decode(request.getHalo());
+        Tiling tiling = catalog.tileMap().tiling();
         cpu.computeEach(
                 cpu.upkeep(),
                 request.getSourcesCount(),
-                item -> pieces.readIntact(ModelWire.decode(request.getSources(item)))
-                        .map(source -> Rims.extract(
-                                        Piece.open(PieceBytes.of(source)),
-                                        dataset,
-                                        target,
-                                        halo,
-                                        catalog.tileMap().tiling())
+                item -> pieces.read(
+                        ModelWire.decode(request.getSources(item)),
+                        source -> Rims.extract(source, dataset, target, halo, tiling)
                                 .orElse(new byte[0])),
                 (rim, item) -> rim.ifPresent(bytes -> out.accept(JobFrame.newBuilder()
                         .setHalo(Answer.newBuilder()

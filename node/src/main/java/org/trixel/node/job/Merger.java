@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.trixel.catalog.CatalogView;
 import org.trixel.compute.ChunkMerge;
 import org.trixel.compute.TooManyGroups;
@@ -148,7 +149,13 @@ public final class Merger {
                     .setQuestion(UnsafeByteOperations.unsafeWrap(cpu.compute(share, merge::question)))
                     .setJobCells(plan.estimate().cells())
                     .build();
+            AtomicLong expected = new AtomicLong(count);
             AtomicLong covered = new AtomicLong();
+            Function<Tile, List<Tile>> leavesOf = tile -> {
+                List<Tile> leaves = catalog.tileMap().leaves(tile, chunk::mayTouch);
+                expected.addAndGet(leaves.size() - 1);
+                return leaves;
+            };
             Scatter.Task<Tile> task = (node, some, answers) -> {
                 ScanRequest request = template.toBuilder()
                         .addAllTiles(some.stream().map(ModelWire::encode).toList())
@@ -160,23 +167,25 @@ public final class Merger {
                     Answer partial = frame.getPartial();
                     answers.accept(partial.getItemsList(), () -> {
                         cpu.run(share, () -> merge.add(partial.getContent().toByteArray()));
-                        report((double) covered.addAndGet(partial.getItemsCount()) / count);
+                        report((double) covered.addAndGet(partial.getItemsCount()) / expected.get());
                     });
                 });
             };
             Iterator<List<Tile>> waves = Iterators.partition(tiles.iterator(), Math.clamp(count, 1, TILES_A_WAVE));
             while (waves.hasNext()) {
-                scanWave(cpu.compute(share, waves::next), task);
+                scanWave(cpu.compute(share, waves::next), task, leavesOf);
             }
-            checkState(covered.get() == count, "%s of %s tiles were merged", covered, count);
+            checkState(covered.get() == expected.get(), "%s of %s tiles were merged", covered, expected);
         }
 
-        private void scanWave(List<Tile> tiles, Scatter.Task<Tile> task) {
+        /** A tile may have been split since it was listed, and then its holders let go of it. */
+        private void scanWave(List<Tile> tiles, Scatter.Task<Tile> task, Function<Tile, List<Tile>> leavesOf) {
             TileReplicas<Tile> replicas = new TileReplicas<>(
                     catalog, tile -> tile, tile -> plan.batches(plan.job().driver(), tile.period()));
             List<Tile> lacking = new Scatter<>(network, replicas, task, new Patience(timeout), meter::countRetry)
                     .hedgedAt(new Pace(
                             Duration.ofMillis(plan.estimate().cells() / SLOWEST_CELLS_A_MILLISECOND), cpu::isSwamped))
+                    .dividedBy(leavesOf)
                     .run(tiles);
             if (!lacking.isEmpty()) {
                 throw Unavailable.tiles(lacking, plan.job(), timeout);

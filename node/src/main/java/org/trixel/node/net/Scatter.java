@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +30,8 @@ import org.trixel.protocol.rpc.Waits;
 /**
  * Gets an answer for each of some items, exactly once, from any node that has it. Nodes at this site are asked first,
  * each for many items at once. What one leaves unanswered, for whatever reason, goes to the next; and what one is slow
- * to answer may be asked of the next as well.
+ * to answer may be asked of the next as well. An item may give way to its parts, but only while nobody is being asked
+ * for it.
  *
  * @param <T> something that lies in one tile
  */
@@ -62,6 +64,7 @@ public final class Scatter<T> {
     private final Set<Attempt> running = new LinkedHashSet<>();
     private final List<Item> stranded = new ArrayList<>();
     private @Nullable Pace pace;
+    private Function<T, List<T>> partsOf = List::of;
     /** Why using an answer failed. That ends everything: asking again for it could count a part of it twice. */
     private volatile @Nullable Throwable halfUsed;
 
@@ -77,6 +80,15 @@ public final class Scatter<T> {
     /** Has a second node race each one that falls behind. The loser's task is interrupted. */
     public Scatter<T> hedgedAt(Pace pace) {
         this.pace = pace;
+        return this;
+    }
+
+    /**
+     * Before an item is asked for, or asked for again, puts its parts in its place: those of its tile's leaves, if that
+     * has been split. An item that is still whole is its own one part. Each list that is returned is used.
+     */
+    public Scatter<T> dividedBy(Function<T, List<T>> partsOf) {
+        this.partsOf = partsOf;
         return this;
     }
 
@@ -152,7 +164,18 @@ public final class Scatter<T> {
         }
     }
 
-    private void assignOrStrand(List<Item> items, Crew crew) {
+    private List<Item> divide(List<Item> unasked) {
+        List<Item> items = new ArrayList<>(unasked.size());
+        for (Item item : unasked) {
+            for (T part : partsOf.apply(item.value)) {
+                items.add(part.equals(item.value) ? item : new Item(part));
+            }
+        }
+        return items;
+    }
+
+    private void assignOrStrand(List<Item> unasked, Crew crew) {
+        List<Item> items = divide(unasked);
         assign(items, node -> !network.isSuspect(node) || !patience.isOver(), crew);
         for (Item item : items) {
             if (item.askedBy.isEmpty() && item.bug != null) {

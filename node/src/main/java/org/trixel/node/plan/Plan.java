@@ -1,6 +1,7 @@
 package org.trixel.node.plan;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.StoredBatch;
+import org.trixel.catalog.placement.TileMap;
 import org.trixel.job.Job;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.join.Join;
@@ -95,28 +97,36 @@ public final class Plan {
         return catalog.batches(dataset.name(), times, snapshot());
     }
 
-    /** Every tile that may own a driving cell of a chunk. */
+    /** Every leaf that may own a driving cell of a chunk. */
     public Iterable<Tile> tiles(Chunk chunk) {
         List<Trixel> trixels = Cover.ofBox(chunk.box(), tiling.level()).stream()
                 .filter(chunk::mayTouch)
                 .toList();
-        return tilesWithCells(job.driver(), trixels, chunk.times(), chunk::mayTouch);
+        return leaves(baseTiles(job.driver(), trixels, chunk.times(), chunk::mayTouch), chunk::mayTouch);
     }
 
-    /** Every tile that may own a driving cell. */
+    /** Every leaf that may own a driving cell. */
     public Iterable<Tile> tiles() {
-        return tilesWithCells(job.driver(), Cover.ofBox(job.region(), tiling.level()), job.time(), _ -> true);
+        return leaves(
+                baseTiles(job.driver(), Cover.ofBox(job.region(), tiling.level()), job.time(), _ -> true),
+                tile -> tile.period().overlaps(job.time()) && Cover.mayTouch(tile.trixel(), job.region()));
     }
 
     /**
-     * The tiles, among these trixels and times, for which a dataset has a piece that this job sees. There may be
+     * The base tiles, among these trixels and times, for which a dataset has a piece that this job sees. There may be
      * millions, so they are listed as they are used, in order of time.
      */
-    public Iterable<Tile> tilesWithCells(
+    public Iterable<Tile> baseTiles(
             Dataset dataset, List<Trixel> trixels, TimeRange times, Predicate<TimeRange> wanted) {
         List<StoredBatch> batches = trixels.isEmpty() ? List.of() : batches(dataset, times);
         LongFunction<TimeRange> periodOf = dataset.schema().isTimeless() ? _ -> TimeRange.ALWAYS : tiling::bucketOf;
         return () -> Iterators.concat(
                 Iterators.transform(new TileWalk(batches, trixels, times, periodOf, wanted), List::iterator));
+    }
+
+    /** By the map as it is now, so that every walk through the list meets the same tiles. */
+    private Iterable<Tile> leaves(Iterable<Tile> baseTiles, Predicate<Tile> wanted) {
+        TileMap map = catalog.tileMap();
+        return Iterables.concat(Iterables.transform(baseTiles, base -> map.leaves(base, wanted)));
     }
 }

@@ -82,7 +82,7 @@ final class Duties {
                 .distinct()
                 .flatMap(trixel -> periods.stream().map(period -> new Tile(trixel, period)))
                 .filter(tile -> isMine(tile)
-                        && RimExchange.sources(dataset, batch, tile, halo)
+                        && RimExchange.sources(dataset, batch, tile, halo, tiling)
                                 .findAny()
                                 .isPresent())
                 .map(tile -> new Duty(dataset, batch, new PieceKey(batch.id(), tile, halo)));

@@ -38,8 +38,8 @@ import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.SummariseRequest;
 
 /**
- * Joins by a trixel that is larger than a tile. Each tile in it reduces its partners to exact states where they lie,
- * and only those states are shared.
+ * Joins by a trixel that is larger than the driving tile. Each tile with a part of that trixel, be it smaller or larger,
+ * reduces its partners there to exact states, and only those states are shared.
  */
 public final class Summaries {
     private final Network network;
@@ -48,7 +48,15 @@ public final class Summaries {
     private final LocalPieces pieces;
     private final Cpu cpu;
 
-    private record Key(String job, String alias, Trixel trixel, TimeRange times) {}
+    private record Key(String job, String alias, Trixel trixel, TimeRange times) {
+        boolean overlaps(Trixel other) {
+            return trixel.contains(other) || other.contains(trixel);
+        }
+
+        boolean overlaps(Tile tile) {
+            return overlaps(tile.trixel()) && times.overlaps(tile.period());
+        }
+    }
 
     /** All the tiles of a trixel and period need the same summaries. */
     private final Cache<Key, List<byte[]>> recent = Caffeine.newBuilder()
@@ -100,14 +108,13 @@ public final class Summaries {
                         Unit.Step.MOST_BUCKETS_SPANNED * plan.tiling().bucketMillis()));
     }
 
-    private static List<Tile> tilesToSummarise(Plan plan, Join join, Key key) {
-        List<Trixel> inside = Trixel.all(plan.tiling().level()).stream()
-                .filter(trixel -> trixel.ancestor(key.trixel().level()).equals(key.trixel()))
-                .toList();
-        List<Tile> tiles = Lists.newArrayList(plan.tilesWithCells(join.dataset(), inside, key.times(), _ -> true));
+    private static List<Tile> baseTiles(Plan plan, Join join, Key key) {
+        List<Trixel> trixels =
+                Trixel.all(plan.tiling().level()).stream().filter(key::overlaps).toList();
+        List<Tile> tiles = Lists.newArrayList(plan.baseTiles(join.dataset(), trixels, key.times(), _ -> true));
         if (join.eligibility() instanceof Eligibility.Bounds) {
             List<StoredBatch> batches = plan.batches(join.dataset(), key.times());
-            inside.stream()
+            trixels.stream()
                     .map(Tile::timeless)
                     .filter(tile -> batches.stream().anyMatch(batch -> batch.has(tile)))
                     .forEach(tiles::add);
@@ -121,6 +128,7 @@ public final class Summaries {
             SummariseRequest request = SummariseRequest.newBuilder()
                     .setJob(plan.reference())
                     .setAlias(join.alias())
+                    .setTrixel(key.trixel().id())
                     .setTimes(ModelWire.encode(key.times()))
                     .addAllTiles(tiles.stream().map(ModelWire::encode).toList())
                     .build();
@@ -137,7 +145,8 @@ public final class Summaries {
                 tile -> tile,
                 tile -> plan.batches(join.dataset(), key.times().intersection(tile.period())));
         List<Tile> lacking = new Scatter<>(network, replicas, task, new Patience(Duration.ZERO), meter::countRetry)
-                .run(tilesToSummarise(plan, join, key));
+                .dividedBy(tile -> catalog.tileMap().leaves(tile, key::overlaps))
+                .run(baseTiles(plan, join, key));
         if (!lacking.isEmpty()) {
             throw new TrixelException(
                     ErrorCode.DATA_UNAVAILABLE, "No node has %s, for join '%s'.", lacking.getFirst(), join.alias());
@@ -153,12 +162,13 @@ public final class Summaries {
                 .findFirst()
                 .orElseThrow();
         TimeRange times = ModelWire.decode(request.getTimes());
+        Trixel trixel = new Trixel(request.getTrixel());
         for (int item = 0; item < request.getTilesCount(); item++) {
             TileReading reading = new TileReading(plan, ModelWire.decode(request.getTiles(item)), pieces);
             Answer.Builder answer = Answer.newBuilder().addItems(item);
             reading.attempt(() -> cpu.compute(
                             plan.share(plan.estimate().cells()),
-                            () -> TrixelSummary.of(join, reading.ownedPartners(join, times))))
+                            () -> TrixelSummary.of(join, trixel, reading.ownedPartners(join, times))))
                     .ifPresent(summary -> out.accept(JobFrame.newBuilder()
                             .setPartial(answer.setContent(UnsafeByteOperations.unsafeWrap(summary)))));
         }

@@ -38,6 +38,9 @@ final class TileReading {
 
     private final Plan plan;
     private final Tile tile;
+    /** Timeless tiles are never split, so this one may be far larger. */
+    private final Tile timeless;
+
     private final LocalPieces pieces;
     private final Map<PieceKey, Piece> opened = new HashMap<>();
 
@@ -49,6 +52,7 @@ final class TileReading {
     TileReading(Plan plan, Tile tile, LocalPieces pieces) {
         this.plan = plan;
         this.tile = tile;
+        this.timeless = Tile.timeless(plan.tiling().baseOf(tile).trixel());
         this.pieces = pieces;
     }
 
@@ -69,7 +73,7 @@ final class TileReading {
      */
     List<Patch> within(Join join, Dataset dataset, TimeRange times, RimSource rims) {
         Halo reach = plan.reach(join);
-        Tile home = dataset.schema().isTimeless() ? Tile.timeless(tile.trixel()) : tile;
+        Tile home = dataset.schema().isTimeless() ? timeless : tile;
         TimeRange reached = dataset.schema().isTimeless()
                 ? TimeRange.ALWAYS
                 : times.intersection(tile.period()).widenedBy(reach.millis());
@@ -126,13 +130,12 @@ final class TileReading {
 
     /** Every node has all timeless tiles, so a join that reaches past the halo reads the neighbours and needs no rim. */
     private Stream<Patch> longSteps(Join join, StoredBatch batch, TimeRange times) {
-        Tile home = Tile.timeless(tile.trixel());
-        Predicate<Unit> wanted = served(join, home, times);
+        Predicate<Unit> wanted = served(join, timeless, times);
         Halo reach = plan.reach(join);
         if (batch.halo().covers(reach)) {
-            return stored(join.dataset(), batch, home, wanted);
+            return stored(join.dataset(), batch, timeless, wanted);
         }
-        return Rims.neighbours(join.dataset(), tile.trixel(), reach).stream()
+        return Rims.neighbours(join.dataset(), timeless.trixel(), reach).stream()
                 .flatMap(trixel -> stored(join.dataset(), batch, Tile.timeless(trixel), wanted))
                 .filter(patch ->
                         patch.isOwned() && Cover.mayBeWithin(tile.trixel(), patch.extent(), reach.millimetres()));

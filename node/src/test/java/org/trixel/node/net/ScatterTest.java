@@ -15,8 +15,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -33,6 +36,10 @@ class ScatterTest {
     private final Set<Member> asked = ConcurrentHashMap.newKeySet();
 
     private List<Integer> run(Duration patience, Scatter.Task<Integer> task) {
+        return run(patience, List::of, task);
+    }
+
+    private List<Integer> run(Duration patience, Function<Integer, List<Integer>> partsOf, Scatter.Task<Integer> task) {
         Replicas<Integer> replicas = new Replicas<>() {
             @Override
             public List<Member> holders(Integer item) {
@@ -50,6 +57,7 @@ class ScatterTest {
         };
         return new Scatter<>(network, replicas, recorded, new Patience(patience), () -> {})
                 .hedgedAt(new Pace(Duration.ofMinutes(1)))
+                .dividedBy(partsOf)
                 .run(ITEMS);
     }
 
@@ -167,6 +175,25 @@ class ScatterTest {
                 }))
                 .hasMessage("half way");
         assertThat(used).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void anItemThatWasSplitWhileItWasAskedForCountsWholeOrInItsPartsButNotBoth() {
+        AtomicBoolean isSplit = new AtomicBoolean();
+        Function<Integer, List<Integer>> halves = item -> List.of(100 + item, 200 + item);
+        List<Integer> lacking = run(
+                Duration.ZERO,
+                item -> isSplit.get() && ITEMS.contains(item) ? halves.apply(item) : List.of(item),
+                (_, items, answers) -> {
+                    answer(items, ITEMS.containsAll(items) ? 3 : items.size(), answers);
+                    isSplit.set(true);
+                });
+        assertThat(lacking).isEmpty();
+        assertThat(used).filteredOn(ITEMS::contains).hasSize(6);
+        assertThat(used.stream().flatMap(item -> ITEMS.contains(item) ? halves.apply(item).stream() : Stream.of(item)))
+                .containsExactlyInAnyOrderElementsOf(
+                        ITEMS.stream().map(halves).flatMap(List::stream).toList());
+        assertThat(asked).containsOnly(A1, A2);
     }
 
     @Test

@@ -42,10 +42,18 @@ public final class Rims {
      * lie. {@link OwnedTimes} says the same of periods.
      */
     public static List<Trixel> neighbours(Dataset dataset, Trixel trixel, Halo halo) {
-        long millimetres = dataset.schema().geometry() instanceof RectilinearGrid grid
+        return NEIGHBOURS.getUnchecked(new Vicinity(trixel, millimetres(dataset, halo)));
+    }
+
+    /** As {@link #neighbours}, for trixels of any two levels. */
+    public static boolean areNeighbours(Dataset dataset, Trixel trixel, Trixel other, Halo halo) {
+        return Cover.mayBeWithin(trixel, other, millimetres(dataset, halo));
+    }
+
+    private static long millimetres(Dataset dataset, Halo halo) {
+        return dataset.schema().geometry() instanceof RectilinearGrid grid
                 ? Math.max(halo.millimetres(), GridExtents.of(grid).largestRadiusMillimetres())
                 : halo.millimetres();
-        return NEIGHBOURS.getUnchecked(new Vicinity(trixel, millimetres));
     }
 
     /**

@@ -52,20 +52,23 @@ public final class Timeline {
 
         /** Every step of a grid's patch, or the time of every cell of a swath's. */
         public void add(Patch patch) {
+            add(patch, IntStream.range(0, patch.cellCount()));
+        }
+
+        /** Of a swath's patch, only these cells. */
+        public void add(Patch patch, IntStream cells) {
             for (int step = 0; step < patch.stepCount(); step++) {
                 switch (patch.unit(step)) {
                     case Unit.Step ofGrid -> add(ofGrid);
-                    case Unit.Granule _ -> Orders.distinct(timesOfCells(patch)).forEach(times);
+                    case Unit.Granule _ ->
+                        Orders.distinct(cells.mapToLong(cell -> patch.time(0, cell)))
+                                .forEach(times);
                 }
             }
         }
 
         public Timeline build() {
             return new Timeline(eligibility, Orders.distinct(times.build()).toArray(), bounds);
-        }
-
-        private static LongStream timesOfCells(Patch patch) {
-            return IntStream.range(0, patch.cellCount()).mapToLong(cell -> patch.time(0, cell));
         }
     }
 
