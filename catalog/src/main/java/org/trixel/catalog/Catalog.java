@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import org.trixel.catalog.state.Custody;
 import org.trixel.catalog.state.Enrolment;
+import org.trixel.catalog.state.Keeping;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.protocol.v1.DeleteRequest;
@@ -48,8 +49,10 @@ public interface Catalog extends AutoCloseable {
     long delete(DeleteRequest request, Duration timeout);
 
     /**
-     * Records a job and fixes its snapshot: the one asked for ({@code UNKNOWN_SNAPSHOT} if it is in the future), or else
+     * Records a job and fixes its snapshot: the one asked for ({@code UNKNOWN_SNAPSHOT} if it is in the future,
+     * {@code EXPIRED_SNAPSHOT} if it is too old), or else
      * a version that holds all that was acknowledged before this call. A known id returns its first record.
+     * Refuses a job that names a dropped dataset ({@code UNKNOWN_DATASET}).
      */
     JobRecord confirm(JobRecord job, OptionalLong snapshot, Duration timeout);
 
@@ -79,6 +82,9 @@ public interface Catalog extends AutoCloseable {
 
     /** Changes who the members are. */
     Enrolment enrolment();
+
+    /** Says how long versions and jobs are kept, drops datasets, and collects what has expired. */
+    Keeping keeping();
 
     /** Always the same object, which moves forward with the log. */
     CatalogView view();

@@ -27,6 +27,12 @@ public interface CatalogView {
 
     Optional<Dataset> dataset(String name);
 
+    /** A dropped dataset too, for as long as a job may read it. */
+    Optional<Dataset> datasetById(String id);
+
+    /** No job reads an older version, now or later. A unit that was hidden at or before it may be left out for good. */
+    long horizon();
+
     Optional<JobRecord> job(String id);
 
     /** The disk incarnation that a node registered last. */
@@ -52,7 +58,9 @@ public interface CatalogView {
      * The batches committed at or before a snapshot that have a unit visible at it, and whose times overlap a range;
      * oldest commit first. A batch may also have halo pieces in tiles whose period its times do not overlap.
      *
-     * @throws TrixelException {@code UNKNOWN_SNAPSHOT} if this view has not reached the snapshot
+     * @param dataset its id
+     * @throws TrixelException {@code UNKNOWN_SNAPSHOT} if this view has not reached the snapshot; {@code
+     *     EXPIRED_SNAPSHOT} or {@code UNKNOWN_DATASET} if some of them may have been collected
      */
     List<StoredBatch> batches(String dataset, TimeRange times, long snapshot);
 

@@ -9,6 +9,7 @@ import org.trixel.catalog.peer.SharedWrites;
 import org.trixel.catalog.peer.Writer;
 import org.trixel.catalog.state.Custody;
 import org.trixel.catalog.state.Enrolment;
+import org.trixel.catalog.state.Keeping;
 import org.trixel.catalog.state.Replica;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.dataset.Dataset;
@@ -68,12 +69,15 @@ public abstract class LoggedCatalog implements Catalog {
                 .setPinned(snapshot.isPresent())
                 .build();
         sharedWrites.write(Optional.of(entry), timeout);
-        return view().job(job.getId())
-                .orElseThrow(() -> new TrixelException(
-                        ErrorCode.UNKNOWN_SNAPSHOT,
-                        "There is no version %d; the newest is %d. Leave out --snapshot to read that.",
-                        snapshot.orElse(0),
-                        view().version()));
+        return view().job(job.getId()).orElseThrow(() -> {
+            keeping()
+                    .check(job.toBuilder()
+                            .setSnapshot(snapshot.orElseGet(view()::version))
+                            .build());
+            // It was refused by the log, and would not be now.
+            return new TrixelException(
+                    ErrorCode.UNKNOWN_SNAPSHOT, "The version did not exist yet when the job arrived. Submit it again.");
+        });
     }
 
     @Override
@@ -100,6 +104,11 @@ public abstract class LoggedCatalog implements Catalog {
     @Override
     public Enrolment enrolment() {
         return replica().enrolment(this::write);
+    }
+
+    @Override
+    public Keeping keeping() {
+        return replica().keeping(this::write);
     }
 
     @Override

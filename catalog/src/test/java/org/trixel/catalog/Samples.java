@@ -73,7 +73,7 @@ public final class Samples {
     public static IngestManifest.Builder manifest(Dataset dataset) {
         return IngestManifest.newBuilder()
                 .setIngest(UUID.randomUUID().toString())
-                .setDataset(dataset.name())
+                .setDataset(dataset.id())
                 .setHalo(ModelWire.encode(dataset.halo()));
     }
 
@@ -114,7 +114,11 @@ public final class Samples {
     }
 
     public static JobRecord job(String id) {
-        return JobRecord.newBuilder().setId(id).setText("from: rain").build();
+        return JobRecord.newBuilder()
+                .setId(id)
+                .setText("from: rain")
+                .addDatasets("rain")
+                .build();
     }
 
     public static void assertRefused(ErrorCode code, Runnable request) {

@@ -17,6 +17,7 @@ import org.trixel.cli.dataset.InspectCommand;
 import org.trixel.cli.federation.ClusterCommand;
 import org.trixel.cli.federation.ConfigureCommand;
 import org.trixel.cli.federation.NodeCommand;
+import org.trixel.cli.federation.RetentionCommand;
 import org.trixel.cli.federation.StatusCommand;
 import org.trixel.cli.job.ExplainCommand;
 import org.trixel.cli.job.ResultCommand;
@@ -60,6 +61,7 @@ final class TrixelCommand implements Context {
             ConfigureCommand.class,
             NodeCommand.class,
             StatusCommand.class,
+            RetentionCommand.class,
             InspectCommand.class,
             DatasetCommand.class,
             IngestCommand.class,

@@ -4,17 +4,21 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.ResultSink;
 import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.RetentionPolicy;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
@@ -31,10 +35,13 @@ import org.trixel.protocol.v1.CreateRequest;
 import org.trixel.protocol.v1.DatasetList;
 import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.DescribeRequest;
+import org.trixel.protocol.v1.DropRequest;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.Explanation;
 import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.protocol.v1.Pong;
+import org.trixel.protocol.v1.RetainRequest;
+import org.trixel.protocol.v1.RetentionStatus;
 import org.trixel.protocol.v1.SubmitRequest;
 
 /**
@@ -119,6 +126,38 @@ public final class TrixelClient implements AutoCloseable {
                         }));
     }
 
+    /** Removes a dataset with all its versions, for good. Returns the version from which it is gone. */
+    public long dropDataset(String dataset) {
+        DropRequest.Builder request = DropRequest.newBuilder().setId(newId()).setDataset(dataset);
+        return nodes.call(
+                        ClientsGrpc.getDropDatasetMethod(),
+                        millis -> request.setTimeoutMillis(millis).build(),
+                        timeout)
+                .getVersion();
+    }
+
+    public RetentionStatus retention() {
+        return retain(RetainRequest.newBuilder());
+    }
+
+    /** Changes how long versions and jobs are kept. Refused if someone else does so at the same time. */
+    public RetentionStatus retain(UnaryOperator<RetentionPolicy> change) {
+        RetentionStatus seen = retention();
+        RetentionPolicy wanted = change.apply(new RetentionPolicy(
+                Duration.ofMillis(seen.getVersionsMillis()), Duration.ofMillis(seen.getJobsMillis())));
+        return retain(RetainRequest.newBuilder()
+                .setWanted(seen.toBuilder()
+                        .setVersionsMillis(wanted.versions().toMillis())
+                        .setJobsMillis(wanted.jobs().toMillis())));
+    }
+
+    private RetentionStatus retain(RetainRequest.Builder request) {
+        return nodes.call(
+                ClientsGrpc.getRetainMethod(),
+                millis -> request.setTimeoutMillis(millis).build(),
+                timeout);
+    }
+
     public List<DatasetInfo> datasets() {
         return describe("").getDatasetsList().stream().map(DatasetInfo::of).toList();
     }
@@ -133,12 +172,18 @@ public final class TrixelClient implements AutoCloseable {
      * @param files each opens one file for the given dataset; they are opened one at a time, and maybe more than once
      */
     public IngestReport ingest(String dataset, List<Function<Dataset, CellSource>> files, ProgressListener progress) {
+        Set<String> targets = new HashSet<>();
         for (int attempt = 1; ; attempt++) {
             DatasetList list = describeOne(dataset);
+            Dataset target = DatasetWire.decode(list.getDatasets(0).getDataset());
+            targets.add(target.id());
+            if (targets.size() > 1) {
+                throw new TrixelException(
+                        ErrorCode.UNKNOWN_DATASET, "Dataset '%s' was dropped during the ingest.", dataset);
+            }
             Tiling tiling = new Tiling(list.getTileLevel(), list.getBucketMillis());
             Duration renewalPeriod = Duration.ofMillis(list.getRenewalMillis());
-            try (Upload upload = new Upload(
-                    nodes, DatasetWire.decode(list.getDatasets(0).getDataset()), tiling, renewalPeriod, timeout)) {
+            try (Upload upload = new Upload(nodes, target, tiling, renewalPeriod, timeout)) {
                 return upload.run(files, progress);
             } catch (TrixelException e) {
                 if (e.code() != ErrorCode.STALE_INGEST || attempt == MOST_INGEST_ATTEMPTS) {

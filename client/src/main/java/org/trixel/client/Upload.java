@@ -133,7 +133,7 @@ final class Upload implements AutoCloseable {
     private IngestManifest manifest(List<Unit> units) {
         IngestManifest.Builder manifest = IngestManifest.newBuilder()
                 .setIngest(id.toString())
-                .setDataset(dataset.name())
+                .setDataset(dataset.id())
                 .setHalo(ModelWire.encode(dataset.ingestHalo()));
         for (Unit unit : units) {
             switch (unit) {

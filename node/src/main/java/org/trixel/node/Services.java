@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import org.trixel.catalog.Catalog;
+import org.trixel.node.collect.RetentionDesk;
 import org.trixel.node.data.Datasets;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.RimExchange;
@@ -15,6 +16,7 @@ import org.trixel.node.job.Coordinator;
 import org.trixel.node.job.KeptChunks;
 import org.trixel.node.job.Limits;
 import org.trixel.node.job.Merger;
+import org.trixel.node.job.RunningJobs;
 import org.trixel.node.net.Network;
 import org.trixel.node.net.Routes;
 import org.trixel.node.plan.Plans;
@@ -50,6 +52,7 @@ public final class Services implements AutoCloseable {
     private final RimExchange rims;
     private final Caretaker caretaker;
     private final Sweeping sweeping;
+    private final RunningJobs runningJobs;
 
     public Services(
             Network network,
@@ -69,6 +72,8 @@ public final class Services implements AutoCloseable {
         caretaker = new Caretaker(network.self(), catalog.view().federation().tiling(), catalog, pieces, refill);
 
         sweeping = new Sweeping(network, catalog, store, sweepAfter);
+        runningJobs = new RunningJobs(catalog.keeping());
+        new RetentionDesk(catalog).route(routes);
         routeUpkeep(refill);
         routeDatasets();
         routeIngests();
@@ -137,7 +142,7 @@ public final class Services implements AutoCloseable {
     private void routeJobs(Limits limits, KeptChunks kept) {
         Plans plans = new Plans(catalog, datasets, catalog.view().federation().tiling());
         Admission admission = new Admission(network, catalog, plans, limits);
-        Coordinator coordinator = new Coordinator(network, catalog.view(), admission, limits);
+        Coordinator coordinator = new Coordinator(network, catalog.view(), admission, limits, runningJobs);
 
         Summaries summaries = new Summaries(network, catalog.view(), plans, pieces, cpu);
         routes.unary(ClientsGrpc.getExplainMethod(), admission::explain);
@@ -168,6 +173,7 @@ public final class Services implements AutoCloseable {
 
     @Override
     public void close() {
+        runningJobs.close();
         sweeping.close();
         caretaker.close();
         cpu.close();

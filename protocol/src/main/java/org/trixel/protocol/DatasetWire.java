@@ -20,6 +20,7 @@ public final class DatasetWire {
         Schema schema = dataset.schema();
         DatasetProto.Builder message = DatasetProto.newBuilder()
                 .setName(dataset.name())
+                .setGeneration(dataset.generation())
                 .setTiming(schema.timing().name())
                 .setCalendar(schema.calendar().name())
                 .setHalo(ModelWire.encode(dataset.halo()))
@@ -56,7 +57,8 @@ public final class DatasetWire {
                 schema,
                 ModelWire.decode(message.getHalo()),
                 ModelWire.decode(message.getIngestHalo()),
-                Map.copyOf(message.getReaderOptionsMap()));
+                Map.copyOf(message.getReaderOptionsMap()),
+                message.getGeneration());
     }
 
     private static Geometry geometry(DatasetProto message) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.store.Key;
 import org.trixel.catalog.store.Store;
@@ -30,6 +31,15 @@ public final class Custody {
         long write(Command command, Duration timeout);
     }
 
+    /** Called on a catalog thread that must not be held up. */
+    public interface Listener {
+        /** A batch of this ingest has been released. */
+        void released(UUID ingest);
+
+        /** Any batch may have been. */
+        void leapt();
+    }
+
     /** What has become of an attempt at an ingest. Only {@link Open} ever changes. */
     public sealed interface Fate {}
 
@@ -45,19 +55,25 @@ public final class Custody {
 
     private final Store store;
     private final Log log;
+    private final Consumer<Listener> listeners;
 
-    Custody(Store store, Log log) {
+    Custody(Store store, Log log, Consumer<Listener> listeners) {
         this.store = store;
         this.log = log;
+        this.listeners = listeners;
     }
 
     public Fate fateOf(UUID ingest) {
         return Leases.fateOf(store, ingest);
     }
 
-    /** Empty if the ingest had no cells. */
-    public Optional<String> datasetOf(Committed ingest) {
-        return record(ingest.serial(), 0).map(BatchRecord::getDataset);
+    public void listen(Listener listener) {
+        listeners.accept(listener);
+    }
+
+    /** The id of the batch's dataset. Empty if the batch has been released, for good: nobody needs its pieces. */
+    public Optional<String> datasetOf(Committed ingest, int batch) {
+        return record(ingest.serial(), batch).map(BatchRecord::getDataset);
     }
 
     /** The tiles of a committed batch for which a node stands in. Timeless ones are left out. */
@@ -77,10 +93,14 @@ public final class Custody {
         AtomicInteger tiles = new AtomicInteger();
         store.scan(from, all.end(), (key, value) -> {
             long serial = key.numberFromEnd(1);
-            BatchRecord batch = record(serial, key.numberFromEnd(0)).orElseThrow();
+            Optional<BatchRecord> batch = record(serial, key.numberFromEnd(0));
+            if (batch.isEmpty()) {
+                // It was removed, with its loans, after this scan began.
+                return true;
+            }
             loans.add(new Loan(
                     serial,
-                    ModelWire.decode(batch.getId()),
+                    ModelWire.decode(batch.get().getId()),
                     TileSetWire.decode(Store.parse(value, TileSetProto.parser()))));
             return tiles.addAndGet(loans.getLast().tiles().size()) < enoughTiles;
         });

@@ -2,11 +2,13 @@ package org.trixel.catalog.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.DropRecord;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
@@ -14,7 +16,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 
-/** The commands that create datasets and widen their halos. Each returns the current version. */
+/** The commands that create and drop datasets, and widen their halos. Each returns the current version. */
 final class Datasets {
     private final Transition transition;
     private final Map<String, Dataset> known;
@@ -52,10 +54,57 @@ final class Datasets {
         return named(known, name);
     }
 
+    /** The dataset with an id, which must not have been dropped. */
+    static Dataset current(Store store, Map<String, Dataset> datasets, String id) {
+        if (Drops.of(store, id).isPresent()) {
+            throw Drops.dropped(id);
+        }
+        Dataset dataset = named(datasets, Dataset.nameOf(id));
+        if (!dataset.id().equals(id)) {
+            throw Drops.dropped(id);
+        }
+        return dataset;
+    }
+
+    Dataset current(String id) {
+        return current(transition.store(), known, id);
+    }
+
+    Map<String, Dataset> byName() {
+        return known;
+    }
+
+    /** Takes a version of its own, as a delete does. */
+    long drop(Command.Drop drop) {
+        for (DropRecord earlier : Drops.ofName(transition.store(), drop.getName())) {
+            if (earlier.getDropRequest().equals(drop.getRequest())) {
+                return earlier.getVersion();
+            }
+        }
+        Dataset dataset = named(drop.getName());
+        Command.Create created = stored(dataset.name());
+        DropRecord record = DropRecord.newBuilder()
+                .setId(dataset.id())
+                .setCreateRequest(created.getRequest())
+                .setDropRequest(drop.getRequest())
+                .setVersion(transition.nextVersion())
+                .setDataset(created.getDataset())
+                .build();
+        transition.changes().remove(Table.DATASETS.key.and(dataset.name()));
+        transition.changes().put(Drops.keyOf(dataset.id()), record);
+        return record.getVersion();
+    }
+
     long create(Command.Create create) {
         String name = DatasetWire.decode(create.getDataset()).name();
+        List<DropRecord> earlier = Drops.ofName(transition.store(), name);
+        if (earlier.stream().anyMatch(drop -> drop.getCreateRequest().equals(create.getRequest()))) {
+            return transition.head().getVersion();
+        }
         if (!known.containsKey(name)) {
-            return put(create);
+            Command.Create.Builder record = create.toBuilder();
+            record.getDatasetBuilder().setGeneration(earlier.size());
+            return put(record.build());
         }
         if (!stored(name).getRequest().equals(create.getRequest())) {
             throw new TrixelException(

@@ -2,8 +2,12 @@ package org.trixel.catalog.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.time.Duration;
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -11,13 +15,17 @@ import org.trixel.catalog.store.Key;
 import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.HeadOrBuilder;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.RetentionPolicy;
 import org.trixel.protocol.v1.JobRecord;
 
-/** Confirmed jobs. Each is kept for over a day by the log's clock, and then forgotten as later ones arrive. */
+/**
+ * Confirmed jobs. Each is kept for a while by the log's clock, counted from its confirmation or its last renewal. As
+ * long as it is, it <i>pins</i> its snapshot and its datasets, and nothing that it can read is collected.
+ */
 final class Jobs {
-    /** The day that is promised, and slack for leaders' clocks that jump. */
-    static final long KEPT_MILLIS = Duration.ofHours(26).toMillis();
-
     /** Beyond one for each new job, so that a backlog shrinks without holding up a write. */
     private static final int FORGOTTEN_AT_ONCE = 64;
 
@@ -27,54 +35,125 @@ final class Jobs {
         return store.get(Table.JOBS.key.and(id), JobRecord.parser());
     }
 
-    /** Leaves out a job whose snapshot does not exist, without harm to those that share its write. */
-    static long confirm(Transition transition, Command.Confirm confirm) {
+    /** Refuses a job that cannot be confirmed at its snapshot in this state. */
+    static void check(Store store, HeadOrBuilder head, Map<String, Dataset> datasets, JobRecord job) {
+        Horizon.checkOffered(head, job.getSnapshot());
+        for (String id : job.getDatasetsList()) {
+            Drops.checkExistedAt(store, Datasets.current(store, datasets, id), job.getSnapshot());
+        }
+    }
+
+    /** Leaves out a job that is refused, without harm to those that share its write. */
+    static long confirm(Transition transition, Map<String, Dataset> datasets, Command.Confirm confirm) {
         Head.Builder head = transition.head();
-        Set<String> seen = new HashSet<>();
+        Set<String> named = new HashSet<>();
         for (Command.Job job : confirm.getJobsList()) {
-            String id = job.getRecord().getId();
-            long snapshot = job.getPinned() ? job.getRecord().getSnapshot() : head.getVersion();
-            if (snapshot >= 0
-                    && snapshot <= head.getVersion()
-                    && seen.add(id)
-                    && named(transition.store(), id).isEmpty()) {
-                transition
-                        .changes()
-                        .put(
-                                Table.JOBS.key.and(id),
-                                job.getRecord().toBuilder()
-                                        .setSnapshot(snapshot)
-                                        .build());
-                Key age = Table.JOB_AGES
-                        .key
-                        .and(head.getClockMillis())
-                        .and(head.getIndex())
-                        .and(seen.size());
-                transition.changes().put(age, id.getBytes(UTF_8));
+            JobRecord record = job.getPinned()
+                    ? job.getRecord()
+                    : job.getRecord().toBuilder().setSnapshot(head.getVersion()).build();
+            if (named.add(record.getId())
+                    && named(transition.store(), record.getId()).isEmpty()
+                    && isAllowed(transition, datasets, record)) {
+                transition.changes().put(Table.JOBS.key.and(record.getId()), record);
+                pins(record).forEach(pin -> transition.changes().put(pin, new byte[0]));
+                queue(transition, record.getId(), head.getClockMillis(), named.size());
             }
         }
-        forgetOld(transition, seen);
+        for (String id : confirm.getRenewedList()) {
+            if (named.add(id) && named(transition.store(), id).isPresent()) {
+                transition.changes().put(Table.JOB_RENEWALS.key.and(id), head.getClockMillis());
+            }
+        }
+        forgetOld(transition, named, named.size() + FORGOTTEN_AT_ONCE);
         return head.getVersion();
     }
 
-    private static void forgetOld(Transition transition, Set<String> confirmed) {
-        Head.Builder head = transition.head();
-        long horizon = head.getClockMillis() - KEPT_MILLIS;
-        if (horizon <= head.getForgottenMillis()) {
-            return;
+    /** The oldest snapshot in a range at which a job that is kept reads a dataset. */
+    static Optional<Long> oldestSnapshot(Store store, String dataset, long from, long before) {
+        Key prefix = Table.PINS.key.and(dataset);
+        List<Long> found = new ArrayList<>();
+        if (from < before) {
+            store.scan(prefix.and(from), prefix.and(before), (pin, _) -> !found.add(pin.numberAfter(prefix)));
         }
-        AtomicInteger left = new AtomicInteger(confirmed.size() + FORGOTTEN_AT_ONCE);
+        return found.stream().findFirst();
+    }
+
+    static boolean isAnyKept(Store store, Head head) {
+        List<Key> found = new ArrayList<>();
+        store.scan(
+                Table.JOB_AGES.key.and(head.getForgottenMillis()),
+                Table.JOB_AGES.key.end(),
+                (age, _) -> !found.add(age));
+        return !found.isEmpty();
+    }
+
+    /** Returns whether it came upon any. */
+    static boolean forgetOld(Transition transition, int most) {
+        return forgetOld(transition, Set.of(), most);
+    }
+
+    private static boolean forgetOld(Transition transition, Collection<String> spared, int most) {
+        Head.Builder head = transition.head();
+        RetentionPolicy policy = Horizon.policy(head);
+        long keptFrom =
+                head.getClockMillis() - policy.jobs().plus(policy.jobSlack()).toMillis();
+        if (keptFrom <= head.getForgottenMillis()) {
+            return false;
+        }
+        AtomicInteger met = new AtomicInteger();
         // Starting where the last call ended spares a walk over all that was removed before.
         Key from = Table.JOB_AGES.key.and(head.getForgottenMillis());
-        transition.store().scan(from, Table.JOB_AGES.key.and(horizon), (age, value) -> {
+        transition.store().scan(from, Table.JOB_AGES.key.and(keptFrom), (age, value) -> {
             String id = new String(value, UTF_8);
-            if (confirmed.contains(id)) {
+            if (spared.contains(id)) {
                 return false;
             }
             transition.changes().remove(age);
-            transition.changes().remove(Table.JOBS.key.and(id));
+            transition.changes().remove(Table.JOB_RENEWALS.key.and(id));
+            int place = -met.incrementAndGet();
+            transition
+                    .store()
+                    .get(Table.JOB_RENEWALS.key.and(id))
+                    .map(Longs::fromByteArray)
+                    .filter(renewed -> renewed >= keptFrom)
+                    .ifPresentOrElse(renewed -> queue(transition, id, renewed, place), () -> forget(transition, id));
             head.setForgottenMillis(age.numberFromEnd(2));
-            return left.decrementAndGet() > 0;
+            return met.get() < most;
         });
+        return met.get() > 0;
+    }
+
+    private static boolean isAllowed(Transition transition, Map<String, Dataset> datasets, JobRecord job) {
+        try {
+            check(transition.store(), transition.head(), datasets, job);
+            return true;
+        } catch (TrixelException e) {
+            if (!e.code().isRefusal()) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    /** @param place sets it apart from the others that this entry queues */
+    private static void queue(Transition transition, String id, long sinceMillis, int place) {
+        Key age = Table.JOB_AGES
+                .key
+                .and(sinceMillis)
+                .and(transition.head().getIndex())
+                .and(place);
+        transition.changes().put(age, id.getBytes(UTF_8));
+    }
+
+    private static void forget(Transition transition, String id) {
+        named(transition.store(), id).ifPresent(job -> pins(job).forEach(transition.changes()::remove));
+        transition.changes().remove(Table.JOBS.key.and(id));
+    }
+
+    private static List<Key> pins(JobRecord job) {
+        return job.getDatasetsList().stream()
+                .map(dataset ->
+                        Table.PINS.key.and(dataset).and(job.getSnapshot()).and(job.getId()))
+                .toList();
     }
 }

@@ -43,13 +43,11 @@ final class LoadedBatch implements StoredBatch {
     private final int[] units;
     private volatile Hidings hidings;
 
-    LoadedBatch(StateView view, long serial, int number) {
-        // In this order: the store is never behind the view's version.
-        long completeThrough = view.version();
-        BatchRecord record = view.record(serial, number);
+    /** @param completeThrough the view's version before the record was read */
+    LoadedBatch(StateView view, long completeThrough, BatchRecord record) {
         this.view = view;
         this.id = ModelWire.decode(record.getId());
-        this.serial = serial;
+        this.serial = record.getSerial();
         this.version = record.getVersion();
         this.halo = ModelWire.decode(record.getHalo());
         this.times = ModelWire.decode(record.getTimes());

@@ -82,7 +82,7 @@ final class ManifestCheck {
             footprint.forEach(tile -> checkTile(tile, dataset));
             records.add(record(batch, unitCount)
                     .setId(ModelWire.encode(new BatchId(ingest, records.size())))
-                    .setDataset(dataset.name())
+                    .setDataset(dataset.id())
                     .setHalo(manifest.getHalo())
                     .setFootprint(TileSetWire.encode(footprint))
                     .addAllStandIns(copies.check(footprint, batch.getReceiptsList())));

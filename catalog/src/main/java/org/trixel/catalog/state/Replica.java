@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -41,6 +42,7 @@ public final class Replica implements AutoCloseable {
     private final long entriesKept;
     private final Runnable onChange;
     private final Map<ByteString, CompletableFuture<Long>> expected = new ConcurrentHashMap<>();
+    private final List<Custody.Listener> releaseListeners = new CopyOnWriteArrayList<>();
     /** Replaced each time the state moves on. Waiting for it takes no lock that a long command could hold. */
     private volatile CountDownLatch moved = new CountDownLatch(1);
 
@@ -55,10 +57,19 @@ public final class Replica implements AutoCloseable {
     public Replica(Path folder, Store store, Federation founders, long entriesKept, Runnable onChange) {
         this.folder = folder;
         this.store = store;
-        this.view = new StateView(store, founders);
+        this.view = viewOf(store, founders);
         this.rules = new Rules(store);
         this.entriesKept = entriesKept;
         this.onChange = onChange;
+    }
+
+    private static StateView viewOf(Store store, Federation founders) {
+        try {
+            return new StateView(store, founders);
+        } catch (RuntimeException e) {
+            store.close();
+            throw e;
+        }
     }
 
     public CatalogView view() {
@@ -67,7 +78,11 @@ public final class Replica implements AutoCloseable {
 
     /** @param log puts a command into the log that feeds this replica */
     public Custody custody(Custody.Log log) {
-        return new Custody(store, log);
+        return new Custody(store, log, releaseListeners::add);
+    }
+
+    public Keeping keeping(Custody.Log log) {
+        return new Keeping(store, view, log);
     }
 
     public Enrolment enrolment(Custody.Log log) {
@@ -98,9 +113,11 @@ public final class Replica implements AutoCloseable {
             store.sync();
         }
         switch (outcome.kind()) {
-            case CREATE, BEGIN_WIDENING, FINISH_WIDENING, JOIN, RESTAND, SETTLE -> view.publishFromStore();
+            case CREATE, BEGIN_WIDENING, FINISH_WIDENING, DROP, COLLECT, JOIN, RESTAND, SETTLE ->
+                view.publishFromStore();
             default -> view.publish(outcome.head());
         }
+        releaseListeners.forEach(listener -> outcome.released().forEach(listener::released));
         CompletableFuture<Long> waiter = expected.get(entry.getProposal().getId());
         if (waiter != null && outcome.refusal() != null) {
             waiter.completeExceptionally(outcome.refusal());
@@ -164,8 +181,7 @@ public final class Replica implements AutoCloseable {
         resumeAfterFullDisk();
         if (copy.index() > index()) {
             copy.replace(store);
-            view.publishFromStore();
-            announce(true);
+            announceLeap();
         }
     }
 
@@ -191,9 +207,15 @@ public final class Replica implements AutoCloseable {
 
     private void resumeAfterFullDisk() {
         if (store.resume(() -> view.storedHead().getIndex() >= index())) {
-            view.publishFromStore();
-            announce(true);
+            announceLeap();
         }
+    }
+
+    /** The state has moved on by entries that this replica has not seen. */
+    private void announceLeap() {
+        view.publishFromStore();
+        releaseListeners.forEach(Custody.Listener::leapt);
+        announce(true);
     }
 
     private void announce(boolean changed) {

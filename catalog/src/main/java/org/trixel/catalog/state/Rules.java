@@ -1,6 +1,9 @@
 package org.trixel.catalog.state;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.store.Changes;
 import org.trixel.catalog.store.Store;
@@ -28,6 +31,7 @@ final class Rules {
     record Outcome(
             Head head,
             Changes changes,
+            Set<UUID> released,
             Command.KindCase kind,
             long value,
             @Nullable TrixelException refusal) {}
@@ -44,11 +48,17 @@ final class Rules {
         if (!entry.hasProposal()) {
             return unchanged(head, null);
         }
-        Transition transition = new Transition(store, head.toBuilder(), new Changes());
+        Transition transition = new Transition(store, head.toBuilder(), new Changes(), new HashSet<>());
         try {
             Command command = Proposals.unpack(entry.getProposal());
             long value = run(command, before, transition);
-            return new Outcome(transition.head().build(), transition.changes(), command.getKindCase(), value, null);
+            return new Outcome(
+                    transition.head().build(),
+                    transition.changes(),
+                    transition.released(),
+                    command.getKindCase(),
+                    value,
+                    null);
         } catch (StoreFailure e) {
             throw e;
         } catch (TrixelException e) {
@@ -70,14 +80,17 @@ final class Rules {
             case CREATE -> datasets.create(command.getCreate());
             case BEGIN_WIDENING -> datasets.beginWidening(command.getBeginWidening());
             case FINISH_WIDENING -> datasets.finishWidening(command.getFinishWidening());
+            case DROP -> datasets.drop(command.getDrop());
             case COMMIT ->
-                new Units(transition, datasets.named(command.getCommit().getDataset()))
-                        .commit(
-                                command.getCommit(),
-                                new ManifestCheck(store, federation, before.tileMap(), before.copyRule()));
-            case DELETE ->
-                new Units(transition, datasets.named(command.getDelete().getDataset())).delete(command.getDelete());
-            case CONFIRM -> Jobs.confirm(transition, command.getConfirm());
+                Units.commit(
+                        transition,
+                        datasets,
+                        command.getCommit(),
+                        new ManifestCheck(store, federation, before.tileMap(), before.copyRule()));
+            case DELETE -> Units.delete(transition, datasets, command.getDelete());
+            case CONFIRM -> Jobs.confirm(transition, datasets.byName(), command.getConfirm());
+            case RETAIN -> Horizon.retain(transition, command.getRetain());
+            case COLLECT -> new Garbage(transition).collect(datasets.byName().values());
             case REGISTER -> Disks.register(transition, federation, command.getRegister());
             case RENEW -> Leases.renew(transition, command.getRenew());
             case BAR -> Leases.bar(transition, command.getBar());
@@ -98,7 +111,7 @@ final class Rules {
     }
 
     private static Outcome unchanged(Head head, @Nullable TrixelException refusal) {
-        return new Outcome(head, new Changes(), Command.KindCase.KIND_NOT_SET, 0, refusal);
+        return new Outcome(head, new Changes(), Set.of(), Command.KindCase.KIND_NOT_SET, 0, refusal);
     }
 
     private static Head advance(Head before, Entry entry) {

@@ -52,7 +52,9 @@ public final class StateCopy implements AutoCloseable {
 
     public void add(StatePage page) throws IOException {
         if (page.getRowsCount() > 0 && page.getRows(0).getKey().equals(Table.HEAD.key.toByteString())) {
-            index = Head.parseFrom(page.getRows(0).getValue()).getIndex();
+            Head head = Head.parseFrom(page.getRows(0).getValue());
+            Format.check(head);
+            index = head.getIndex();
         }
         page.writeDelimitedTo(output);
     }

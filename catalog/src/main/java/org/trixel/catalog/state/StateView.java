@@ -2,10 +2,12 @@ package org.trixel.catalog.state;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -25,6 +27,7 @@ import org.trixel.catalog.placement.Voters;
 import org.trixel.catalog.store.Key;
 import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.catalog.v1.DropRecord;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.catalog.v1.Totals;
@@ -46,7 +49,8 @@ final class StateView implements CatalogView {
     private static final long CACHED_ANSWER_BYTES = 48 << 20;
     private static final int FIXED_ANSWER_BYTES = 200;
 
-    private record Published(Head head, SortedMap<String, Dataset> datasets, Roll roll, TileMap tileMap) {}
+    private record Published(
+            Head head, SortedMap<String, Dataset> datasets, Dropped dropped, Roll roll, TileMap tileMap) {}
 
     private record Place(long serial, int number) {
         static final Comparator<Place> ORDER =
@@ -75,16 +79,18 @@ final class StateView implements CatalogView {
     StateView(Store store, Federation founders) {
         this.store = store;
         this.founders = founders;
+        Format.check(storedHead());
         Roll roll = Roll.load(store, founders);
         this.published = new Published(
                 storedHead(),
                 Datasets.load(store, Map.of()),
+                Dropped.load(store, _ -> Optional.empty()),
                 roll,
                 TileMap.of(founders).withFederation(roll.federation()));
     }
 
     void publish(Head head) {
-        published = new Published(head, published.datasets(), roll(), tileMap());
+        published = new Published(head, published.datasets(), published.dropped(), roll(), tileMap());
     }
 
     void publishFromStore() {
@@ -92,6 +98,7 @@ final class StateView implements CatalogView {
         published = new Published(
                 storedHead(),
                 Datasets.load(store, published.datasets()),
+                Dropped.load(store, this::datasetById),
                 roll,
                 tileMap().withFederation(roll.federation()));
     }
@@ -121,7 +128,9 @@ final class StateView implements CatalogView {
     }
 
     BatchRecord record(long serial, int number) {
-        return store.get(Units.batchKey(serial, number), BatchRecord.parser()).orElseThrow();
+        return store.get(Units.batchKey(serial, number), BatchRecord.parser())
+                .orElseThrow(() -> new TrixelException(
+                        ErrorCode.DATA_UNAVAILABLE, "Batch %d of entry %d has been removed.", number, serial));
     }
 
     Member member(String name) {
@@ -146,6 +155,23 @@ final class StateView implements CatalogView {
     @Override
     public Optional<Dataset> dataset(String name) {
         return Optional.ofNullable(datasetsByName().get(name));
+    }
+
+    @Override
+    public Optional<Dataset> datasetById(String id) {
+        Published now = published;
+        return Optional.ofNullable(now.datasets().get(Dataset.nameOf(id)))
+                .filter(dataset -> dataset.id().equals(id))
+                .or(() -> Optional.ofNullable(now.dropped().readable().get(id)));
+    }
+
+    @Override
+    public long horizon() {
+        return head().getExpiry().getHorizon();
+    }
+
+    boolean hasDropsToClear() {
+        return published.dropped().isAnyLeft();
     }
 
     @Override
@@ -193,27 +219,38 @@ final class StateView implements CatalogView {
 
     @Override
     public List<StoredBatch> batches(String dataset, TimeRange times, long snapshot) {
-        headAt(snapshot);
-        return Collections.unmodifiableList(answers.getUnchecked(new Search(dataset, times, snapshot)));
+        Horizon.checkKept(headAt(snapshot), snapshot);
+        if (published.dropped().condemned().contains(dataset)) {
+            throw Drops.dropped(dataset);
+        }
+        try {
+            return Collections.unmodifiableList(answers.getUnchecked(new Search(dataset, times, snapshot)));
+        } catch (UncheckedExecutionException e) {
+            Throwables.throwIfUnchecked(e.getCause());
+            throw e;
+        }
     }
 
     @Override
     public List<Ingest> ingestsAfter(long serial, int limit) {
         List<Ingest> ingests = new ArrayList<>();
+        long completeThrough = version();
         long newest = index();
         if (serial >= newest) {
             return ingests;
         }
         store.scan(Table.BATCHES.key.and(serial + 1), Table.BATCHES.key.and(newest + 1), (key, value) -> {
             Place place = new Place(key.numberFromEnd(1), (int) key.numberFromEnd(0));
-            if (place.number() == 0) {
+            BatchRecord record = Store.parse(value, BatchRecord.parser());
+            // Any of an ingest's batches may have been collected, the first too.
+            if (ingests.isEmpty() || ingests.getLast().serial() != place.serial()) {
                 if (ingests.size() >= limit) {
                     return false;
                 }
-                ingests.add(new Ingest(
-                        place.serial(), Store.parse(value, BatchRecord.parser()).getDataset(), new ArrayList<>()));
+                ingests.add(new Ingest(place.serial(), record.getDataset(), new ArrayList<>()));
             }
-            return ingests.getLast().batches().add(load(place));
+            // Not cached: a walk over all batches would only push out those that jobs read.
+            return ingests.getLast().batches().add(new LoadedBatch(this, completeThrough, record));
         });
         return ingests;
     }
@@ -221,7 +258,7 @@ final class StateView implements CatalogView {
     @Override
     public Summary summary(String name) {
         Dataset dataset = Datasets.named(datasetsByName(), name);
-        Totals totals = Units.totals(store, name);
+        Totals totals = Units.totals(store, dataset.id());
         return new Summary(totals.getUnits(), liveTimes(dataset), totals.getCells(), totals.getBytes());
     }
 
@@ -233,11 +270,30 @@ final class StateView implements CatalogView {
                 search.times(),
                 search.snapshot(),
                 (serial, number, _, _) -> places.add(new Place(serial, number)));
-        return places.stream().sorted(Place.ORDER).map(this::load).toList();
+        try {
+            return places.stream().sorted(Place.ORDER).map(this::load).toList();
+        } finally {
+            checkNotCollected(search);
+        }
+    }
+
+    /**
+     * Asked of the store, and only after the search: an entry that removes a batch says so in the same write, so a search
+     * that has missed one is refused, and never reads as empty.
+     */
+    private void checkNotCollected(Search search) {
+        Horizon.checkKept(storedHead(), search.snapshot());
+        if (Drops.of(store, search.dataset()).filter(DropRecord::getIsCondemned).isPresent()) {
+            throw Drops.dropped(search.dataset());
+        }
     }
 
     private LoadedBatch load(Place place) {
-        return batches.get(place, _ -> new LoadedBatch(this, place.serial(), place.number()));
+        return batches.get(place, _ -> {
+            // In this order: the store is never behind the view's version.
+            long completeThrough = version();
+            return new LoadedBatch(this, completeThrough, record(place.serial(), place.number()));
+        });
     }
 
     private Optional<TimeRange> liveTimes(Dataset dataset) {
@@ -246,13 +302,13 @@ final class StateView implements CatalogView {
         }
         if (dataset.schema().geometry() instanceof Geometry.Swath) {
             AtomicReference<TimeRange> span = new AtomicReference<>();
-            TimeIndex.search(store, dataset.name(), TimeRange.ALWAYS, version(), (_, _, start, end) -> {
+            TimeIndex.search(store, dataset.id(), TimeRange.ALWAYS, version(), (_, _, start, end) -> {
                 TimeRange times = new TimeRange(start, end);
                 span.updateAndGet(sofar -> sofar == null ? times : sofar.span(times));
             });
             return Optional.ofNullable(span.get());
         }
-        Key steps = Table.UNITS.key.and(dataset.name());
+        Key steps = Table.UNITS.key.and(dataset.id());
         return Stream.concat(store.firstKey(steps).stream(), store.lastKey(steps).stream())
                 .map(step -> new TimeRange(step.numberFromEnd(0), step.numberFromEnd(0) + 1))
                 .reduce(TimeRange::span);
@@ -260,6 +316,6 @@ final class StateView implements CatalogView {
 
     Head storedHead() {
         return store.get(Table.HEAD.key, Head.parser())
-                .orElse(Head.newBuilder().setIndex(-1).build());
+                .orElse(Head.newBuilder().setFormat(Format.CURRENT).setIndex(-1).build());
     }
 }

@@ -2,7 +2,7 @@ package org.trixel.catalog.state;
 
 import org.trixel.catalog.store.Key;
 
-/** The layout of the store. A key begins with its table's number, which must never change. */
+/** The layout of the store. A key begins with its table's number, which must never change. "Dataset" is its id. */
 enum Table {
     /** The one {@code Head}. */
     HEAD(1),
@@ -36,6 +36,16 @@ enum Table {
     STAND_INS(15),
     /** The one {@code RollRecord}. */
     ROLL(25),
+    /** Version → the clock when it was made, until the version before it has expired. */
+    VERSION_AGES(21),
+    /** Dataset, snapshot, job id → nothing, for each job that is kept. */
+    PINS(22),
+    /** The version that hid its last unit, serial, batch number → nothing. */
+    HIDDEN_BATCHES(23),
+    /** Dataset → {@code DropRecord}. */
+    DROPS(24),
+    /** Job id → the clock when it was last renewed. */
+    JOB_RENEWALS(30),
     /** Index → {@code Entry}, for the latest. Last, since it is no part of the state that nodes copy. */
     RECENT_ENTRIES(100);
 

@@ -26,19 +26,19 @@ final class TimeIndex {
     /** Returns the batch's span class. */
     static int put(Changes changes, BatchRecord batch) {
         TimeRange times = ModelWire.decode(batch.getTimes());
-        int spanClass = Long.SIZE - Long.numberOfLeadingZeros(times.end() - times.start());
         long goneAt = batch.getHiddenAtList().contains(0L) ? Long.MAX_VALUE : Collections.max(batch.getHiddenAtList());
         changes.put(
-                prefix(batch.getDataset(), spanClass)
-                        .and(times.start())
-                        .and(batch.getSerial())
-                        .and(batch.getId().getNumber()),
+                keyOf(batch),
                 ByteBuffer.allocate(3 * Long.BYTES)
                         .putLong(times.end())
                         .putLong(batch.getVersion())
                         .putLong(goneAt)
                         .array());
-        return spanClass;
+        return spanClass(times);
+    }
+
+    static void remove(Changes changes, BatchRecord batch) {
+        changes.remove(keyOf(batch));
     }
 
     /** Visits, in no useful order, the batches that overlap a range and have a unit visible at a snapshot. */
@@ -59,6 +59,18 @@ final class TimeIndex {
                 return true;
             });
         }
+    }
+
+    private static Key keyOf(BatchRecord batch) {
+        TimeRange times = ModelWire.decode(batch.getTimes());
+        return prefix(batch.getDataset(), spanClass(times))
+                .and(times.start())
+                .and(batch.getSerial())
+                .and(batch.getId().getNumber());
+    }
+
+    private static int spanClass(TimeRange times) {
+        return Long.SIZE - Long.numberOfLeadingZeros(times.end() - times.start());
     }
 
     private static Key prefix(String dataset, int spanClass) {

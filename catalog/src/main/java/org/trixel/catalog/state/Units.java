@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.LongConsumer;
@@ -37,7 +38,7 @@ final class Units {
     Units(Transition transition, Dataset dataset) {
         this.transition = transition;
         this.dataset = dataset;
-        this.totals = totals(transition.store(), dataset.name()).toBuilder();
+        this.totals = totals(transition.store(), dataset.id()).toBuilder();
     }
 
     static Totals totals(Store store, String dataset) {
@@ -48,40 +49,48 @@ final class Units {
         return Table.BATCHES.key.and(serial).and(number);
     }
 
-    long commit(IngestManifest manifest, ManifestCheck check) {
+    static long commit(Transition transition, Datasets datasets, IngestManifest manifest, ManifestCheck check) {
         UUID ingest = UUID.fromString(manifest.getIngest());
-        return once(Table.INGEST_IDS.key.and(ingest.toString()), version -> {
+        return once(transition, Table.INGEST_IDS.key.and(ingest.toString()), version -> {
+            Units units = new Units(transition, datasets.current(manifest.getDataset()));
             Leases.end(transition, ingest);
-            add(manifest, check.check(manifest, dataset), version);
+            units.add(manifest, check.check(manifest, units.dataset), version);
+            units.finish(version);
         });
     }
 
-    long delete(DeleteRequest request) {
+    static long delete(Transition transition, Datasets datasets, DeleteRequest request) {
         checkArgument(!request.getId().isEmpty(), "it has no id");
-        return once(Table.DELETE_IDS.key.and(request.getId()), _ -> remove(request));
+        return once(transition, Table.DELETE_IDS.key.and(request.getId()), version -> {
+            Units units = new Units(transition, datasets.named(request.getDataset()));
+            units.remove(request);
+            units.finish(version);
+        });
     }
 
-    private long once(Key id, LongConsumer change) {
-        return transition
-                .store()
-                .get(id, IngestRecord.parser())
-                .map(IngestRecord::getVersion)
-                .orElseGet(() -> {
-                    long version = transition.nextVersion();
-                    change.accept(version);
-                    losses.forEach((loser, batches) ->
-                            batches.forEach((number, units) -> hide(loser, number, units, version)));
-                    transition.changes().put(Table.TOTALS.key.and(dataset.name()), totals.build());
-                    transition
-                            .changes()
-                            .put(
-                                    id,
-                                    IngestRecord.newBuilder()
-                                            .setVersion(version)
-                                            .setSerial(serial())
-                                            .build());
-                    return version;
-                });
+    /** A repeat gets the same version, even if its dataset has been dropped since. */
+    private static long once(Transition transition, Key id, LongConsumer change) {
+        Optional<IngestRecord> known = transition.store().get(id, IngestRecord.parser());
+        if (known.isPresent()) {
+            return known.get().getVersion();
+        }
+        long version = transition.nextVersion();
+        change.accept(version);
+        long serial = transition.head().getIndex();
+        transition
+                .changes()
+                .put(
+                        id,
+                        IngestRecord.newBuilder()
+                                .setVersion(version)
+                                .setSerial(serial)
+                                .build());
+        return version;
+    }
+
+    private void finish(long version) {
+        losses.forEach((loser, batches) -> batches.forEach((number, units) -> hide(loser, number, units, version)));
+        transition.changes().put(Table.TOTALS.key.and(dataset.id()), totals.build());
     }
 
     private long serial() {
@@ -89,7 +98,7 @@ final class Units {
     }
 
     private void add(IngestManifest manifest, List<BatchRecord.Builder> batches, long version) {
-        Key prefix = Table.UNITS.key.and(dataset.name());
+        Key prefix = Table.UNITS.key.and(dataset.id());
         List<Key> keys = Stream.concat(
                         manifest.getStepsList().stream().map(prefix::and),
                         manifest.getGranulesList().stream().map(prefix::and))
@@ -111,7 +120,7 @@ final class Units {
     }
 
     private void remove(DeleteRequest request) {
-        Key prefix = Table.UNITS.key.and(dataset.name());
+        Key prefix = Table.UNITS.key.and(dataset.id());
         boolean swath = dataset.schema().geometry() instanceof Geometry.Swath;
         if (swath && request.hasGranule()) {
             Key granule = prefix.and(request.getGranule());
@@ -159,6 +168,7 @@ final class Units {
     private void put(BatchRecord batch) {
         transition.changes().put(batchKey(batch.getSerial(), batch.getId().getNumber()), batch);
         totals.setSpanClasses(totals.getSpanClasses() | 1L << TimeIndex.put(transition.changes(), batch));
+        Garbage.noteIfHidden(transition, batch);
         count(batch, 1);
     }
 

@@ -46,6 +46,11 @@ public final class Key {
         return ByteBuffer.wrap(bytes).getLong(bytes.length - Long.BYTES * (place + 1)) ^ Long.MIN_VALUE;
     }
 
+    /** The number that follows a prefix of this key. */
+    public long numberAfter(Key prefix) {
+        return ByteBuffer.wrap(bytes).getLong(prefix.bytes.length) ^ Long.MIN_VALUE;
+    }
+
     public ByteString toByteString() {
         return UnsafeByteOperations.unsafeWrap(bytes);
     }

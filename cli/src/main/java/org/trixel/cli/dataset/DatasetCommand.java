@@ -19,10 +19,11 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "dataset",
-        description = "Creates, alters, lists and shows datasets.",
+        description = "Creates, alters, drops, lists and shows datasets.",
         subcommands = {
             DatasetCommand.Create.class,
             DatasetCommand.Alter.class,
+            DropCommand.class,
             DatasetCommand.ListAll.class,
             DatasetCommand.Show.class
         })

@@ -1,6 +1,7 @@
 package org.trixel.cli.federation;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,10 +11,12 @@ import org.trixel.catalog.placement.CopyRule;
 import org.trixel.cli.command.AnsweringCommand;
 import org.trixel.cli.terminal.Human;
 import org.trixel.cli.terminal.ProgressLine;
+import org.trixel.client.TrixelClient;
 import org.trixel.cluster.ClusterSpec;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.cluster.LocalNode;
 import org.trixel.cluster.link.Cut;
+import org.trixel.model.time.RetentionPolicy;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,18 +51,30 @@ public final class ClusterCommand {
                 "If D holds one, starts its stopped nodes with their data and settings."
             })
     static final class Up extends InFolder {
+        private static final Duration CATALOG_WAIT = Duration.ofMinutes(1);
+
         @Mixin
         ClusterOptions options;
+
+        @Mixin
+        RetentionOptions retention;
 
         record Started(List<LocalNode> nodes, String survives) {}
 
         @Override
         public void run() {
+            // Bad times are refused before anything starts.
+            retention.applyTo(RetentionPolicy.DEFAULT);
             ClusterSpec base = LocalCluster.find(dir).map(LocalCluster::spec).orElse(ClusterSpec.DEFAULT);
             LocalCluster cluster = LocalCluster.prepare(dir, options.applyTo(base));
             String nodes = Human.count(cluster.nodes().size(), "node");
             try (var line = new ProgressLine(terminal(), "Starting " + nodes)) {
                 cluster.start(ready -> line.show("Starting " + nodes + ": " + ready + " ready"));
+            }
+            if (retention.isGiven()) {
+                try (TrixelClient client = cluster.client(cluster.nodes(), CATALOG_WAIT)) {
+                    client.retain(retention::applyTo);
+                }
             }
             String survives = CopyRule.of(cluster.federation()).description();
             terminal().answer(new Started(cluster.nodes(), survives), () -> """

@@ -12,8 +12,10 @@ import org.trixel.model.error.TrixelException;
  * @param halo what jobs may rely on
  * @param ingestHalo what new ingests must store; wider than {@code halo} only while a widening is under way
  * @param readerOptions how its files are to be read; only the readers give them a meaning
+ * @param generation how many datasets of this name were dropped before it; the catalog sets it
  */
-public record Dataset(String name, Schema schema, Halo halo, Halo ingestHalo, Map<String, String> readerOptions) {
+public record Dataset(
+        String name, Schema schema, Halo halo, Halo ingestHalo, Map<String, String> readerOptions, int generation) {
     private static final java.util.regex.Pattern NAME = java.util.regex.Pattern.compile("[A-Za-z_]\\w{0,127}");
 
     public Dataset {
@@ -27,6 +29,19 @@ public record Dataset(String name, Schema schema, Halo halo, Halo ingestHalo, Ma
     }
 
     public Dataset(String name, Schema schema, Halo halo, Map<String, String> readerOptions) {
-        this(name, schema, halo, halo, readerOptions);
+        this(name, schema, halo, halo, readerOptions, 0);
+    }
+
+    /** Tells it from every other dataset that had or will have its name. Cells are filed under this, never the name. */
+    public String id() {
+        return id(name, generation);
+    }
+
+    public static String id(String name, int generation) {
+        return generation == 0 ? name : name + '#' + generation;
+    }
+
+    public static String nameOf(String id) {
+        return id.contains("#") ? id.substring(0, id.indexOf('#')) : id;
     }
 }

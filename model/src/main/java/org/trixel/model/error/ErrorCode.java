@@ -9,6 +9,8 @@ public enum ErrorCode {
     UNKNOWN_DATASET(2),
     UNKNOWN_JOB(2),
     UNKNOWN_SNAPSHOT(2),
+    /** The version is no longer kept, or is older than a dataset that was dropped and created again. */
+    EXPIRED_SNAPSHOT(2),
     DATASET_EXISTS(2),
     /** A file's variables, units, grid or geometry differ from its dataset's. */
     SCHEMA_MISMATCH(2),

@@ -21,12 +21,24 @@ public final class Datasets {
         this.catalog = catalog;
     }
 
-    /** Says "none" only after catching up. A dataset's schema never changes, but its halo may be out of date. */
+    /** Says "none" only after catching up. Its halo may be out of date, and it may have been dropped. */
     public Optional<Dataset> find(String name, Duration timeout) {
         return catalog.view().dataset(name).or(() -> {
             catalog.sync(timeout);
             return catalog.view().dataset(name);
         });
+    }
+
+    /** A dropped dataset too, for as long as a job may read it. */
+    public Dataset requireById(String id, Duration timeout) {
+        return catalog.view()
+                .datasetById(id)
+                .or(() -> {
+                    catalog.sync(timeout);
+                    return catalog.view().datasetById(id);
+                })
+                .orElseThrow(() -> new TrixelException(
+                        ErrorCode.UNKNOWN_DATASET, "Dataset '%s' has been dropped.", Dataset.nameOf(id)));
     }
 
     public Dataset require(String name, Duration timeout) {

@@ -92,7 +92,7 @@ public final class RimExchange {
                         .map(tile -> new Source(batch, tile)))
                 .toList();
         ExtractRequest template = ExtractRequest.newBuilder()
-                .setDataset(dataset.name())
+                .setDataset(dataset.id())
                 .setTarget(ModelWire.encode(target))
                 .setHalo(ModelWire.encode(halo))
                 .build();
@@ -151,7 +151,7 @@ public final class RimExchange {
     /** Answers for each source piece that this node can read; with no content if none of its cells are in reach. */
     public void extract(Member caller, ExtractRequest request, Consumer<JobFrame> replies) {
         Consumer<JobFrame.Builder> out = new Meter(network).replyingTo(caller, replies);
-        Dataset dataset = datasets.require(request.getDataset(), CATALOG_WAIT);
+        Dataset dataset = datasets.requireById(request.getDataset(), CATALOG_WAIT);
         Tile target = ModelWire.decode(request.getTarget());
         Halo halo = ModelWire.decode(request.getHalo());
         Tiling tiling = catalog.tileMap().tiling();

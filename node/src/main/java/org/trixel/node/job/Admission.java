@@ -40,11 +40,21 @@ public final class Admission {
 
     public Plan confirm(SubmitRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        JobRecord record = record(request);
-        plans.check(record, timeout);
-        catalog.confirm(
-                record, request.hasSnapshot() ? OptionalLong.of(request.getSnapshot()) : OptionalLong.empty(), timeout);
-        return admitted(record.getId(), timeout);
+        OptionalLong snapshot = request.hasSnapshot() ? OptionalLong.of(request.getSnapshot()) : OptionalLong.empty();
+        // A repeat stands by the first confirmation, whatever has been dropped or has expired since.
+        while (catalog.view().job(request.getId()).isEmpty()) {
+            JobRecord record = plans.check(record(request), timeout);
+            try {
+                catalog.confirm(record, snapshot, timeout);
+            } catch (TrixelException e) {
+                // If this node was behind on a drop, it is no longer, and the name may stand for a new dataset.
+                if (e.code() != ErrorCode.UNKNOWN_DATASET
+                        || plans.check(record, timeout).equals(record)) {
+                    throw e;
+                }
+            }
+        }
+        return admitted(request.getId(), timeout);
     }
 
     /** A job's size is known only at its snapshot, so a confirmed job may yet be refused: at each fetch too. */
@@ -57,14 +67,13 @@ public final class Admission {
     public Explanation explain(SubmitRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         catalog.sync(timeout);
-        long newest = catalog.view().version();
-        long snapshot = request.hasSnapshot() ? request.getSnapshot() : newest;
-        if (snapshot < 0 || snapshot > newest) {
-            throw new TrixelException(
-                    ErrorCode.UNKNOWN_SNAPSHOT, "There is no version %d. The newest is %d.", snapshot, newest);
-        }
-        JobRecord record = record(request).toBuilder().setSnapshot(snapshot).build();
-        Plan plan = plans.draft(record, plans.check(record, timeout));
+        long snapshot =
+                request.hasSnapshot() ? request.getSnapshot() : catalog.view().version();
+        JobRecord record = plans.check(record(request), timeout).toBuilder()
+                .setSnapshot(snapshot)
+                .build();
+        catalog.keeping().check(record);
+        Plan plan = plans.draft(record, timeout);
         long tiles = 0;
         SortedSet<String> nodes = new TreeSet<>();
         for (Tile tile : plan.tiles()) {

@@ -38,12 +38,14 @@ public final class Coordinator {
     private final CatalogView catalog;
     private final Admission admission;
     private final Limits limits;
+    private final RunningJobs running;
 
-    public Coordinator(Network network, CatalogView catalog, Admission admission, Limits limits) {
+    public Coordinator(Network network, CatalogView catalog, Admission admission, Limits limits, RunningJobs running) {
         this.network = network;
         this.catalog = catalog;
         this.admission = admission;
         this.limits = limits;
+        this.running = running;
     }
 
     public Confirmation submit(SubmitRequest request) {
@@ -94,7 +96,8 @@ public final class Coordinator {
     private void mergeAll(
             Plan plan, MergeRequest template, Set<Integer> skipped, Meter meter, BiConsumer<Integer, JobFrame> frames) {
         Mergers mergers = new Mergers(network, mergers(plan), meter);
-        try (Crew crew = new Crew(Math.min(MOST_CHUNKS_AT_ONCE, mergers.count() + 1))) {
+        try (var _ = running.begin(plan.record().getId());
+                Crew crew = new Crew(Math.min(MOST_CHUNKS_AT_ONCE, mergers.count() + 1))) {
             IntStream.range(0, plan.chunks().size())
                     .filter(chunk -> !skipped.contains(chunk))
                     .forEach(chunk -> {

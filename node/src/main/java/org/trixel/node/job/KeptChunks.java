@@ -36,7 +36,7 @@ public final class KeptChunks {
 
     private static final int BLOCK_BYTES = 4096;
 
-    private record Key(String job, int chunk) {}
+    private record Key(String job, long snapshot, int chunk) {}
 
     private record Frame(int length, long checksum) {}
 
@@ -57,8 +57,8 @@ public final class KeptChunks {
     }
 
     /** Waits for the chunk, starting the work unless it is kept or under way. Empty if that failed, for any reason. */
-    Optional<Chunk> computeOnce(String job, int index, Consumer<Consumer<JobFrame>> work) {
-        return Optional.ofNullable(Waits.join(chunks.get(new Key(job, index), key -> write(key, work))));
+    Optional<Chunk> computeOnce(String job, long snapshot, int index, Consumer<Consumer<JobFrame>> work) {
+        return Optional.ofNullable(Waits.join(chunks.get(new Key(job, snapshot, index), key -> write(key, work))));
     }
 
     private @Nullable Chunk write(Key key, Consumer<Consumer<JobFrame>> work) {

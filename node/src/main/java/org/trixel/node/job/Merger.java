@@ -75,7 +75,7 @@ public final class Merger {
         Consumer<JobFrame.Builder> out = meter.replyingTo(caller, replies);
         if (plan.record().getDetached()) {
             // Work done ahead never waits for a missing replica: how long to wait is for whoever fetches to say.
-            Optional<KeptChunks.Chunk> chunk = kept.computeOnce(plan.record().getId(), index, file -> {
+            Optional<KeptChunks.Chunk> chunk = kept.computeOnce(plan.record().getId(), plan.snapshot(), index, file -> {
                 Meter ahead = new Meter(network);
                 new Work(plan, Duration.ZERO, ahead, ahead.replyingTo(network.self(), file)).run(index);
             });

@@ -57,7 +57,10 @@ public final class Plan {
     public JobRecord reference() {
         return record.getSerializedSize() <= LARGEST_SENT_RECORD_BYTES
                 ? record
-                : JobRecord.newBuilder().setId(record.getId()).build();
+                : JobRecord.newBuilder()
+                        .setId(record.getId())
+                        .setSnapshot(snapshot())
+                        .build();
     }
 
     public Job job() {
@@ -94,7 +97,7 @@ public final class Plan {
 
     /** The batches of a dataset that have cells at these times and a unit that this job sees. */
     public List<StoredBatch> batches(Dataset dataset, TimeRange times) {
-        return catalog.batches(dataset.name(), times, snapshot());
+        return catalog.batches(dataset.id(), times, snapshot());
     }
 
     /** Every leaf that may own a driving cell of a chunk. */

@@ -3,12 +3,17 @@ package org.trixel.node.plan;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.trixel.catalog.Catalog;
 import org.trixel.job.Job;
 import org.trixel.job.JobSpec;
+import org.trixel.job.join.Join;
+import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.Durations;
 import org.trixel.node.data.Datasets;
 import org.trixel.protocol.v1.JobRecord;
 
@@ -19,12 +24,19 @@ public final class Plans {
 
     private static final int PLAN_BYTES = 16 << 10;
 
+    /** A submission that is repeated after its job was forgotten has the same id, but maybe another snapshot. */
+    private record Key(String job, long snapshot) {
+        static Key of(JobRecord record) {
+            return new Key(record.getId(), record.getSnapshot());
+        }
+    }
+
     private final Catalog catalog;
     private final Datasets datasets;
     private final Tiling tiling;
-    private final Cache<String, Plan> plans = Caffeine.newBuilder()
+    private final Cache<Key, Plan> plans = Caffeine.newBuilder()
             .maximumWeight(32 << 20)
-            .<String, Plan>weigher((_, plan) -> PLAN_BYTES + 2 * plan.record().getSerializedSize())
+            .<Key, Plan>weigher((_, plan) -> PLAN_BYTES + 2 * plan.record().getSerializedSize())
             .expireAfterAccess(Duration.ofMinutes(5))
             .executor(Runnable::run)
             .build();
@@ -35,30 +47,42 @@ public final class Plans {
         this.tiling = tiling;
     }
 
-    /** Refuses a job that makes no sense, or reaches past a halo, by the newest datasets. */
-    public Job check(JobRecord record, Duration timeout) {
-        Job job = bind(record, timeout);
+    /**
+     * Refuses a job that makes no sense, or reaches past a halo, by the newest datasets. Returns its record with the ids
+     * of those, which fix what its names mean from now on.
+     */
+    public JobRecord check(JobRecord record, Duration timeout) {
+        JobSpec spec = JobSpec.parse(record.getText());
         try {
-            job.checkHalos();
-        } catch (TrixelException _) {
-            // The halo may just have been widened through another node.
+            return checkNow(spec, record, timeout);
+        } catch (TrixelException e) {
+            if (!e.code().isRefusal()) {
+                throw e;
+            }
+            // Through another node, a halo may just have been widened, or a dataset dropped and created anew.
             catalog.sync(timeout);
-            job = bind(record, timeout);
-            job.checkHalos();
+            return checkNow(spec, record, timeout);
         }
-        return job;
+    }
+
+    private JobRecord checkNow(JobSpec spec, JobRecord record, Duration timeout) {
+        Job job = Job.bind(spec, record.getRegions(), name -> datasets.find(name, timeout));
+        job.checkHalos();
+        List<String> ids = Stream.concat(
+                        Stream.of(job.driver()), job.joins().stream().map(Join::dataset))
+                .map(Dataset::id)
+                .distinct()
+                .toList();
+        return record.toBuilder().clearDatasets().addAllDatasets(ids).build();
     }
 
     /** A plan that is not kept, for a job that is not confirmed. */
-    public Plan draft(JobRecord record, Job job) {
-        return new Plan(record, job, tiling, catalog.view());
+    public Plan draft(JobRecord record, Duration timeout) {
+        return new Plan(record, bind(record, timeout), tiling, catalog.view());
     }
 
     public Plan ofId(String id, Duration timeout) {
-        Plan plan = plans.getIfPresent(id);
-        if (plan != null) {
-            return plan;
-        }
+
         if (catalog.view().job(id).isEmpty()) {
             catalog.sync(timeout);
         }
@@ -66,28 +90,41 @@ public final class Plans {
                 .job(id)
                 .orElseThrow(() -> new TrixelException(
                         ErrorCode.UNKNOWN_JOB,
-                        "There is no job '%s'. Jobs are kept for a day; check the id, or submit the job again.",
-                        id));
-        return of(record, timeout);
+                        "There is no job '%s'. Jobs are kept for %s; check the id, or submit the job again.",
+                        id,
+                        Durations.format(
+                                catalog.keeping().state().policy().jobs().toMillis())));
+        Plan plan = plans.getIfPresent(Key.of(record));
+        return plan != null ? plan : of(record, timeout);
     }
 
     /** For a peer's request, which names the job by {@link Plan#reference}. */
     public Plan ofReference(JobRecord reference) {
-        Plan plan = plans.getIfPresent(reference.getId());
+        Plan plan = plans.getIfPresent(Key.of(reference));
         if (plan != null) {
             return plan;
         }
-        return reference.getText().isEmpty() ? ofId(reference.getId(), PEER_WAIT) : of(reference, PEER_WAIT);
+        plan = reference.getText().isEmpty() ? ofId(reference.getId(), PEER_WAIT) : of(reference, PEER_WAIT);
+        if (plan.snapshot() != reference.getSnapshot()) {
+            throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "This node knows the job at another snapshot.");
+        }
+        return plan;
     }
 
     private Plan of(JobRecord record, Duration timeout) {
         // Only a node that has seen every commit up to the snapshot can tell "empty" from "missing".
         catalog.awaitVersion(record.getSnapshot(), timeout);
-        Plan plan = draft(record, bind(record, timeout));
-        return plans.get(record.getId(), _ -> plan);
+        Plan plan = draft(record, timeout);
+        return plans.get(Key.of(record), _ -> plan);
     }
 
     private Job bind(JobRecord record, Duration timeout) {
-        return Job.bind(JobSpec.parse(record.getText()), record.getRegions(), name -> datasets.find(name, timeout));
+        return Job.bind(
+                JobSpec.parse(record.getText()),
+                record.getRegions(),
+                name -> record.getDatasetsList().stream()
+                        .filter(id -> Dataset.nameOf(id).equals(name))
+                        .findFirst()
+                        .map(id -> datasets.requireById(id, timeout)));
     }
 }

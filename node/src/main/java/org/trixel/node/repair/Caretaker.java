@@ -1,6 +1,7 @@
 package org.trixel.node.repair;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import org.trixel.catalog.Catalog;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
@@ -49,7 +51,8 @@ public final class Caretaker implements AutoCloseable {
     /** What a survey took for granted. If its losses or halos change, the next one starts from the beginning. */
     private record Basis(long version, long index, long losses, Map<String, Halo> halos) {
         boolean extendsTo(Basis later) {
-            return losses == later.losses && later.halos.entrySet().containsAll(halos.entrySet());
+            return losses == later.losses
+                    && Maps.difference(halos, later.halos).entriesDiffering().isEmpty();
         }
     }
 
@@ -87,10 +90,13 @@ public final class Caretaker implements AutoCloseable {
 
     /** Stores the rims of a halo that is being widened, as far as their cells can be had now. */
     public void backfill(String name, Halo halo) {
-        Dataset widened = catalog.view().dataset(name).orElseThrow();
+        Dataset widened = catalog.view()
+                .dataset(name)
+                .orElseThrow(
+                        () -> new TrixelException(ErrorCode.UNKNOWN_DATASET, "Dataset '%s' has been dropped.", name));
         List<Duties.Duty> lacking = new ArrayList<>();
         duties.forEachBatchAfter(0, (dataset, batch) -> {
-            if (dataset.equals(name)) {
+            if (dataset.equals(widened.id())) {
                 duties.rims(widened, batch, halo)
                         .filter(duty -> !pieces.has(duty.key()))
                         .forEach(lacking::add);
@@ -108,7 +114,7 @@ public final class Caretaker implements AutoCloseable {
                 catalog.view().version(),
                 catalog.view().index(),
                 losses.get(),
-                catalog.view().datasets().stream().collect(Collectors.toMap(Dataset::name, Dataset::halo)));
+                catalog.view().datasets().stream().collect(Collectors.toMap(Dataset::id, Dataset::halo)));
     }
 
     private void survey() {

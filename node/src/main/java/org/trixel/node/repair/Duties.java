@@ -45,19 +45,21 @@ final class Duties {
         }
     }
 
-    /** The serial must be that of an ingest. */
+    /** Those that have not been removed since. */
     void forEachBatchAt(long serial, BiConsumer<String, StoredBatch> action) {
-        forEachBatch(catalog.ingestsAfter(serial - 1, 1).getFirst(), action);
+        catalog.ingestsAfter(serial - 1, 1).stream()
+                .filter(ingest -> ingest.serial() == serial)
+                .forEach(ingest -> forEachBatch(ingest, action));
     }
 
     private static void forEachBatch(CatalogView.Ingest ingest, BiConsumer<String, StoredBatch> action) {
         ingest.batches().forEach(batch -> action.accept(ingest.dataset(), batch));
     }
 
-    /** By the dataset's halo as it is now. */
-    Stream<Duty> all(String name, StoredBatch batch) {
-        Dataset dataset = catalog.dataset(name).orElseThrow();
-        return Stream.concat(pieces(dataset, batch), rims(dataset, batch, dataset.halo()));
+    /** By the dataset's halo as it is now. None if it was dropped, and no job reads it any more. */
+    Stream<Duty> all(String id, StoredBatch batch) {
+        return catalog.datasetById(id).stream()
+                .flatMap(dataset -> Stream.concat(pieces(dataset, batch), rims(dataset, batch, dataset.halo())));
     }
 
     private Stream<Duty> pieces(Dataset dataset, StoredBatch batch) {

@@ -5,9 +5,12 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.model.tile.PieceKey;
@@ -66,15 +69,18 @@ final class Gaps {
         return gaps.isEmpty();
     }
 
-    /** Oldest first. */
+    /** Oldest first. Forgets the gaps of batches that have been removed from the catalog. */
     void forEachBatch(BiConsumer<String, StoredBatch> action) {
-        List<Long> serials =
-                gaps.keySet().stream().map(Place::serial).distinct().toList();
-        serials.forEach(serial -> duties.forEachBatchAt(serial, (dataset, batch) -> {
-            if (gaps.containsKey(Place.of(batch))) {
-                action.accept(dataset, batch);
-            }
-        }));
+        Map<Long, Set<Place>> bySerial =
+                gaps.keySet().stream().collect(Collectors.groupingBy(Place::serial, TreeMap::new, Collectors.toSet()));
+        bySerial.forEach((serial, unseen) -> {
+            duties.forEachBatchAt(serial, (dataset, batch) -> {
+                if (unseen.remove(Place.of(batch))) {
+                    action.accept(dataset, batch);
+                }
+            });
+            unseen.forEach(gaps::remove);
+        });
     }
 
     Total total() {

@@ -133,7 +133,7 @@ public final class Refill {
     private static List<List<Duties.Duty>> gatheredTogether(Stream<Duties.Duty> rims) {
         List<List<Duties.Duty>> groups = new ArrayList<>();
         Function<Duties.Duty, List<Object>> request = duty ->
-                List.of(duty.dataset().name(), duty.key().tile(), duty.key().rim());
+                List.of(duty.dataset().id(), duty.key().tile(), duty.key().rim());
         for (List<Duties.Duty> alike : rims.collect(
                         Collectors.groupingBy(request, LinkedHashMap::new, Collectors.toList()))
                 .values()) {

@@ -200,7 +200,7 @@ public final class Scanner {
         private List<Patch> partners(Join join, TileReading reading) {
             return reading.within(
                     join,
-                    catalog.dataset(join.dataset().name()).orElseThrow(),
+                    catalog.datasetById(join.dataset().id()).orElse(join.dataset()),
                     chunk.times(),
                     (dataset, batches, target, halo) -> rims.gather(dataset, batches, target, halo, meter));
         }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,11 +24,11 @@ import org.trixel.model.tile.Tile;
 import org.trixel.storage.disk.PieceStore;
 
 /**
- * Removes the pieces that the catalog has released: all of a barred ingest, a committed one's copies for which this node
+ * Removes the pieces that the catalog has released: all of a barred ingest or of a batch that has gone, a committed one's copies for which this node
  * is neither holder nor stand-in, and rims of a halo that has been widened since. Each of those is final, so it does not
  * matter how far behind the view is. It looks at every ingest once after the start, and then at those that change.
  */
-final class Sweeper implements PieceStore.Listener {
+final class Sweeper implements PieceStore.Listener, Custody.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
     private static final int REMOVED_AT_ONCE = 16_384;
 
@@ -58,6 +59,16 @@ final class Sweeper implements PieceStore.Listener {
 
     @Override
     public void rebuilt() {
+        allAreDue.set(true);
+    }
+
+    @Override
+    public void released(UUID ingest) {
+        due.add(ingest);
+    }
+
+    @Override
+    public void leapt() {
         allAreDue.set(true);
     }
 
@@ -93,7 +104,7 @@ final class Sweeper implements PieceStore.Listener {
     private boolean noteHalos() {
         boolean isWidened = false;
         for (Dataset dataset : catalog.datasets()) {
-            Halo before = halos.put(dataset.name(), dataset.halo());
+            Halo before = halos.put(dataset.id(), dataset.halo());
             isWidened |= before != null && !before.equals(dataset.halo());
         }
         return isWidened;
@@ -113,10 +124,16 @@ final class Sweeper implements PieceStore.Listener {
     }
 
     private Predicate<PieceKey> spareOf(Custody.Committed ingest) {
-        Halo usable = custody.datasetOf(ingest).map(halos::get).orElse(Halo.NONE);
+        Map<BatchId, Optional<String>> datasets = new HashMap<>();
         Map<BatchId, Set<Tile>> lent = new HashMap<>();
         return key -> {
+            Optional<String> dataset =
+                    datasets.computeIfAbsent(key.batch(), batch -> custody.datasetOf(ingest, batch.number()));
+            if (dataset.isEmpty()) {
+                return true;
+            }
             if (!key.rim().equals(Halo.NONE)) {
+                Halo usable = halos.getOrDefault(dataset.get(), Halo.NONE);
                 return usable.covers(key.rim()) && !usable.equals(key.rim());
             }
             return !key.tile().isTimeless()

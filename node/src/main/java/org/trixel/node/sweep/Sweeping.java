@@ -33,6 +33,7 @@ public final class Sweeping implements AutoCloseable {
         Silence silence = new Silence(catalog.custody(), catalog::sync, patience);
         Sweeper sweeper = new Sweeper(network.self(), catalog.view(), catalog.custody(), store, silence);
         store.listen(sweeper);
+        catalog.custody().listen(sweeper);
         HandBack handBack = new HandBack(network, catalog.view().tileMap(), catalog.custody());
         chores = List.of(
                 new Chore("sweep", SWEEP_PAUSE, sweeper::sweep, silence::lookIfDue),

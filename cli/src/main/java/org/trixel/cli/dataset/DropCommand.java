@@ -1,0 +1,34 @@
+package org.trixel.cli.dataset;
+
+import java.util.Map;
+import org.trixel.cli.terminal.Human;
+import org.trixel.client.DatasetInfo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "drop",
+        description = {
+            "Removes a dataset with all its versions, for good.",
+            "Jobs that were confirmed before still get their answers, and its space returns when they have expired."
+        })
+final class DropCommand extends DatasetRequest {
+    @Option(names = "--yes", description = "Needed, since this cannot be undone.")
+    boolean isSure;
+
+    @Override
+    public void run() {
+        if (!isSure) {
+            DatasetInfo info = request("Asking the catalog", (client, _) -> client.dataset(name));
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "This would remove '%s', with %s and all its older versions, for good. Add --yes to do so.",
+                    name,
+                    Human.count(info.cells(), "cell"));
+        }
+        long version = request("Dropping " + name, (client, _) -> client.dropDataset(name));
+        terminal().answer(Map.of("version", version), () -> "Dropped " + name + " as of version " + version + ".");
+    }
+}
