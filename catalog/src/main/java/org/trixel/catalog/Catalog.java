@@ -86,6 +86,11 @@ public interface Catalog extends AutoCloseable {
     /** Says how long versions and jobs are kept, drops datasets, and collects what has expired. */
     Keeping keeping();
 
+    Reshaping reshaping();
+
+    /** Whether this node leads the log. Only a hint: for a moment, two may think so. */
+    boolean leads();
+
     /** Always the same object, which moves forward with the log. */
     CatalogView view();
 

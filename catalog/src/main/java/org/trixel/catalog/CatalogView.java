@@ -50,6 +50,7 @@ public interface CatalogView {
     /** The nodes that hold the catalog's seats, with whichever disk. */
     List<Member> voters();
 
+    /** As it is now. No answer depends on it, but one piece of work should keep to one map. */
     TileMap tileMap();
 
     CopyRule copyRule();

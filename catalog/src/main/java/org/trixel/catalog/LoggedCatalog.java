@@ -112,6 +112,11 @@ public abstract class LoggedCatalog implements Catalog {
     }
 
     @Override
+    public Reshaping reshaping() {
+        return new Reshaping(this::write);
+    }
+
+    @Override
     public CatalogView view() {
         return replica().view();
     }

@@ -18,6 +18,7 @@ import org.trixel.catalog.peer.Writer;
 import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.Retention;
+import org.trixel.catalog.raft.Voter;
 import org.trixel.catalog.state.Replica;
 import org.trixel.catalog.store.StoreFailure;
 import org.trixel.catalog.v1.Command;
@@ -119,6 +120,11 @@ public final class RatisCatalog extends LoggedCatalog {
     @Override
     public boolean isReady() {
         return membership.isReady();
+    }
+
+    @Override
+    public boolean leads() {
+        return node.voter().filter(Voter::leads).isPresent();
     }
 
     @Override

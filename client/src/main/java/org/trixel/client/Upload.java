@@ -25,6 +25,7 @@ import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.CommitRequest;
+import org.trixel.protocol.v1.CutProto;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.Parcel;
 import org.trixel.protocol.v1.Receipt;
@@ -115,7 +116,11 @@ final class Upload implements AutoCloseable {
                     .setPiece(UnsafeByteOperations.unsafeWrap(piece.getValue()));
             bytes += piece.getValue().length;
             if (bytes >= PARCEL_BYTES || piece.getKey().equals(batch.pieces().lastKey())) {
-                ReplicateRequest.Builder request = ReplicateRequest.newBuilder().setParcel(parcel.build());
+                ReplicateRequest.Builder request = ReplicateRequest.newBuilder()
+                        .setParcel(parcel.build())
+                        .setCut(CutProto.newBuilder()
+                                .setDataset(dataset.id())
+                                .setHalo(ModelWire.encode(dataset.ingestHalo())));
                 double cells = (double) batch.cells() * bytes / sent.description.getBytes();
                 senders.start(() -> {
                     sent.add(nodes.call(

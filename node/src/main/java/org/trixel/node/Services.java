@@ -1,12 +1,19 @@
 package org.trixel.node;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import org.trixel.catalog.Catalog;
 import org.trixel.node.collect.RetentionDesk;
+import org.trixel.model.federation.Federation;
+import org.trixel.node.balance.Prover;
+import org.trixel.node.balance.Steward;
+import org.trixel.node.balance.Switchover;
+import org.trixel.node.balance.Witness;
 import org.trixel.node.data.Datasets;
 import org.trixel.node.data.LocalPieces;
+import org.trixel.node.data.Removals;
 import org.trixel.node.data.RimExchange;
 import org.trixel.node.ingest.Committer;
 import org.trixel.node.ingest.Replicator;
@@ -48,11 +55,13 @@ public final class Services implements AutoCloseable {
     private final Routes routes;
     private final Cpu cpu = new Cpu(Runtime.getRuntime().availableProcessors());
     private final LocalPieces pieces;
+    private final Removals removals;
     private final Datasets datasets;
     private final RimExchange rims;
     private final Caretaker caretaker;
     private final Sweeping sweeping;
     private final RunningJobs runningJobs;
+    private final Steward steward;
 
     public Services(
             Network network,
@@ -69,9 +78,11 @@ public final class Services implements AutoCloseable {
         datasets = new Datasets(catalog);
         rims = new RimExchange(network, catalog.view(), datasets, pieces, cpu);
         Refill refill = new Refill(network, catalog.view(), pieces, rims, cpu);
-        caretaker = new Caretaker(network.self(), catalog.view().federation().tiling(), catalog, pieces, refill);
+        removals = new Removals(catalog.view());
+        caretaker = new Caretaker(network.self(), catalog, pieces, removals, refill);
 
-        sweeping = new Sweeping(network, catalog, store, sweepAfter);
+        sweeping = new Sweeping(network, catalog, store, removals, sweepAfter);
+        steward = new Steward(catalog, List.of(new Switchover(catalog, new Prover(network, catalog)), new Collector(catalog.keeping())::plan));
         runningJobs = new RunningJobs(catalog.keeping());
         new RetentionDesk(catalog).route(routes);
         routeUpkeep(refill);
@@ -92,6 +103,7 @@ public final class Services implements AutoCloseable {
         routes.unary(ClientsGrpc.getStatusMethod(), _ -> census.status());
         routes.unary(PeersGrpc.getHealthMethod(), census::health);
         routes.stream(PeersGrpc.getCopyMethod(), refill::serve);
+        routes.unary(PeersGrpc.getProveMethod(), new Witness(network.self(), catalog, caretaker, pieces)::prove);
     }
 
     private void routeDatasets() {
@@ -118,7 +130,7 @@ public final class Services implements AutoCloseable {
 
     private void routeIngests() {
         SiteRelay relay = new SiteRelay(network, catalog, pieces);
-        routes.unary(ClientsGrpc.getReplicateMethod(), new Replicator(network, catalog.view(), cpu)::replicate);
+        routes.unary(ClientsGrpc.getReplicateMethod(), new Replicator(network, catalog.view(), datasets, cpu)::replicate);
         routes.unary(PeersGrpc.getRelayMethod(), relay::relay);
         routes.unary(PeersGrpc.getStoreMethod(), relay::store);
         Committer committer = new Committer(network, catalog);
@@ -136,7 +148,7 @@ public final class Services implements AutoCloseable {
         routes.unary(ClientsGrpc.getAbandonMethod(), request -> write(request, catalog.custody()::abandon));
         routes.unary(
                 PeersGrpc.getVouchMethod(),
-                new Voucher(network.self(), catalog::disk, catalog.view(), pieces, cpu)::vouch);
+                new Voucher(network.self(), catalog::disk, catalog.view(), pieces, removals, cpu)::vouch);
     }
 
     private void routeJobs(Limits limits, KeptChunks kept) {
@@ -174,6 +186,7 @@ public final class Services implements AutoCloseable {
     @Override
     public void close() {
         runningJobs.close();
+        steward.close();
         sweeping.close();
         caretaker.close();
         cpu.close();

@@ -9,6 +9,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.store.Key;
 import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.BatchRecord;
@@ -123,8 +124,9 @@ public final class Custody {
     }
 
     /** Ends a node's loans of the tiles for which every holder has given a receipt, from its current disk. */
-    public void handBack(Member node, Map<Loan, List<Receipt>> receipts, Duration timeout) {
-        Command.HandBack.Builder handBack = Command.HandBack.newBuilder().setNode(node.name());
+    public void handBack(Member node, TileMap map, Map<Loan, List<Receipt>> receipts, Duration timeout) {
+        Command.HandBack.Builder handBack =
+                Command.HandBack.newBuilder().setNode(node.name()).setMapIndex(map.index());
         receipts.forEach((loan, its) -> handBack.addBatchesBuilder()
                 .setSerial(loan.serial())
                 .setNumber(loan.batch().number())

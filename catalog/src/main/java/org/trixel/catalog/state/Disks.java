@@ -22,6 +22,12 @@ final class Disks {
                 && (!receipt.hasStarts() || start.getStarts() == receipt.getStarts());
     }
 
+    static boolean honours(Store store, Receipt receipt) {
+        return of(store, receipt.getNode())
+                .filter(start -> honours(start, receipt))
+                .isPresent();
+    }
+
     /** Whether a node's disk has forgotten a start, or a successor, that the catalog remembers. */
     static boolean isRolledBack(Store store, Registration start) {
         return store.get(Table.RETIRED_DISKS.key.and(start.getDisk())).isPresent()

@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
 import org.trixel.catalog.StoredBatch;
+import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.Head;
 import org.trixel.model.dataset.Halo;
@@ -26,6 +27,9 @@ final class LoadedBatch implements StoredBatch {
 
     private record StandIn(Member member, TileRuns tiles) {}
 
+    /** Only a change to the tile map adds to them. */
+    private record Loans(long mapIndex, List<StandIn> standIns) {}
+
     /** Has every hiding up to a version, and perhaps later ones. */
     private record Hidings(long completeThrough, long[] hiddenAt) {}
 
@@ -39,12 +43,12 @@ final class LoadedBatch implements StoredBatch {
     private final long cells;
     private final long bytes;
     private final TileRuns footprint;
-    private final List<StandIn> standIns;
+    private volatile Loans loans;
     private final int[] units;
     private volatile Hidings hidings;
 
-    /** @param completeThrough the view's version before the record was read */
-    LoadedBatch(StateView view, long completeThrough, BatchRecord record) {
+    /** The version and the map's index must be the view's from before the record was read. */
+    LoadedBatch(StateView view, long completeThrough, long mapIndex, BatchRecord record) {
         this.view = view;
         this.id = ModelWire.decode(record.getId());
         this.serial = record.getSerial();
@@ -56,9 +60,7 @@ final class LoadedBatch implements StoredBatch {
         this.cells = record.getCells();
         this.bytes = record.getBytes();
         this.footprint = new TileRuns(record.getFootprint());
-        this.standIns = List.copyOf(record.getStandInsList().stream()
-                .map(standIn -> new StandIn(view.member(standIn.getNode()), new TileRuns(standIn.getTiles())))
-                .toList());
+        this.loans = loansOf(record, mapIndex);
         this.units = Ints.toArray(record.getUnitsList());
         this.hidings = new Hidings(completeThrough, Longs.toArray(record.getHiddenAtList()));
     }
@@ -125,10 +127,23 @@ final class LoadedBatch implements StoredBatch {
 
     @Override
     public List<Member> standIns(Tile tile) {
-        return standIns.stream()
-                .filter(standIn -> standIn.tiles().contains(tile))
+        TileMap map = view.tileMap();
+        if (loans.mapIndex() < map.index()) {
+            loans = loansOf(view.findRecord(serial, id.number()).orElse(BatchRecord.getDefaultInstance()), map.index());
+        }
+        return loans.standIns().stream()
+                .filter(standIn -> standIn.tiles().contains(tile)
+                        || map.lineage(tile).stream().anyMatch(standIn.tiles()::contains))
                 .map(StandIn::member)
                 .toList();
+    }
+
+    private Loans loansOf(BatchRecord record, long mapIndex) {
+        return new Loans(
+                mapIndex,
+                record.getStandInsList().stream()
+                        .map(standIn -> new StandIn(view.member(standIn.getNode()), new TileRuns(standIn.getTiles())))
+                        .toList());
     }
 
     @Override
@@ -141,7 +156,7 @@ final class LoadedBatch implements StoredBatch {
                 + units.length * (Integer.BYTES + Long.BYTES)
                 + ownedTimes.size() * OWNED_TIMES_HEAP_BYTES
                 + footprint.heapBytes()
-                + standIns.stream()
+                + loans.standIns().stream()
                         .mapToInt(standIn -> standIn.tiles().heapBytes())
                         .sum();
     }

@@ -5,30 +5,17 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.ImmutableSet;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.stream.Collectors;
-import org.trixel.catalog.placement.CopyRule;
-import org.trixel.catalog.placement.TileMap;
-import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.BatchRecord;
-import org.trixel.catalog.v1.Registration;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.federation.Federation;
-import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
@@ -48,18 +35,12 @@ final class ManifestCheck {
 
     private static final long MOST_TILES_NAMED = 1 << 25;
 
-    private final Store store;
     private final Tiling tiling;
-    private final Map<String, Member> members;
-    private final TileMap tileMap;
-    private final CopyRule copyRule;
+    private final ReceiptCheck receipts;
 
-    ManifestCheck(Store store, Federation federation, TileMap tileMap, CopyRule copyRule) {
-        this.store = store;
-        this.tiling = federation.tiling();
-        this.members = federation.members().stream().collect(Collectors.toMap(Member::name, member -> member));
-        this.tileMap = tileMap;
-        this.copyRule = copyRule;
+    ManifestCheck(Transition transition) {
+        this.tiling = transition.map().tiling();
+        this.receipts = new ReceiptCheck(transition);
     }
 
     /** The records lack only their version. */
@@ -75,7 +56,6 @@ final class ManifestCheck {
                     dataset.ingestHalo());
         }
         UUID ingest = UUID.fromString(manifest.getIngest());
-        Copies copies = new Copies();
         List<BatchRecord.Builder> records = new ArrayList<>();
         for (BatchManifest batch : manifest.getBatchesList()) {
             List<Tile> footprint = TileSetWire.decode(batch.getFootprint());
@@ -85,7 +65,7 @@ final class ManifestCheck {
                     .setDataset(dataset.id())
                     .setHalo(manifest.getHalo())
                     .setFootprint(TileSetWire.encode(footprint))
-                    .addAllStandIns(copies.check(footprint, batch.getReceiptsList())));
+                    .addAllStandIns(receipts.check(footprint, batch.getReceiptsList())));
         }
         return records;
     }
@@ -172,57 +152,5 @@ final class ManifestCheck {
                 .setBytes(batch.getBytes())
                 .addAllUnits(units)
                 .addAllHiddenAt(Collections.nCopies(units.size(), 0L));
-    }
-
-    /** Checks one manifest's receipts. Its batches mostly name the same disks and sets of nodes, so verdicts are kept. */
-    private final class Copies {
-        private final Map<String, Optional<Registration>> disks = new HashMap<>();
-        private final Set<List<Member>> enough = new HashSet<>();
-
-        /** Returns the stand-ins. */
-        List<BatchRecord.StandIn> check(List<Tile> footprint, List<Receipt> receipts) {
-            Map<Tile, List<Member>> copiesByTile = new TreeMap<>();
-            footprint.forEach(tile -> copiesByTile.put(tile, new ArrayList<>()));
-            Map<String, List<Tile>> standIns = new TreeMap<>();
-            for (Receipt receipt : receipts) {
-                Member member = members.get(receipt.getNode());
-                if (member == null || !isCurrent(receipt)) {
-                    continue;
-                }
-                for (Tile tile : TileSetWire.decode(receipt.getTiles())) {
-                    List<Member> copies = copiesByTile.get(tile);
-                    if (copies != null
-                            && copies.add(member)
-                            && !tileMap.holders(tile).contains(member)) {
-                        standIns.computeIfAbsent(member.name(), _ -> new ArrayList<>())
-                                .add(tile);
-                    }
-                }
-            }
-            copiesByTile.forEach(this::checkRule);
-            return standIns.entrySet().stream()
-                    .map(standIn -> BatchRecord.StandIn.newBuilder()
-                            .setNode(standIn.getKey())
-                            .setTiles(TileSetWire.encode(standIn.getValue()))
-                            .build())
-                    .toList();
-        }
-
-        private boolean isCurrent(Receipt receipt) {
-            return disks.computeIfAbsent(receipt.getNode(), node -> Disks.of(store, node))
-                    .filter(start -> Disks.honours(start, receipt))
-                    .isPresent();
-        }
-
-        private void checkRule(Tile tile, List<Member> copies) {
-            if (enough.add(copies) && !copyRule.isMet(copies)) {
-                throw new TrixelException(
-                        ErrorCode.STALE_INGEST,
-                        "Only %s still hold the ingest's cells in trixel %d, too few to survive %s. Ingest again.",
-                        copies,
-                        tile.trixel().id(),
-                        copyRule.description());
-            }
-        }
     }
 }

@@ -115,7 +115,7 @@ public final class Replica implements AutoCloseable {
         switch (outcome.kind()) {
             case CREATE, BEGIN_WIDENING, FINISH_WIDENING, DROP, COLLECT, JOIN, RESTAND, SETTLE ->
                 view.publishFromStore();
-            default -> view.publish(outcome.head());
+            default -> view.publish(outcome.head(), outcome.map());
         }
         releaseListeners.forEach(listener -> outcome.released().forEach(listener::released));
         CompletableFuture<Long> waiter = expected.get(entry.getProposal().getId());

@@ -30,6 +30,7 @@ final class Rules {
      */
     record Outcome(
             Head head,
+            TileMap map,
             Changes changes,
             Set<UUID> released,
             Command.KindCase kind,
@@ -45,15 +46,17 @@ final class Rules {
     /** @param before as published, which is up to date on the thread that applies entries */
     Outcome apply(StateView before, Entry entry) {
         Head head = advance(before.head(), entry);
+        TileMap map = before.tileMap();
         if (!entry.hasProposal()) {
-            return unchanged(head, null);
+            return unchanged(head, map, null);
         }
-        Transition transition = new Transition(store, head.toBuilder(), new Changes(), new HashSet<>());
+        Transition transition = new Transition(store, head.toBuilder(), map, before.copyRule());
         try {
             Command command = Proposals.unpack(entry.getProposal());
             long value = run(command, before, transition);
             return new Outcome(
                     transition.head().build(),
+transition.map(),
                     transition.changes(),
                     transition.released(),
                     command.getKindCase(),
@@ -62,11 +65,12 @@ final class Rules {
         } catch (StoreFailure e) {
             throw e;
         } catch (TrixelException e) {
-            return unchanged(head, e);
+            return unchanged(head, map, e);
         } catch (RuntimeException e) {
             // It is in the log, so every node meets it, and again after each restart. All refuse it alike.
             return unchanged(
                     head,
+                    map,
                     new TrixelException(ErrorCode.BAD_ARGUMENT, "The request is malformed: %s.", e.getMessage())
                             .causedBy(e));
         }
@@ -85,8 +89,7 @@ final class Rules {
                 Units.commit(
                         transition,
                         datasets,
-                        command.getCommit(),
-                        new ManifestCheck(store, federation, before.tileMap(), before.copyRule()));
+                        command.getCommit());
             case DELETE -> Units.delete(transition, datasets, command.getDelete());
             case CONFIRM -> Jobs.confirm(transition, datasets.byName(), command.getConfirm());
             case RETAIN -> Horizon.retain(transition, command.getRetain());
@@ -94,9 +97,10 @@ final class Rules {
             case REGISTER -> Disks.register(transition, federation, command.getRegister());
             case RENEW -> Leases.renew(transition, command.getRenew());
             case BAR -> Leases.bar(transition, command.getBar());
-            case HAND_BACK ->
-                new StandIns(federation, before.tileMap(), before.copyRule())
-                        .handBack(transition, command.getHandBack());
+            case HAND_BACK -> new StandIns(transition).handBack(command.getHandBack());
+            case BEGIN -> new MapChanges(transition).begin(command.getBegin());
+            case SWITCH_OVER -> new MapChanges(transition).switchOver(command.getSwitchOver());
+            case CANCEL -> new MapChanges(transition).cancel(command.getCancel());
             case JOIN -> members.join(command.getJoin());
             case RESTAND -> members.restand(command.getRestand());
             case SETTLE -> members.settle();
@@ -110,8 +114,8 @@ final class Rules {
         };
     }
 
-    private static Outcome unchanged(Head head, @Nullable TrixelException refusal) {
-        return new Outcome(head, new Changes(), Set.of(), Command.KindCase.KIND_NOT_SET, 0, refusal);
+    private static Outcome unchanged(Head head, TileMap map, @Nullable TrixelException refusal) {
+        return new Outcome(head, map, new Changes(), Set.of(), Command.KindCase.KIND_NOT_SET, 0, refusal);
     }
 
     private static Head advance(Head before, Entry entry) {

@@ -4,23 +4,23 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.trixel.catalog.placement.CopyRule;
-import org.trixel.catalog.placement.TileMap;
+import java.util.TreeMap;
 import org.trixel.catalog.store.Changes;
 import org.trixel.catalog.store.Key;
-import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.BatchRecordOrBuilder;
 import org.trixel.catalog.v1.Command;
-import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.TileSetProto;
 
-/** The copies that stand-ins must keep: listed by a commit, and struck off by a hand-back that rechecks the copy rule. */
-record StandIns(Federation federation, TileMap tileMap, CopyRule copyRule) {
+/**
+ * The copies that stand-ins must keep: listed by a commit or by a change of the tile map, and struck off by a hand-back
+ * that rechecks the copy rule.
+ */
+record StandIns(Transition transition) {
     static Key keyOf(String node, long serial, int number) {
         return Table.STAND_INS.key.and(node).and(serial).and(number);
     }
@@ -42,45 +42,57 @@ record StandIns(Federation federation, TileMap tileMap, CopyRule copyRule) {
         }
     }
 
+    /** Adds to a batch's loans. */
+    void lend(BatchRecord batch, Map<String, List<Tile>> tilesByNode) {
+        Map<String, TileSetProto> all = new TreeMap<>();
+        batch.getStandInsList().forEach(standIn -> all.put(standIn.getNode(), standIn.getTiles()));
+        tilesByNode.forEach((node, tiles) -> all.merge(node, TileSetWire.encode(tiles), TileSetWire::union));
+        BatchRecord.Builder after = batch.toBuilder().clearStandIns();
+        all.forEach((node, tiles) -> after.addStandInsBuilder().setNode(node).setTiles(tiles));
+        list(transition.changes(), after);
+        transition.changes().put(Units.batchKey(batch.getSerial(), batch.getId().getNumber()), after.build());
+    }
+
     /** Leaves as they are the tiles that fall short, without harm to the others. */
-    long handBack(Transition transition, Command.HandBack handBack) {
+    long handBack(Command.HandBack handBack) {
         String node = handBack.getNode();
+        if (handBack.getMapIndex() != transition.map().index()) {
+            return transition.head().getVersion();
+        }
         for (Command.HandBack.Batch batch : handBack.getBatchesList()) {
             Key key = keyOf(node, batch.getSerial(), batch.getNumber());
             transition.store().get(key, TileSetProto.parser()).ifPresent(listed -> {
-                Map<Member, TileSetProto> copies = currentCopies(transition.store(), batch.getReceiptsList());
+                Map<String, TileSetProto> copies = currentCopies(batch.getReceiptsList());
                 List<Tile> kept = TileSetWire.decode(listed).stream()
-                        .filter(tile -> !isSafeWithItsHolders(tile, copies))
+                        .filter(tile -> !transition.map().leaves(tile).stream()
+                                .allMatch(leaf -> isSafeWithItsHolders(leaf, copies)))
                         .toList();
-                relist(transition, node, batch, kept);
+                relist(node, batch, kept);
             });
         }
         return transition.head().getVersion();
     }
 
-    private Map<Member, TileSetProto> currentCopies(Store store, List<Receipt> receipts) {
-        Map<Member, TileSetProto> copies = new HashMap<>();
+    private Map<String, TileSetProto> currentCopies(List<Receipt> receipts) {
+        Map<String, TileSetProto> copies = new HashMap<>();
         for (Receipt receipt : receipts) {
-            if (Disks.of(store, receipt.getNode())
-                    .filter(start -> Disks.honours(start, receipt))
-                    .isPresent()) {
-                copies.put(federation.member(receipt.getNode()), receipt.getTiles());
+            if (Disks.honours(transition.store(), receipt)) {
+                copies.put(receipt.getNode(), receipt.getTiles());
             }
         }
         return copies;
     }
 
     /** Other stand-ins do not count, since they may be handing back at the same time. */
-    private boolean isSafeWithItsHolders(Tile tile, Map<Member, TileSetProto> copies) {
-        List<Member> holders = tileMap.holders(tile);
-        List<Member> having = holders.stream()
-                .filter(holder ->
-                        TileSetWire.contains(copies.getOrDefault(holder, TileSetProto.getDefaultInstance()), tile))
-                .toList();
-        return having.size() == holders.size() && copyRule.isMet(having);
+    private boolean isSafeWithItsHolders(Tile leaf, Map<String, TileSetProto> copies) {
+        List<Member> holders = transition.map().holders(leaf);
+        return holders.stream()
+                        .allMatch(holder -> TileSetWire.contains(
+                                copies.getOrDefault(holder.name(), TileSetProto.getDefaultInstance()), leaf))
+                && transition.copyRule().isMet(holders);
     }
 
-    private static void relist(Transition transition, String node, Command.HandBack.Batch batch, List<Tile> kept) {
+    private void relist(String node, Command.HandBack.Batch batch, List<Tile> kept) {
         Key batchKey = Units.batchKey(batch.getSerial(), batch.getNumber());
         BatchRecord before =
                 transition.store().get(batchKey, BatchRecord.parser()).orElseThrow();

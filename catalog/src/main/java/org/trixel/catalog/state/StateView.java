@@ -61,6 +61,7 @@ final class StateView implements CatalogView {
 
     private final Store store;
     private final Federation founders;
+    private final TileMap firstMap;
     private final Cache<Place, LoadedBatch> batches = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(CACHED_BATCH_BYTES)
@@ -79,6 +80,7 @@ final class StateView implements CatalogView {
     StateView(Store store, Federation founders) {
         this.store = store;
         this.founders = founders;
+        this.firstMap = TileMap.of(founders);
         Format.check(storedHead());
         Roll roll = Roll.load(store, founders);
         this.published = new Published(
@@ -86,11 +88,11 @@ final class StateView implements CatalogView {
                 Datasets.load(store, Map.of()),
                 Dropped.load(store, _ -> Optional.empty()),
                 roll,
-                TileMap.of(founders).withFederation(roll.federation()));
+                storedMap(roll));
     }
 
-    void publish(Head head) {
-        published = new Published(head, published.datasets(), published.dropped(), roll(), tileMap());
+    void publish(Head head, TileMap map) {
+        published = new Published(head, published.datasets(), published.dropped(), roll(), map);
     }
 
     void publishFromStore() {
@@ -100,7 +102,11 @@ final class StateView implements CatalogView {
                 Datasets.load(store, published.datasets()),
                 Dropped.load(store, this::datasetById),
                 roll,
-                tileMap().withFederation(roll.federation()));
+                storedHead().getMapIndex() == tileMap().index() ? tileMap().withFederation(roll.federation()) : storedMap(roll));
+    }
+
+    private TileMap storedMap(Roll roll) {
+        return StoredMap.load(store, firstMap.withFederation(roll.federation()), storedHead());
     }
 
     Head head() {
@@ -127,8 +133,12 @@ final class StateView implements CatalogView {
         return published.datasets();
     }
 
+    Optional<BatchRecord> findRecord(long serial, int number) {
+        return store.get(Units.batchKey(serial, number), BatchRecord.parser());
+    }
+
     BatchRecord record(long serial, int number) {
-        return store.get(Units.batchKey(serial, number), BatchRecord.parser())
+        return findRecord(serial, number)
                 .orElseThrow(() -> new TrixelException(
                         ErrorCode.DATA_UNAVAILABLE, "Batch %d of entry %d has been removed.", number, serial));
     }
@@ -235,6 +245,7 @@ final class StateView implements CatalogView {
     public List<Ingest> ingestsAfter(long serial, int limit) {
         List<Ingest> ingests = new ArrayList<>();
         long completeThrough = version();
+long mapIndex = tileMap().index();
         long newest = index();
         if (serial >= newest) {
             return ingests;
@@ -250,7 +261,7 @@ final class StateView implements CatalogView {
                 ingests.add(new Ingest(place.serial(), record.getDataset(), new ArrayList<>()));
             }
             // Not cached: a walk over all batches would only push out those that jobs read.
-            return ingests.getLast().batches().add(new LoadedBatch(this, completeThrough, record));
+            return ingests.getLast().batches().add(new LoadedBatch(this, completeThrough, mapIndex, record));
         });
         return ingests;
     }
@@ -292,7 +303,8 @@ final class StateView implements CatalogView {
         return batches.get(place, _ -> {
             // In this order: the store is never behind the view's version.
             long completeThrough = version();
-            return new LoadedBatch(this, completeThrough, record(place.serial(), place.number()));
+long mapIndex = tileMap().index();
+            return new LoadedBatch(this, completeThrough, mapIndex, record(place.serial(), place.number()));
         });
     }
 

@@ -34,6 +34,12 @@ enum Table {
     BARRED_INGESTS(14),
     /** Node, serial, batch number → the {@code TileSetProto} for which it still stands in. */
     STAND_INS(15),
+    /** Tile → {@code SplitRecord}. */
+    SPLITS(16),
+    /** Slot → {@code SlotRecord}, for those that have moved since the founding. */
+    HOLDERS(17),
+    /** Slot → {@code SlotRecord} of its next holders, while its move is pending. */
+    MOVES(18),
     /** The one {@code RollRecord}. */
     ROLL(25),
     /** Version → the clock when it was made, until the version before it has expired. */

@@ -15,7 +15,7 @@ final class TileRuns {
 
     private final long[] runs;
 
-    /** The set must be in its natural order, with no two periods that start alike. */
+    /** The set must be in its natural order. */
     TileRuns(TileSetProto set) {
         LongStream.Builder all = LongStream.builder();
         for (TileSetProto.Period period : set.getPeriodsList()) {
@@ -29,18 +29,20 @@ final class TileRuns {
 
     boolean contains(Tile tile) {
         long start = tile.period().start();
+        long end = tile.period().end();
         long id = tile.trixel().id();
         int low = 0;
         int high = runs.length / WIDTH;
         while (low < high) {
             int middle = (low + high) >>> 1;
             int run = middle * WIDTH;
-            if (start < runs[run] || (start == runs[run] && id < runs[run + 2])) {
+            int order = start == runs[run] ? Long.compare(end, runs[run + 1]) : Long.compare(start, runs[run]);
+            if (order < 0 || (order == 0 && id < runs[run + 2])) {
                 high = middle;
-            } else if (start > runs[run] || id >= runs[run + 2] + runs[run + 3]) {
+            } else if (order > 0 || id >= runs[run + 2] + runs[run + 3]) {
                 low = middle + 1;
             } else {
-                return tile.period().end() == runs[run + 1];
+                return true;
             }
         }
         return false;

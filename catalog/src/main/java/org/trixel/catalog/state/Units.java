@@ -49,12 +49,12 @@ final class Units {
         return Table.BATCHES.key.and(serial).and(number);
     }
 
-    static long commit(Transition transition, Datasets datasets, IngestManifest manifest, ManifestCheck check) {
+    static long commit(Transition transition, Datasets datasets, IngestManifest manifest) {
         UUID ingest = UUID.fromString(manifest.getIngest());
         return once(transition, Table.INGEST_IDS.key.and(ingest.toString()), version -> {
             Units units = new Units(transition, datasets.current(manifest.getDataset()));
             Leases.end(transition, ingest);
-            units.add(manifest, check.check(manifest, units.dataset), version);
+            units.add(manifest, new ManifestCheck(transition).check(manifest, units.dataset), version);
             units.finish(version);
         });
     }

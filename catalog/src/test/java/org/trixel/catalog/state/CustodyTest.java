@@ -96,11 +96,11 @@ class CustodyTest {
     @Test
     void aLoanEndsOnlyWhenEveryHolderHasThePiece() {
         Custody.Loan loan = commitWithStandIn();
-        custody.handBack(standIn, Map.of(loan, receipts(holders.subList(1, 6))), SOON);
+        custody.handBack(standIn, log.view.tileMap(), Map.of(loan, receipts(holders.subList(1, 6))), SOON);
         assertThat(loans()).containsExactly(loan);
 
-        custody.handBack(standIn, Map.of(loan, receipts(holders)), SOON);
-        custody.handBack(standIn, Map.of(loan, receipts(holders)), SOON);
+        custody.handBack(standIn, log.view.tileMap(), Map.of(loan, receipts(holders)), SOON);
+        custody.handBack(standIn, log.view.tileMap(), Map.of(loan, receipts(holders)), SOON);
         assertThat(loans()).isEmpty();
         assertThat(custody.lentTo(standIn, new Custody.Committed(loan.serial()), 0))
                 .isEmpty();
@@ -113,7 +113,7 @@ class CustodyTest {
         Custody.Loan loan = commitWithStandIn();
         List<Receipt> receipts = receipts(holders);
         log.register(holders.getLast().name(), "an empty disk", 1, 0);
-        custody.handBack(standIn, Map.of(loan, receipts), SOON);
+        custody.handBack(standIn, log.view.tileMap(), Map.of(loan, receipts), SOON);
 
         assertThat(loans()).containsExactly(loan);
     }
@@ -122,7 +122,7 @@ class CustodyTest {
     void aHandBackKeepsWhatADeleteHid() {
         Custody.Loan loan = commitWithStandIn();
         long version = log.delete(Samples.deleteHours(0, 1));
-        custody.handBack(standIn, Map.of(loan, receipts(holders)), SOON);
+        custody.handBack(standIn, log.view.tileMap(), Map.of(loan, receipts(holders)), SOON);
 
         StoredBatch batch = log.view.batches("rain", TILE.period(), version).getFirst();
         assertThat(List.of(batch.isVisible(0, version), batch.isVisible(1, version)))
@@ -149,7 +149,7 @@ class CustodyTest {
         assertThat(custody.lentTo(standIn, new Custody.Committed(loan.serial()), 0))
                 .containsExactly(TILE);
 
-        custody.handBack(standIn, Map.of(loan, receipts(holders)), SOON);
+        custody.handBack(standIn, log.view.tileMap(), Map.of(loan, receipts(holders)), SOON);
         StoredBatch batch = log.view.ingestsAfter(0, 1).getFirst().batches().getFirst();
         assertThat(loans()).isEmpty();
         assertThat(batch.standIns(TILE)).isEmpty();

@@ -27,6 +27,8 @@ public enum ErrorCode {
     NODE_UNREACHABLE(3),
     /** The catalog refused a commit since its halo, receipts or lease are out of date. A new attempt may succeed. */
     STALE_INGEST(1),
+    /** The tile map has changed since a change to it was planned. */
+    STALE_MAP(1),
     CORRUPT_DATA(1),
     IO_FAILURE(1),
     CANCELLED(1),

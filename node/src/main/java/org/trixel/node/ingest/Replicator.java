@@ -15,6 +15,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
+import org.trixel.node.data.Datasets;
 import org.trixel.node.net.Network;
 import org.trixel.node.work.Cpu;
 import org.trixel.protocol.ModelWire;
@@ -42,23 +43,34 @@ public final class Replicator {
 
     private final Network network;
     private final CatalogView catalog;
+    private final Datasets datasets;
     private final Cpu cpu;
     private final AtomicInteger relayTurn = new AtomicInteger();
 
-    public Replicator(Network network, CatalogView catalog, Cpu cpu) {
+    public Replicator(Network network, CatalogView catalog, Datasets datasets, Cpu cpu) {
+        this.datasets = datasets;
         this.network = network;
         this.catalog = catalog;
         this.cpu = cpu;
     }
 
     public Receipts replicate(ReplicateRequest request) {
-        Parcel parcel = request.getParcel();
         cpu.run(
                 cpu.upkeep(),
-                () -> parcel.getPiecesList()
+                () -> request.getParcel()
+                        .getPiecesList()
                         .forEach(piece -> Piece.verify(piece.getPiece().toByteArray())));
-        Patience patience = new Patience(Duration.ofMillis(request.getTimeoutMillis()));
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         Copies copies = new Copies(catalog);
+        new LeafParcels(
+                        catalog.tileMap(),
+                        cpu,
+                        () -> datasets.requireById(request.getCut().getDataset(), timeout))
+                .forEach(request, parcel -> replicate(parcel, copies, new Patience(timeout)));
+        return copies.receipts();
+    }
+
+    private void replicate(Parcel parcel, Copies copies, Patience patience) {
         List<TilePiece> lacking = parcel.getPiecesList();
         for (int round = 0; ; round++) {
             List<TilePiece> pieces = lacking;
@@ -72,7 +84,7 @@ public final class Replicator {
                     .filter(piece -> !catalog.copyRule().isMet(copies.of(tileOf(piece))))
                     .toList();
             if (lacking.isEmpty()) {
-                return copies.receipts();
+                return;
             }
             if (round > 0 && patience.isOver()) {
                 throw tooFew(

@@ -4,13 +4,12 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
@@ -20,8 +19,8 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
-import org.trixel.model.tile.Tiling;
 import org.trixel.node.data.LocalPieces;
+import org.trixel.node.data.Removals;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;
 
@@ -33,59 +32,48 @@ public final class Caretaker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Caretaker.class);
     private static final int FETCHED_AT_ONCE = 4096;
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
-    private static final Duration POLL = Duration.ofMillis(20);
 
     private final Catalog catalog;
     private final LocalPieces pieces;
     private final Duties duties;
     private final Refill refill;
     private final Gaps gaps;
-    private final Semaphore surveyDue = new Semaphore(1);
+    private final Survey survey;
     private final Semaphore fetchDue = new Semaphore(0);
-    private final AtomicLong losses = new AtomicLong();
+
     /** While pieces keep coming, this node leaves to its twins the pieces that they will fetch from other sites. */
     private final Patience forTwins = new Patience(Duration.ofSeconds(15));
 
     private final List<Thread> threads;
 
-    /** What a survey took for granted. If its losses or halos change, the next one starts from the beginning. */
-    private record Basis(long version, long index, long losses, Map<String, Halo> halos) {
-        boolean extendsTo(Basis later) {
-            return losses == later.losses
-                    && Maps.difference(halos, later.halos).entriesDiffering().isEmpty();
-        }
-    }
-
-    private volatile Basis surveyed = new Basis(0, 0, 0, Map.of());
-
-    public Caretaker(Member self, Tiling tiling, Catalog catalog, LocalPieces pieces, Refill refill) {
+    public Caretaker(Member self, Catalog catalog, LocalPieces pieces, Removals removals, Refill refill) {
         this.catalog = catalog;
         this.pieces = pieces;
         this.refill = refill;
-        duties = new Duties(self, tiling, catalog.view());
+        duties = new Duties(self, catalog.view(), removals::surveyedMap);
         gaps = new Gaps(duties, pieces::has);
-        catalog.onChange(surveyDue::release);
-        pieces.onLoss(() -> {
-            losses.incrementAndGet();
-            surveyDue.release();
-        });
+        survey = new Survey(self, catalog.view(), duties, removals, this::review);
+        catalog.onChange(survey::request);
+        pieces.onLoss(survey::noteLoss);
         Scrubber scrubber = new Scrubber(duties, pieces, this::review);
         threads = List.of(
-                loop("survey", () -> whenDue(surveyDue, this::survey)),
+                loop("survey", () -> whenDue(survey.due(), survey::run)),
                 loop("refill", () -> whenDue(fetchDue, this::fetch)),
                 loop("scrub", scrubber::restAndScrub));
     }
 
     /** The pieces that this node lacks at a version; empty if it cannot tell in time. */
     Optional<Gaps.Total> missingAt(long version, Duration timeout) {
-        Patience patience = new Patience(timeout);
-        while (surveyed.version() < version || !surveyed.extendsTo(basis())) {
-            if (patience.isOver()) {
-                return Optional.empty();
-            }
-            Waits.sleep(POLL);
-        }
-        return Optional.of(gaps.total());
+        return survey.await(basis -> basis.version() >= version, timeout)
+                ? Optional.of(gaps.total())
+                : Optional.empty();
+    }
+
+    /** The slots in which it lacks something, as of a log entry; empty if it cannot tell in time. */
+    public Optional<BitSet> incompleteSlotsAt(long index, Duration timeout) {
+        return survey.await(basis -> basis.index() >= index, timeout)
+                ? Optional.of(gaps.slotsThrough(index))
+                : Optional.empty();
     }
 
     /** Stores the rims of a halo that is being widened, as far as their cells can be had now. */
@@ -107,20 +95,6 @@ public final class Caretaker implements AutoCloseable {
             }
         });
         refill.fetch(lacking, false);
-    }
-
-    private Basis basis() {
-        return new Basis(
-                catalog.view().version(),
-                catalog.view().index(),
-                losses.get(),
-                catalog.view().datasets().stream().collect(Collectors.toMap(Dataset::id, Dataset::halo)));
-    }
-
-    private void survey() {
-        Basis basis = basis();
-        duties.forEachBatchAfter(surveyed.extendsTo(basis) ? surveyed.index() : 0, this::review);
-        surveyed = basis;
     }
 
     private void review(String dataset, StoredBatch batch) {

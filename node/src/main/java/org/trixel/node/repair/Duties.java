@@ -2,15 +2,16 @@ package org.trixel.node.repair;
 
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.StoredBatch;
+import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
-import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 import org.trixel.node.data.RimExchange;
 import org.trixel.storage.cut.Rims;
@@ -19,20 +20,24 @@ import org.trixel.storage.cut.Rims;
 final class Duties {
     private static final int INGESTS_AT_ONCE = 256;
 
-    /** A piece or a rim. */
-    record Duty(Dataset dataset, StoredBatch batch, PieceKey key) {
+    /**
+     * A piece or a rim.
+     *
+     * @param isAhead whether only a pending change needs it here, so that lacking it puts nothing at risk
+     */
+    record Duty(Dataset dataset, StoredBatch batch, PieceKey key, int slot, boolean isAhead) {
         boolean isRim() {
             return !key.rim().equals(Halo.NONE);
         }
     }
 
     private final Member self;
-    private final Tiling tiling;
+    private final Supplier<TileMap> maps;
     private final CatalogView catalog;
 
-    Duties(Member self, Tiling tiling, CatalogView catalog) {
+    Duties(Member self, CatalogView catalog, Supplier<TileMap> maps) {
         this.self = self;
-        this.tiling = tiling;
+        this.maps = maps;
         this.catalog = catalog;
     }
 
@@ -63,9 +68,11 @@ final class Duties {
     }
 
     private Stream<Duty> pieces(Dataset dataset, StoredBatch batch) {
-        return batch.footprint().stream()
-                .filter(this::isMine)
-                .map(tile -> new Duty(dataset, batch, new PieceKey(batch.id(), tile)));
+        return mine(batch.footprint().stream(), dataset, batch, Halo.NONE);
+    }
+
+    boolean hasRims(String dataset, StoredBatch batch) {
+        return catalog.datasetById(dataset).filter(its -> !batch.halo().covers(its.halo())).isPresent();
     }
 
     /** A wider halo may reach tiles for which the batch had no piece at all. */
@@ -74,27 +81,31 @@ final class Duties {
             return Stream.empty();
         }
         List<TimeRange> periods = batch.ownedTimes().stream()
-                .flatMap(owned -> owned.periodsReached(halo, tiling).stream())
+                .flatMap(owned -> owned.periodsReached(halo, maps.get().tiling()).stream())
                 .distinct()
                 .toList();
-        return batch.footprint().stream()
+        Stream<Tile> reached = batch.footprint().stream()
                 .map(Tile::trixel)
                 .distinct()
                 .flatMap(trixel -> Rims.neighbours(dataset, trixel, halo).stream())
                 .distinct()
-                .flatMap(trixel -> periods.stream().map(period -> new Tile(trixel, period)))
-                .filter(tile -> isMine(tile)
-                        && RimExchange.sources(dataset, batch, tile, halo, tiling)
-                                .findAny()
-                                .isPresent())
-                .map(tile -> new Duty(dataset, batch, new PieceKey(batch.id(), tile, halo)));
+                .flatMap(trixel -> periods.stream().map(period -> new Tile(trixel, period)));
+        return mine(reached, dataset, batch, halo)
+                .filter(duty -> RimExchange.sources(dataset, batch, duty.key().tile(), halo, maps.get().tiling())
+                        .findAny()
+                        .isPresent());
     }
 
-    int slotOf(Tile tile) {
-        return catalog.tileMap().slotOf(tile);
-    }
-
-    private boolean isMine(Tile tile) {
-        return tile.isTimeless() || catalog.tileMap().holders(tile).contains(self);
+    private Stream<Duty> mine(Stream<Tile> baseTiles, Dataset dataset, StoredBatch batch, Halo rim) {
+        TileMap map = maps.get();
+        return baseTiles
+                .flatMap(map::leavesNowAndNext)
+                .filter(tile -> tile.isTimeless() || map.keeps(self, tile))
+                .map(tile -> new Duty(
+                        dataset,
+                        batch,
+                        new PieceKey(batch.id(), tile, rim),
+                        map.slotOf(tile),
+                        !tile.isTimeless() && !map.holds(self, tile)));
     }
 }

@@ -29,7 +29,8 @@ final class Gaps {
         }
     }
 
-    private record Gap(int pieces, short[] slots) {}
+    /** @param slotsAhead those in which only a pending change lacks something */
+    private record Gap(int pieces, short[] slots, short[] slotsAhead) {}
 
     private final Duties duties;
     private final Predicate<PieceKey> isHere;
@@ -55,14 +56,18 @@ final class Gaps {
             gaps.remove(Place.of(batch));
             return false;
         }
-        // A rim can be gathered again from any copies of its neighbours, so lacking one puts nothing at risk.
-        List<Integer> slots = lacking.stream()
-                .filter(duty -> !duty.isRim())
-                .map(duty -> duties.slotOf(duty.key().tile()))
-                .distinct()
-                .toList();
-        gaps.put(Place.of(batch), new Gap(lacking.size(), Shorts.toArray(slots)));
+        int due = (int) lacking.stream().filter(duty -> !duty.isAhead()).count();
+        gaps.put(Place.of(batch), new Gap(due, slots(lacking, false), slots(lacking, true)));
         return true;
+    }
+
+    /** A rim can be gathered again from any copies of its neighbours, so lacking one puts nothing at risk. */
+    private static short[] slots(List<Duties.Duty> lacking, boolean ahead) {
+        return Shorts.toArray(lacking.stream()
+                .filter(duty -> !duty.isRim() && duty.isAhead() == ahead)
+                .map(Duties.Duty::slot)
+                .distinct()
+                .toList());
     }
 
     boolean isEmpty() {
@@ -83,15 +88,32 @@ final class Gaps {
         });
     }
 
+    /** Leaves out what only pending changes need. */
     Total total() {
         long pieces = 0;
         BitSet slots = new BitSet();
         for (Gap gap : gaps.values()) {
             pieces += gap.pieces();
-            for (short slot : gap.slots()) {
-                slots.set(slot);
-            }
+            mark(gap.slots(), slots);
         }
         return new Total(pieces, slots);
+    }
+
+    /** The slots in which anything is missing of the batches up to a serial. */
+    BitSet slotsThrough(long serial) {
+        BitSet slots = new BitSet();
+        gaps.forEach((place, gap) -> {
+            if (place.serial() <= serial) {
+                mark(gap.slots(), slots);
+                mark(gap.slotsAhead(), slots);
+            }
+        });
+        return slots;
+    }
+
+    private static void mark(short[] some, BitSet slots) {
+        for (short slot : some) {
+            slots.set(slot);
+        }
     }
 }

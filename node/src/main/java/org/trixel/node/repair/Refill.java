@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.CatalogView;
+import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
@@ -27,7 +28,6 @@ import org.trixel.node.data.RimExchange;
 import org.trixel.node.net.Meter;
 import org.trixel.node.net.Network;
 import org.trixel.node.net.Scatter;
-import org.trixel.node.net.TileReplicas;
 import org.trixel.node.work.Cpu;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.Crew;
@@ -35,8 +35,10 @@ import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.v1.CopiedPiece;
 import org.trixel.protocol.v1.CopyRequest;
+import org.trixel.protocol.v1.CutProto;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.storage.cut.Recut;
 import org.trixel.storage.cut.Rims;
 
 /** Brings pieces and rims onto this node from the others, from its own site where it can, and serves theirs. */
@@ -71,8 +73,7 @@ public final class Refill {
         if (!pieces.hasRoom()) {
             return;
         }
-        TileReplicas<Duties.Duty> replicas =
-                new TileReplicas<>(catalog, duty -> duty.key().tile(), duty -> List.of(duty.batch()));
+        Sources replicas = new Sources(catalog.tileMap());
         Scatter.Task<Duties.Duty> task = (node, some, answers) -> copyFrom(node, some, waitsForTwins, answers);
         new Scatter<>(network, replicas, task, new Patience(Duration.ZERO), () -> {})
                 .run(duties.stream().filter(duty -> !duty.isRim()).toList());
@@ -91,12 +92,16 @@ public final class Refill {
                         || crossesFor(duties.get(index).key().tile()))
                 .boxed()
                 .toList();
-        if (asked.isEmpty() || node.equals(network.self())) {
+        if (asked.isEmpty()) {
             return;
         }
         CopyRequest.Builder request = CopyRequest.newBuilder();
-        asked.forEach(
-                index -> request.addKeys(ModelWire.encode(duties.get(index).key())));
+        asked.stream()
+                .map(duties::get)
+                .forEach(duty -> request.addKeys(ModelWire.encode(duty.key()))
+                        .addCutsBuilder()
+                        .setDataset(duty.dataset().id())
+.setHalo(ModelWire.encode(duty.batch().halo())));
         Map<PieceKey, byte[]> unsynced = new LinkedHashMap<>();
         AtomicLong bytes = new AtomicLong();
         network.stream(node, PeersGrpc.getCopyMethod(), request.build(), copy -> {
@@ -104,7 +109,10 @@ public final class Refill {
             answers.accept(
                     List.of(index),
                     () -> unsynced.put(duties.get(index).key(), copy.getPiece().toByteArray()));
-            (near ? bytesWithinSite : bytesCrossSite).addAndGet(copy.getPiece().size());
+            if (!node.equals(network.self())) {
+                (near ? bytesWithinSite : bytesCrossSite)
+                        .addAndGet(copy.getPiece().size());
+            }
             copied.incrementAndGet();
             if (bytes.addAndGet(copy.getPiece().size()) >= BYTES_A_SYNC) {
                 pieces.put(unsynced);
@@ -117,10 +125,12 @@ public final class Refill {
 
     /** Whether this node is the one at its site to fetch a tile's pieces from afar, so that they cross only once. */
     private boolean crossesFor(Tile tile) {
-        return catalog.tileMap().candidates(tile, network.self().site()).stream()
-                .filter(node -> !network.isSuspect(node))
+        TileMap map = catalog.tileMap();
+        return Stream.concat(map.holders(tile).stream(), map.moves().getOrDefault(map.slotOf(tile), List.of()).stream())
+                .filter(node -> network.isAtThisSite(node) && !network.isSuspect(node))
                 .findFirst()
-                .equals(Optional.of(network.self()));
+                .orElse(network.self())
+                .equals(network.self());
     }
 
     void report(NodeStatus.Builder status) {
@@ -165,11 +175,30 @@ public final class Refill {
         }
     }
 
+    /** A tile that is being split from one of this node's has its piece cut from that one's. */
+    private Optional<byte[]> readOrCut(PieceKey key, CutProto cut) {
+        TileMap map = catalog.tileMap();
+        return pieces.readIntact(key)
+                .or(() -> catalog.datasetById(cut.getDataset())
+                        .flatMap(dataset -> map.lineage(key.tile()).stream()
+                                .flatMap(larger -> pieces
+                                        .read(
+                                                new PieceKey(key.batch(), larger),
+                                                source -> Recut.to(
+                                                        key.tile(),
+                                                        source,
+                                                        dataset,
+                                                        ModelWire.decode(cut.getHalo()),
+                                                        map.tiling()))
+                                        .stream())
+                                .findFirst()));
+    }
+
     public void serve(Member caller, CopyRequest request, Consumer<CopiedPiece> replies) {
         cpu.computeEach(
                 cpu.upkeep(),
                 request.getKeysCount(),
-                item -> pieces.readIntact(ModelWire.decode(request.getKeys(item))),
+                item -> readOrCut(ModelWire.decode(request.getKeys(item)), request.getCuts(item)),
                 (intact, item) -> intact.ifPresent(piece -> {
                     if (!network.isAtThisSite(caller)) {
                         Waits.sleep(network.linkBudget().reserve(caller.site(), piece.length));

@@ -10,6 +10,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.state.Custody;
 import org.trixel.model.error.TrixelException;
@@ -29,12 +30,14 @@ final class HandBack {
     private static final int TILES_AN_ENTRY = 2048;
 
     private final Network network;
-    private final TileMap tileMap;
+    private final CatalogView catalog;
     private final Custody custody;
+    private TileMap tileMap;
 
-    HandBack(Network network, TileMap tileMap, Custody custody) {
+    HandBack(Network network, CatalogView catalog, Custody custody) {
         this.network = network;
-        this.tileMap = tileMap;
+        this.catalog = catalog;
+        this.tileMap = catalog.tileMap();
         this.custody = custody;
     }
 
@@ -47,13 +50,14 @@ final class HandBack {
     }
 
     private void handBack(List<Custody.Loan> loans) {
+        tileMap = catalog.tileMap();
         List<Custody.Loan> reachable =
-                narrow(loans, (_, tile) -> tileMap.holders(tile).stream().noneMatch(network::isSuspect));
+                narrow(loans, (_, leaf) -> tileMap.holders(leaf).stream().noneMatch(network::isSuspect));
         // Holders read a piece only once all are known to have it: one of them may lack it for days.
         List<Custody.Loan> present = withAllReceipts(reachable, ask(reachable, false));
         Map<Custody.Loan, List<Receipt>> receipts = ask(present, true);
         if (!withAllReceipts(present, receipts).isEmpty()) {
-            custody.handBack(network.self(), receipts, Sweeping.CATALOG_WAIT);
+            custody.handBack(network.self(), tileMap, receipts, Sweeping.CATALOG_WAIT);
         }
     }
 
@@ -62,7 +66,9 @@ final class HandBack {
         loans.forEach(loan -> receipts.put(loan, new CopyOnWriteArrayList<>()));
         Map<Member, Map<Custody.Loan, List<Tile>>> shares = new LinkedHashMap<>();
         for (Custody.Loan loan : loans) {
-            for (Tile tile : loan.tiles()) {
+            for (Tile tile : loan.tiles().stream()
+                    .flatMap(lent -> tileMap.leaves(lent).stream())
+                    .toList()) {
                 tileMap.holders(tile)
                         .forEach(holder -> shares.computeIfAbsent(holder, _ -> new LinkedHashMap<>())
                                 .computeIfAbsent(loan, _ -> new ArrayList<>())
@@ -78,7 +84,8 @@ final class HandBack {
             Map<Custody.Loan, List<Tile>> share,
             boolean verify,
             Map<Custody.Loan, List<Receipt>> receipts) {
-        VouchRequest.Builder request = VouchRequest.newBuilder().setVerify(verify);
+        VouchRequest.Builder request =
+                VouchRequest.newBuilder().setVerify(verify).setMapIndex(tileMap.index());
         share.forEach((loan, tiles) -> request.addBatchesBuilder()
                 .setId(ModelWire.encode(loan.batch()))
                 .setTiles(TileSetWire.encode(tiles)));
@@ -101,13 +108,14 @@ final class HandBack {
                         == tileMap.holders(tile).size());
     }
 
-    private static List<Custody.Loan> narrow(List<Custody.Loan> loans, BiPredicate<Custody.Loan, Tile> test) {
+    /** To the tiles whose every leaf passes a test. */
+    private List<Custody.Loan> narrow(List<Custody.Loan> loans, BiPredicate<Custody.Loan, Tile> test) {
         return loans.stream()
                 .map(loan -> new Custody.Loan(
                         loan.serial(),
                         loan.batch(),
                         loan.tiles().stream()
-                                .filter(tile -> test.test(loan, tile))
+                                .filter(tile -> tileMap.leaves(tile).stream().allMatch(leaf -> test.test(loan, leaf)))
                                 .toList()))
                 .filter(loan -> !loan.tiles().isEmpty())
                 .toList();

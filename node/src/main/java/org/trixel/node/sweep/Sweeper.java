@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.CatalogView;
+import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.state.Custody;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
@@ -21,12 +22,13 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
+import org.trixel.node.data.Removals;
 import org.trixel.storage.disk.PieceStore;
 
 /**
  * Removes the pieces that the catalog has released: all of a barred ingest or of a batch that has gone, a committed one's copies for which this node
- * is neither holder nor stand-in, and rims of a halo that has been widened since. Each of those is final, so it does not
- * matter how far behind the view is. It looks at every ingest once after the start, and then at those that change.
+ * is neither holder nor stand-in, and rims of a halo that has been widened since. A view that is behind only keeps a
+ * piece longer. It looks at every ingest after the start and when its tiles change, and else at those that change.
  */
 final class Sweeper implements PieceStore.Listener, Custody.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
@@ -36,15 +38,20 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
     private final CatalogView catalog;
     private final Custody custody;
     private final PieceStore store;
+    private final Removals removals;
     private final Silence silence;
     private final Set<UUID> due = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean allAreDue = new AtomicBoolean(true);
     private final Map<String, Halo> halos = new HashMap<>();
 
+    private TileMap map;
+
     /** The loans for whose sake pieces were kept. */
     private final Set<Custody.Loan> loans = ConcurrentHashMap.newKeySet();
 
-    Sweeper(Member self, CatalogView catalog, Custody custody, PieceStore store, Silence silence) {
+    Sweeper(Member self, CatalogView catalog, Custody custody, PieceStore store, Removals removals, Silence silence) {
+        this.removals = removals;
+        this.map = catalog.tileMap();
         this.self = self;
         this.catalog = catalog;
         this.custody = custody;
@@ -75,6 +82,7 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
     /** For one thread. */
     void sweep() {
         boolean isWidened = noteHalos();
+        noteMap();
         Stream<UUID> ingests = allAreDue.getAndSet(false) || isWidened ? store.ingests() : List.copyOf(due).stream();
         List<PieceKey> unwanted = new ArrayList<>();
         try {
@@ -101,6 +109,14 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
         });
     }
 
+    private void noteMap() {
+        TileMap before = map;
+        map = catalog.tileMap();
+        if (!map.differenceFor(self, before).isEmpty()) {
+            allAreDue.set(true);
+        }
+    }
+
     private boolean noteHalos() {
         boolean isWidened = false;
         for (Dataset dataset : catalog.datasets()) {
@@ -115,7 +131,9 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
         due.remove(ingest);
         Custody.Fate fate = custody.fateOf(ingest);
         silence.note(ingest, fate);
-        if (fate instanceof Custody.Open) {
+        // The store may be ahead of the view, whose tile map may then be older than the commit.
+        if (fate instanceof Custody.Open
+                || (fate instanceof Custody.Committed(long serial) && serial > catalog.index())) {
             due.add(ingest);
             return Stream.empty();
         }
@@ -132,12 +150,12 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
             if (dataset.isEmpty()) {
                 return true;
             }
+            boolean isKept = key.tile().isTimeless() || map.keeps(self, key.tile());
             if (!key.rim().equals(Halo.NONE)) {
                 Halo usable = halos.getOrDefault(dataset.get(), Halo.NONE);
-                return usable.covers(key.rim()) && !usable.equals(key.rim());
+                return !isKept || (usable.covers(key.rim()) && !usable.equals(key.rim()));
             }
-            return !key.tile().isTimeless()
-                    && !catalog.tileMap().holders(key.tile()).contains(self)
+            return !isKept
                     && !lent.computeIfAbsent(key.batch(), batch -> watchLoan(ingest, batch))
                             .contains(key.tile());
         };
@@ -156,10 +174,14 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
     }
 
     private void remove(List<PieceKey> keys) {
-        if (!keys.isEmpty()) {
-            store.remove(keys);
-            LOG.info("Removed {} pieces that are no longer needed here", keys.size());
-            keys.clear();
+        if (keys.isEmpty()) {
+            return;
         }
+        if (removals.runIfStill(map, () -> store.remove(keys))) {
+            LOG.info("Removed {} pieces that are no longer needed here", keys.size());
+        } else {
+            keys.forEach(key -> due.add(key.batch().ingest()));
+        }
+        keys.clear();
     }
 }

@@ -6,6 +6,7 @@ import org.trixel.catalog.Catalog;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.Durations;
+import org.trixel.node.data.Removals;
 import org.trixel.node.net.Network;
 import org.trixel.node.work.Chore;
 import org.trixel.storage.disk.PieceStore;
@@ -28,13 +29,13 @@ public final class Sweeping implements AutoCloseable {
     private final List<Chore> chores;
 
     /** @param patience how long an ingest's client may be silent before its pieces go */
-    public Sweeping(Network network, Catalog catalog, PieceStore store, Duration patience) {
+    public Sweeping(Network network, Catalog catalog, PieceStore store, Removals removals, Duration patience) {
         this.patience = patience;
         Silence silence = new Silence(catalog.custody(), catalog::sync, patience);
-        Sweeper sweeper = new Sweeper(network.self(), catalog.view(), catalog.custody(), store, silence);
+        Sweeper sweeper = new Sweeper(network.self(), catalog.view(), catalog.custody(), store, removals, silence);
         store.listen(sweeper);
         catalog.custody().listen(sweeper);
-        HandBack handBack = new HandBack(network, catalog.view().tileMap(), catalog.custody());
+        HandBack handBack = new HandBack(network, catalog.view(), catalog.custody());
         chores = List.of(
                 new Chore("sweep", SWEEP_PAUSE, sweeper::sweep, silence::lookIfDue),
                 new Chore("tidy", SWEEP_PAUSE, store::tidy),

@@ -5,11 +5,14 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.CatalogView;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.data.LocalPieces;
+import org.trixel.node.data.Removals;
 import org.trixel.node.work.Cpu;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
@@ -22,8 +25,12 @@ import org.trixel.protocol.v1.VouchRequest;
  *
  * @param disk this node's incarnation, as {@link Catalog#disk}
  */
-public record Voucher(Member self, Supplier<String> disk, CatalogView catalog, LocalPieces pieces, Cpu cpu) {
+public record Voucher(
+        Member self, Supplier<String> disk, CatalogView catalog, LocalPieces pieces, Removals removals, Cpu cpu) {
     public VouchReply vouch(VouchRequest request) {
+        if (removals.settledMap().index() < request.getMapIndex()) {
+            throw new TrixelException(ErrorCode.STALE_MAP, "Node %s does not know that tile map yet.", self);
+        }
         // Named before any piece is looked at: if the disk is renewed meanwhile, the catalog ignores the receipts.
         Receipt blank = Receipt.newBuilder()
                 .setNode(self.name())

@@ -145,6 +145,11 @@ class WideningTest implements Network {
         }
 
         @Override
+        public boolean leads() {
+            return true;
+        }
+
+        @Override
         public String disk() {
             return "the only disk";
         }

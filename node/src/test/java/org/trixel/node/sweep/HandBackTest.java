@@ -18,6 +18,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.node.data.LocalPieces;
+import org.trixel.node.data.Removals;
 import org.trixel.node.net.LinkBudget;
 import org.trixel.node.net.Network;
 import org.trixel.node.work.Cpu;
@@ -43,7 +44,7 @@ class HandBackTest implements Network {
         node = new OneNode(folder);
         returned = DiskPieceStore.open(folder.resolve("returned"));
         sweeper = node.newSweeper(self(), node.newSilence());
-        handBack = new HandBack(this, node.replica.view().tileMap(), node.custody);
+        handBack = new HandBack(this, node.replica.view(), node.custody);
         key = node.receive();
         node.commit(key, node.withStandIn());
         sweeper.sweep();
@@ -111,14 +112,14 @@ class HandBackTest implements Network {
         assertThat(node.store.has(key)).isTrue();
 
         node.catalogIsDown = false;
-        new HandBack(this, node.replica.view().tileMap(), node.custody).run();
+        new HandBack(this, node.replica.view(), node.custody).run();
         assertThat(keepsItsCopy()).isFalse();
     }
 
     @Test
     void aLoanThatAnEarlierProcessEndsIsNoticed() {
         returned.put(Map.of(key, OneNode.PIECE));
-        new HandBack(this, node.replica.view().tileMap(), node.custody).run();
+        new HandBack(this, node.replica.view(), node.custody).run();
 
         assertThat(keepsItsCopy()).isFalse();
     }
@@ -142,8 +143,9 @@ class HandBackTest implements Network {
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s is down.", to);
         }
         LocalPieces pieces = new LocalPieces(to.equals(node.holders.getFirst()) ? returned : node.store);
-        replies.accept((R)
-                new Voucher(to, () -> node.diskOf(to), node.replica.view(), pieces, cpu).vouch((VouchRequest) request));
+        replies.accept((R) new Voucher(
+                        to, () -> node.diskOf(to), node.replica.view(), pieces, new Removals(node.replica.view()), cpu)
+                .vouch((VouchRequest) request));
     }
 
     @Override

@@ -31,6 +31,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
+import org.trixel.node.data.Removals;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
@@ -147,7 +148,7 @@ final class OneNode implements AutoCloseable {
     }
 
     Sweeper newSweeper(Member self, Silence silence) {
-        Sweeper sweeper = new Sweeper(self, replica.view(), custody, store, silence);
+        Sweeper sweeper = new Sweeper(self, replica.view(), custody, store, new Removals(replica.view()), silence);
         store.listen(sweeper);
         return sweeper;
     }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -88,6 +89,15 @@ public final class CatalogLog {
         if (hasMajority(voter -> links.isOpen(from, voter)) && !links.breaks()) {
             director.after(links.delay(from, director), () -> append(proposal));
         }
+    }
+
+    /** The first that runs and that this one hears. Under a partition, several may think so. */
+    boolean seemsToLead(Host voter) {
+        return followers.keySet().stream()
+                .map(voters::get)
+                .filter(other -> other.isRunning() && links.isOpen(other, voter) && reaches(other))
+                .findFirst()
+                .equals(Optional.of(voter));
     }
 
     boolean reaches(Host follower) {

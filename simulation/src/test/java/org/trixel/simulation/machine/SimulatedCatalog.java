@@ -114,6 +114,11 @@ final class SimulatedCatalog extends LoggedCatalog {
     }
 
     @Override
+    public boolean leads() {
+        return log.seemsToLead(host);
+    }
+
+    @Override
     public String disk() {
         return machine.registration().getDisk();
     }
