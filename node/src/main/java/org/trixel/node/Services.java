@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import org.trixel.catalog.Catalog;
-import org.trixel.node.collect.RetentionDesk;
-import org.trixel.model.federation.Federation;
 import org.trixel.node.balance.Prover;
 import org.trixel.node.balance.Steward;
 import org.trixel.node.balance.Switchover;
 import org.trixel.node.balance.Witness;
+import org.trixel.node.collect.Collector;
+import org.trixel.node.collect.RetentionDesk;
 import org.trixel.node.data.Datasets;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.Removals;
@@ -82,7 +82,9 @@ public final class Services implements AutoCloseable {
         caretaker = new Caretaker(network.self(), catalog, pieces, removals, refill);
 
         sweeping = new Sweeping(network, catalog, store, removals, sweepAfter);
-        steward = new Steward(catalog, List.of(new Switchover(catalog, new Prover(network, catalog)), new Collector(catalog.keeping())::plan));
+        steward = new Steward(
+                catalog,
+                List.of(new Switchover(catalog, new Prover(network, catalog)), new Collector(catalog.keeping())::plan));
         runningJobs = new RunningJobs(catalog.keeping());
         new RetentionDesk(catalog).route(routes);
         routeUpkeep(refill);
@@ -130,7 +132,8 @@ public final class Services implements AutoCloseable {
 
     private void routeIngests() {
         SiteRelay relay = new SiteRelay(network, catalog, pieces);
-        routes.unary(ClientsGrpc.getReplicateMethod(), new Replicator(network, catalog.view(), datasets, cpu)::replicate);
+        routes.unary(
+                ClientsGrpc.getReplicateMethod(), new Replicator(network, catalog.view(), datasets, cpu)::replicate);
         routes.unary(PeersGrpc.getRelayMethod(), relay::relay);
         routes.unary(PeersGrpc.getStoreMethod(), relay::store);
         Committer committer = new Committer(network, catalog);

@@ -1,10 +1,10 @@
 package org.trixel.catalog.state;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.store.Changes;
 import org.trixel.catalog.store.Store;
 import org.trixel.catalog.store.StoreFailure;
@@ -56,7 +56,7 @@ final class Rules {
             long value = run(command, before, transition);
             return new Outcome(
                     transition.head().build(),
-transition.map(),
+                    transition.map(),
                     transition.changes(),
                     transition.released(),
                     command.getKindCase(),
@@ -85,11 +85,7 @@ transition.map(),
             case BEGIN_WIDENING -> datasets.beginWidening(command.getBeginWidening());
             case FINISH_WIDENING -> datasets.finishWidening(command.getFinishWidening());
             case DROP -> datasets.drop(command.getDrop());
-            case COMMIT ->
-                Units.commit(
-                        transition,
-                        datasets,
-                        command.getCommit());
+            case COMMIT -> Units.commit(transition, datasets, command.getCommit());
             case DELETE -> Units.delete(transition, datasets, command.getDelete());
             case CONFIRM -> Jobs.confirm(transition, datasets.byName(), command.getConfirm());
             case RETAIN -> Horizon.retain(transition, command.getRetain());

@@ -102,7 +102,9 @@ final class StateView implements CatalogView {
                 Datasets.load(store, published.datasets()),
                 Dropped.load(store, this::datasetById),
                 roll,
-                storedHead().getMapIndex() == tileMap().index() ? tileMap().withFederation(roll.federation()) : storedMap(roll));
+                storedHead().getMapIndex() == tileMap().index()
+                        ? tileMap().withFederation(roll.federation())
+                        : storedMap(roll));
     }
 
     private TileMap storedMap(Roll roll) {
@@ -245,7 +247,7 @@ final class StateView implements CatalogView {
     public List<Ingest> ingestsAfter(long serial, int limit) {
         List<Ingest> ingests = new ArrayList<>();
         long completeThrough = version();
-long mapIndex = tileMap().index();
+        long mapIndex = tileMap().index();
         long newest = index();
         if (serial >= newest) {
             return ingests;
@@ -303,7 +305,7 @@ long mapIndex = tileMap().index();
         return batches.get(place, _ -> {
             // In this order: the store is never behind the view's version.
             long completeThrough = version();
-long mapIndex = tileMap().index();
+            long mapIndex = tileMap().index();
             return new LoadedBatch(this, completeThrough, mapIndex, record(place.serial(), place.number()));
         });
     }

@@ -1,5 +1,6 @@
 package org.trixel.catalog.state;
 
+import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
 import org.trixel.catalog.placement.CopyRule;

@@ -1,7 +1,6 @@
 package org.trixel.node.repair;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -72,7 +72,9 @@ final class Duties {
     }
 
     boolean hasRims(String dataset, StoredBatch batch) {
-        return catalog.datasetById(dataset).filter(its -> !batch.halo().covers(its.halo())).isPresent();
+        return catalog.datasetById(dataset)
+                .filter(its -> !batch.halo().covers(its.halo()))
+                .isPresent();
     }
 
     /** A wider halo may reach tiles for which the batch had no piece at all. */
@@ -91,7 +93,12 @@ final class Duties {
                 .distinct()
                 .flatMap(trixel -> periods.stream().map(period -> new Tile(trixel, period)));
         return mine(reached, dataset, batch, halo)
-                .filter(duty -> RimExchange.sources(dataset, batch, duty.key().tile(), halo, maps.get().tiling())
+                .filter(duty -> RimExchange.sources(
+                                dataset,
+                                batch,
+                                duty.key().tile(),
+                                halo,
+                                maps.get().tiling())
                         .findAny()
                         .isPresent());
     }

@@ -101,7 +101,7 @@ public final class Refill {
                 .forEach(duty -> request.addKeys(ModelWire.encode(duty.key()))
                         .addCutsBuilder()
                         .setDataset(duty.dataset().id())
-.setHalo(ModelWire.encode(duty.batch().halo())));
+                        .setHalo(ModelWire.encode(duty.batch().halo())));
         Map<PieceKey, byte[]> unsynced = new LinkedHashMap<>();
         AtomicLong bytes = new AtomicLong();
         network.stream(node, PeersGrpc.getCopyMethod(), request.build(), copy -> {

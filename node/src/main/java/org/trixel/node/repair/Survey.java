@@ -28,7 +28,8 @@ final class Survey {
     /** What a survey took for granted. If its losses or halos change, the next one starts from the beginning. */
     record Basis(long version, long index, long losses, Map<String, Halo> halos) {
         private boolean extendsTo(Basis later) {
-            return losses == later.losses && Maps.difference(halos, later.halos).entriesDiffering().isEmpty();
+            return losses == later.losses
+                    && Maps.difference(halos, later.halos).entriesDiffering().isEmpty();
         }
     }
 
