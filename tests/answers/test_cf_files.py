@@ -85,6 +85,7 @@ LAYOUTS = {
     "scalar_time": lambda: grid().isel(time=1),
     "other_names": lambda: grid().rename(lat="row", lon="column", time="valid"),
     "mixed_orders": lambda: grid().assign(y=lambda data: data.x.transpose("lon", "time", "lat") + 1),
+    "names_of_positions": lambda: grid().assign(long=lambda data: data.x + 1, latitude=lambda data: data.x + 2),
     "one_place": lambda: grid().isel(lat=1, lon=2),
     "stations": lambda: points(("station", "time"), ("station",), ("time", [0.0, 1, 2, 3])),
     "track_along_time": lambda: points(("time",), ("time",), ("time", [0.0, 1, 2])),
@@ -108,3 +109,12 @@ def test_containers(mirror, tmp_path):
     for version in (2, 3):
         data.to_zarr(tmp_path / f"zarr{version}.zarr", zarr_format=version, encoding={"x": {"chunks": (1, 2, 3)}})
     each_of(list(tmp_path.iterdir()), lambda file: check_each_cell(mirror, file.stem, file))
+
+
+def test_inspect_names_a_measured_position_that_it_leaves_out(mirror, tmp_path):
+    grid().assign(storm_latitude=(("time", "lat", "lon"), X, NORTH)).to_netcdf(tmp_path / "a.nc")
+    (left_out,) = mirror.cluster.json("inspect", tmp_path / "a.nc")["left_out"]
+    assert left_out["name"] == "storm_latitude"
+    assert "--variables" in left_out["reason"]
+    created = mirror.cluster.call("dataset", "create", "storm", like=tmp_path / "a.nc", variables="storm_latitude")
+    assert "storm_latitude" in created.succeeded().stdout

@@ -128,10 +128,8 @@ def test_disks_that_another_program_fills_to_the_last_byte(federation, disks, we
 
     # Now the other program also takes the room that two of the nodes have made for themselves.
     eventually(lambda: all(map(disks.free, names[:2])), "the nodes have dropped their ballast")
-    # A node may have stopped voting just before it dropped its ballast. Then it has nothing more to free.
-    voting = [name for name in names[:2] if not logged(cluster, f"The disk of {name} is full")]
     disks.fill(*names[:2])
-    eventually(lambda: all(map(disks.free, voting)), "they have stopped voting, which frees some more")
+    eventually(lambda: all(map(disks.free, names[:2])), "they have stopped voting, which frees some more")
     disks.fill(*names[:2])
     cluster.call("ingest", "rain", weather.rain(day=1), timeout="1s").failed(3)
     for _ in range(4):

@@ -54,10 +54,27 @@ final class FrameFinder {
     boolean isCoordinate(FileArray array) {
         return array.isAxis()
                 || directory.isBounds(array)
-                || Role.LATITUDE.fits(array)
-                || Role.LONGITUDE.fits(array)
+                || isPosition(Role.LATITUDE, array)
+                || isPosition(Role.LONGITUDE, array)
                 || Role.isMeantAsTime(array)
                 || hinted.values().stream().flatMap(List::stream).anyMatch(given -> given == array);
+    }
+
+    /** Whether it is a coordinate only by its own word, which a measured position (a storm's, say) would give too. */
+    boolean onlyClaimsToBePosition(FileArray array) {
+        return (Role.LATITUDE.isDeclaredBy(array) || Role.LONGITUDE.isDeclaredBy(array))
+                && !array.isAxis()
+                && !directory.isBounds(array)
+                && !isListed(array);
+    }
+
+    /** A name like 'long' is not enough, unless some variable lists it among its coordinates. */
+    private boolean isPosition(Role role, FileArray array) {
+        return role.isDeclaredBy(array) || (role.fits(array) && isListed(array));
+    }
+
+    private boolean isListed(FileArray array) {
+        return directory.all().stream().flatMap(this::listedCoordinates).anyMatch(listed -> listed == array);
     }
 
     /** Throws {@link Unreadable} with the reason if the variable's cells cannot be placed. */

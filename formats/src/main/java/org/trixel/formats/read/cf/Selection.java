@@ -47,7 +47,16 @@ record Selection(Frame frame, List<FileArray> variables, Map<String, String> lef
                 rival.variables.forEach(array -> leftOut.put(array.path(), reason));
             }
         }
+        main.noteUnusedPositions(directory, finder);
         return main.withoutNamesakes();
+    }
+
+    private void noteUnusedPositions(Directory directory, FrameFinder finder) {
+        for (FileArray array : directory.all()) {
+            if (array != frame.latitude() && array != frame.longitude() && finder.onlyClaimsToBePosition(array)) {
+                leftOut.put(array.path(), "its attributes mark it as a position; to store it, name it in --variables");
+            }
+        }
     }
 
     static Selection of(List<String> names, Directory directory, FrameFinder finder) {
