@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,7 +67,7 @@ public final class Coordinator {
                     MergeRequest.newBuilder().setKeepOnly(true).build(),
                     Set.of(),
                     new Meter(network),
-                    (_, _) -> {});
+                    _ -> _ -> {});
         } catch (TrixelException e) {
             LOG.info(
                     "Job {} will be computed when it is fetched: {}",
@@ -90,11 +90,15 @@ public final class Coordinator {
                 MergeRequest.newBuilder().setTimeoutMillis(timeout.toMillis()).build(),
                 delivered,
                 meter,
-                delivery::accept);
+                delivery::newAttempt);
     }
 
     private void mergeAll(
-            Plan plan, MergeRequest template, Set<Integer> skipped, Meter meter, BiConsumer<Integer, JobFrame> frames) {
+            Plan plan,
+            MergeRequest template,
+            Set<Integer> skipped,
+            Meter meter,
+            IntFunction<Consumer<JobFrame>> attempts) {
         Mergers mergers = new Mergers(network, mergers(plan), meter);
         try (var _ = running.begin(plan.record().getId());
                 Crew crew = new Crew(Math.min(MOST_CHUNKS_AT_ONCE, mergers.count() + 1))) {
@@ -105,7 +109,7 @@ public final class Coordinator {
                                 .setJob(plan.reference())
                                 .setChunk(chunk)
                                 .build();
-                        crew.start(() -> mergers.merge(request, frame -> frames.accept(chunk, frame)));
+                        crew.start(() -> mergers.merge(request, () -> attempts.apply(chunk)));
                     });
             crew.awaitAll();
         }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.trixel.node.net.Meter;
 import org.trixel.protocol.v1.JobFrame;
@@ -18,6 +19,7 @@ final class Delivery {
     private final int chunkCount;
     private final Map<Integer, Double> fractionsUnderWay = new HashMap<>();
     private final Set<Integer> chunksDone;
+    private final Map<Integer, Long> sparseBytesByChunk = new HashMap<>();
     private long sparseBytes;
 
     Delivery(Consumer<ResultFrame> client, Meter meter, Limits limits, int chunkCount, Set<Integer> chunksDone) {
@@ -28,20 +30,34 @@ final class Delivery {
         this.chunksDone = new HashSet<>(chunksDone);
     }
 
-    synchronized void accept(int chunk, JobFrame frame) {
+    /** Takes the frames of one merger's attempt at a chunk. Others may run before it, or beside it. */
+    Consumer<JobFrame> newAttempt(int chunk) {
+        AtomicLong sent = new AtomicLong();
+        return frame -> {
+            // A dense result's size was known when it was admitted.
+            long values =
+                    (long) frame.getBlock().getTrixelsCount() * frame.getBlock().getValuesCount();
+            checkSize(chunk, sent.addAndGet(Double.BYTES * values));
+            accept(chunk, frame);
+        };
+    }
+
+    /** Every attempt sends its chunk from the start, so only the one that has come farthest counts. */
+    private synchronized void checkSize(int chunk, long sentByAttempt) {
+        long counted = sparseBytesByChunk.getOrDefault(chunk, 0L);
+        if (sentByAttempt > counted) {
+            sparseBytesByChunk.put(chunk, sentByAttempt);
+            sparseBytes += sentByAttempt - counted;
+        }
+        limits.checkResult(sparseBytes);
+    }
+
+    private synchronized void accept(int chunk, JobFrame frame) {
         limits.checkCrossSite(meter.crossSiteBytes());
         switch (frame.getContentCase()) {
-            case BLOCK -> {
-                // A dense result's size was known when it was admitted.
-                sparseBytes += (long) Double.BYTES
-                        * frame.getBlock().getTrixelsCount()
-                        * frame.getBlock().getValuesCount();
-                limits.checkResult(sparseBytes);
-                send(ResultFrame.newBuilder().setBlock(frame.getBlock()));
-            }
+            case BLOCK -> send(ResultFrame.newBuilder().setBlock(frame.getBlock()));
             case DONE -> {
                 send(ResultFrame.newBuilder().setDone(frame.getDone()));
-
                 chunksDone.add(chunk);
                 sendProgress();
             }

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.model.error.ErrorCode;
@@ -42,19 +43,23 @@ final class Mergers {
         return nodes.size();
     }
 
-    /** Frames may come twice. Blocks hold final values, and the client counts a chunk's cells once. */
-    void merge(MergeRequest request, Consumer<JobFrame> frames) {
+    /**
+     * Frames may come twice. Blocks hold final values, and the client counts a chunk's cells once.
+     *
+     * @param attempts gives a receiver for the frames of each merger that is asked
+     */
+    void merge(MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
         BlockingQueue<Optional<RuntimeException>> endings = new LinkedBlockingQueue<>();
         Stopwatch taken = new Stopwatch();
         pace.started();
         try (Crew rivals = new Crew(2)) {
-            rivals.start(() -> endings.add(outcomeFrom(0, request, frames)));
+            rivals.start(() -> endings.add(outcomeFrom(0, request, attempts)));
             boolean raced = nodes.size() == 1;
             Optional<RuntimeException> failure;
             while ((failure = Waits.poll(endings, CHECK_INTERVAL)) == null) {
                 if (!raced && pace.isLate(taken.elapsed())) {
                     raced = true;
-                    rivals.start(() -> endings.add(outcomeFrom(1, request, frames)));
+                    rivals.start(() -> endings.add(outcomeFrom(1, request, attempts)));
                 }
             }
             if (failure.isPresent()) {
@@ -64,9 +69,10 @@ final class Mergers {
         pace.finishedIn(taken.elapsed());
     }
 
-    private Optional<RuntimeException> outcomeFrom(int firstTurn, MergeRequest request, Consumer<JobFrame> frames) {
+    private Optional<RuntimeException> outcomeFrom(
+            int firstTurn, MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
         try {
-            mergeFrom(firstTurn, request, frames);
+            mergeFrom(firstTurn, request, attempts);
             return Optional.empty();
         } catch (RuntimeException e) {
             return Optional.of(e);
@@ -75,17 +81,17 @@ final class Mergers {
         }
     }
 
-    private void mergeFrom(int firstTurn, MergeRequest request, Consumer<JobFrame> frames) {
+    private void mergeFrom(int firstTurn, MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
         for (int turn = firstTurn; turn < nodes.size(); turn++) {
             Member merger = nodes.get((request.getChunk() + turn) % nodes.size());
             if (merger.equals(network.self())) {
                 break;
             }
-            if (!network.isSuspect(merger) && tryMerger(merger, request, frames)) {
+            if (!network.isSuspect(merger) && tryMerger(merger, request, attempts.get())) {
                 return;
             }
         }
-        meter.ask(network.self(), PeersGrpc.getMergeMethod(), request, frames);
+        meter.ask(network.self(), PeersGrpc.getMergeMethod(), request, attempts.get());
     }
 
     private boolean tryMerger(Member merger, MergeRequest request, Consumer<JobFrame> frames) {
