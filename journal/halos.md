@@ -45,4 +45,8 @@ swath's "exchanged" row already stores the narrow halo that the benchmark's own 
   all at 0 mm and within half a metre of a pole. No answer was wrong, because the cutter knew of this and asked for at
   least 1 mm, and the only other caller asks only for more than a halo. That was a trap for the next caller, so the mesh
   now tells "in" from "within 0 mm" itself.
+- A cell's reach is rounded up by as much as 23 cm, and so was that of the box which is tested first, but not alike. A cell
+  22 cm from a tile was thus in its halo or not by the company it kept, and a rim could differ from a halo cut at ingest. No
+  job can reach such a cell. Boxes now reach a metre further, so that the cell's own test decides. It showed at the 440th
+  try of a property that usually has 60.
 - An exchange holds a tile's rim in memory, so one over 64 MiB is refused.

@@ -15,6 +15,9 @@ public final class SeededProperties implements AroundPropertyHook {
     @Override
     public PropertyExecutionResult aroundProperty(PropertyLifecycleContext context, PropertyExecutor property)
             throws Throwable {
+        if (context.targetMethod().getParameterCount() == 0) {
+            return property.execute();
+        }
         PropertyAttributes attributes = context.attributes();
         attributes.setSeed(attributes.seed().orElse(String.valueOf(Search.SEED)));
         attributes.setTries(Search.tries(attributes.tries().orElse(JQWIK_DEFAULT_TRIES)));

@@ -21,6 +21,9 @@ record HaloRule(Halo halo) {
     /** A step is copied to every bucket that it reaches, so there has to be an end to them. */
     private static final int MAX_BUCKETS = 50_000;
 
+    /** A cell may be said to reach a little too far. Its box must then reach too, or its fate would depend on the box. */
+    private static final long BOX_MARGIN_MILLIMETRES = 1000;
+
     boolean reaches(Trixel trixel, int latitude, int longitude) {
         return Cover.mayBeWithin(trixel, latitude, longitude, halo.millimetres());
     }
@@ -32,12 +35,12 @@ record HaloRule(Halo halo) {
 
     /** False only if no cell in the box reaches the trixel. For a rectilinear grid, the box must hold the extents. */
     boolean mayReach(Trixel trixel, Box box) {
-        return Cover.mayBeWithin(trixel, box, halo.millimetres());
+        return Cover.mayBeWithin(trixel, box, halo.millimetres() + BOX_MARGIN_MILLIMETRES);
     }
 
     /** The trixels of a level that {@link #mayReach} a box, in order of id. */
     List<Trixel> trixelsNear(Box box, int level) {
-        return Cover.ofBox(box, halo.millimetres(), level);
+        return Cover.ofBox(box, halo.millimetres() + BOX_MARGIN_MILLIMETRES, level);
     }
 
     List<Trixel> trixelsNear(int latitude, int longitude, int level) {

@@ -71,6 +71,12 @@ class HaloPropertiesTest {
         }
     }
 
+    /** Has cells 22 cm north of the equator, which are within rounding of the southern trixels. */
+    @Example
+    void rimsAgreeOnCellsThatOnlyJustReach() {
+        rimsHoldJustTheHaloOfAWiderCut(-1433805);
+    }
+
     private static byte[] gather(List<Batch> batches, Scenario wide, Tile target) {
         Dataset dataset = wide.dataset();
         List<byte[]> rims = new ArrayList<>();
