@@ -2,6 +2,7 @@ package org.trixel.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
 import org.trixel.cluster.process.Logging;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -16,11 +17,18 @@ public final class NodeProcess {
     public static void run(Path config) {
         try {
             Node node = Node.start(NodeConfig.read(config));
-            Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
             node.awaitStop();
         } catch (IOException e) {
             throw new TrixelException(ErrorCode.IO_FAILURE, "The node cannot start: %s", e).causedBy(e);
         }
+    }
+
+    /** All work under way now fails, in the libraries too. That is no news, and would bury the lines before it. */
+    private static void stop(Node node) {
+        LoggerFactory.getLogger(NodeProcess.class).info("The node is stopping.");
+        Logging.end();
+        node.close();
     }
 
     static void main(String[] arguments) {

@@ -1,5 +1,7 @@
 package org.trixel.cluster.process;
 
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.util.List;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
@@ -24,6 +26,13 @@ public final class Logging {
     /** A client says what a user needs to know in its own words. */
     public static void forClient() {
         configure("off");
+    }
+
+    /** Drops all that is logged from now on, unless {@code TRIXEL_LOG} is set. */
+    public static void end() {
+        if (System.getenv("TRIXEL_LOG") == null) {
+            System.setErr(new PrintStream(OutputStream.nullOutputStream()));
+        }
     }
 
     private static void configure(String defaultLevel) {
