@@ -53,6 +53,7 @@ byte under five nodes, neither did:
 | The catalog's RocksDB said "Writer has previous error" to every later write. | It is opened again when 16 MiB are free. The write that failed may have reached its log by then, so the replica reads its head anew. |
 | Ratis, while stopping, repeated a failed checkpoint without a pause: 2.8 GB of log in a few minutes. | The failure is an `IOException`, after which it gives up. |
 | Asked for a vote, Ratis replaced the file that holds its term with an empty one. | A voter stops below 256 KiB free. |
+| A voter that looked at its disk before the ballast's thread did stopped voting, with room to be had. | It has the ballast dropped, and looks again. |
 | A voter that cannot start gives up its seat. On a shared disk all would have, and none could have given them new ones. | It waits for 2 MiB instead. |
 | Clients went to a node that could no longer follow the log, and waited there before trying another. | It says that it is not ready. |
 

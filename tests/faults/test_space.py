@@ -100,6 +100,10 @@ def test_full_disks_refuse_ingests_until_there_is_room(federation, disks, weathe
     disks.fill(names[0], leave=20 * MIB)
     federation.ingest("rain", weather.rain(day=1))
     federation.check(MAIN_JOB)
+    status = cluster.status()
+    assert status["disks_full"] == 1
+    assert [node["name"] for node in status["nodes"] if node["disk_full"]] == names[:1]
+    assert cluster.call("status").stdout.count("DISK FULL") == 1
 
     disks.fill(*names[1:3], leave=20 * MIB)
     before = segment_bytes(cluster)
@@ -125,9 +129,10 @@ def test_disks_that_another_program_fills_to_the_last_byte(federation, disks, we
     names = cluster.names()
     disks.fill(*names)
     federation.check(MAIN_JOB)
+    eventually(lambda: all(map(disks.free, names)), "the nodes have dropped their ballast")
+    assert not logged(cluster, "It will not vote"), "a voter carries on in the room of its ballast"
 
     # Now the other program also takes the room that two of the nodes have made for themselves.
-    eventually(lambda: all(map(disks.free, names[:2])), "the nodes have dropped their ballast")
     disks.fill(*names[:2])
     eventually(lambda: all(map(disks.free, names[:2])), "they have stopped voting, which frees some more")
     disks.fill(*names[:2])
@@ -153,5 +158,6 @@ def test_disks_that_another_program_fills_to_the_last_byte(federation, disks, we
     disks.empty(*names)
     federation.ingest("rain", weather.rain(day=1), node=names[1])
     cluster.await_full_replication()
+    assert cluster.status()["disks_full"] == 0
     cluster.kill(*names[3:])
     federation.check(MAIN_JOB, node=names[1])

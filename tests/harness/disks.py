@@ -36,11 +36,13 @@ class SmallDisks:
             self.cluster.kill(*self.folders)
 
     def fill(self, *names, leave=0):
+        """Takes the room that is free now. What a node frees meanwhile is left for the next call to take."""
         for name in names:
             with open(self.folders[name] / "filler", "ab", buffering=0) as filler:
+                room = self.free(name) - leave
                 try:
-                    while (room := self.free(name) - leave) > 0:
-                        filler.write(bytes(min(room, MIB)))
+                    while room > 0:
+                        room -= filler.write(bytes(min(room, MIB)))
                 except OSError as error:
                     if error.errno != errno.ENOSPC:
                         raise

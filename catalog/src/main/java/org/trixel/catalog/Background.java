@@ -1,5 +1,7 @@
 package org.trixel.catalog;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.io.IOException;
 import java.time.Duration;
@@ -28,6 +30,12 @@ final class Background implements AutoCloseable {
     private final Consumer<TrixelException> onFatal;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Semaphore changes = new Semaphore(0);
+
+    /** A step may fail alike for days, as on a full disk. */
+    private final Cache<String, Boolean> logged = CacheBuilder.newBuilder()
+            .maximumSize(100)
+            .expireAfterWrite(Duration.ofHours(1))
+            .build();
 
     Background(Member self, Consumer<TrixelException> onFatal) {
         this.threads = Executors.newCachedThreadPool(
@@ -81,9 +89,15 @@ final class Background implements AutoCloseable {
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
             // The heap is shared with scans, and a node without these threads would never recover.
             if (!threads.isShutdown()) {
-                LOG.warn("The catalog will try again after a failure.", e);
+                logIfNew(e);
                 Thread.sleep(PAUSE_AFTER_FAILURE);
             }
+        }
+    }
+
+    private void logIfNew(Throwable failure) {
+        if (logged.asMap().putIfAbsent(failure.toString(), true) == null) {
+            LOG.warn("The catalog will try again after a failure, and log it at most once an hour.", failure);
         }
     }
 

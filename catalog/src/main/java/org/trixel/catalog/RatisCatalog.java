@@ -40,12 +40,20 @@ public final class RatisCatalog extends LoggedCatalog {
     private final CatalogService service;
 
     RatisCatalog(
-            RaftSettings settings, Path folder, Function<Member, Channel> channels, Consumer<TrixelException> onFatal) {
-        this(settings, folder, channels, new Background(settings.self(), onFatal));
+            RaftSettings settings,
+            Path folder,
+            Function<Member, Channel> channels,
+            Runnable makeRoom,
+            Consumer<TrixelException> onFatal) {
+        this(settings, folder, channels, makeRoom, new Background(settings.self(), onFatal));
     }
 
     private RatisCatalog(
-            RaftSettings settings, Path folder, Function<Member, Channel> channels, Background background) {
+            RaftSettings settings,
+            Path folder,
+            Function<Member, Channel> channels,
+            Runnable makeRoom,
+            Background background) {
         super(background.threads());
         this.background = background;
         Federation founders = settings.configured().founders();
@@ -58,7 +66,7 @@ public final class RatisCatalog extends LoggedCatalog {
             Follower follower = new Follower(node, peers);
             writer = new Writer(node, peers, follower, background.threads());
             service = new CatalogService(node, background.threads());
-            membership = new Membership(node, peers, writer, settings, folder.resolve("raft"));
+            membership = new Membership(node, peers, writer, settings, folder.resolve("raft"), makeRoom);
             background.repeat(follower::step);
             background.repeat(membership::step);
         } catch (RuntimeException e) {
@@ -73,6 +81,7 @@ public final class RatisCatalog extends LoggedCatalog {
      * @param folder for the catalog alone
      * @param bindAddress where a voter listens on its Raft port
      * @param channels to other nodes' {@link Catalog#service()}; they must take messages of 64 MiB
+     * @param makeRoom frees what it can of a full disk; a voter stops only if that is not enough
      * @param onFatal told, once, if this node must stop, as when its federation differs from its peers'
      * @throws TrixelException if the folder cannot be used, or belongs to a federation that differs
      */
@@ -83,6 +92,7 @@ public final class RatisCatalog extends LoggedCatalog {
             Credentials credentials,
             String bindAddress,
             Function<Member, Channel> channels,
+            Runnable makeRoom,
             Consumer<TrixelException> onFatal) {
         try {
             return new RatisCatalog(
@@ -95,6 +105,7 @@ public final class RatisCatalog extends LoggedCatalog {
                             RaftSettings.LONGEST_SILENCE),
                     folder,
                     channels,
+                    makeRoom,
                     onFatal);
         } catch (StoreFailure e) {
             throw new TrixelException(

@@ -44,7 +44,7 @@ final class TestNode implements AutoCloseable {
         RaftSettings settings =
                 new RaftSettings(Configured.of(federation), self, credentials, LOOPBACK, retention, longestSilence);
         try {
-            catalog = new RatisCatalog(settings, root.resolve(self.name()), channels::get, fatal::complete);
+            catalog = new RatisCatalog(settings, root.resolve(self.name()), channels::get, () -> {}, fatal::complete);
         } catch (RuntimeException e) {
             channels.values().forEach(ManagedChannel::shutdownNow);
             throw e;

@@ -56,7 +56,7 @@ public final class Node implements AutoCloseable {
 
         Member self = config.self();
         Path dir = Files.createDirectories(config.dir());
-        own(new Ballast(dir));
+        Ballast ballast = own(new Ballast(dir));
         Routes routes = new Routes();
 
         PieceStore store = own(DiskPieceStore.open(dir.resolve("pieces")));
@@ -73,6 +73,7 @@ public final class Node implements AutoCloseable {
                 config.credentials(),
                 config.listen(),
                 network::channel,
+                ballast::makeRoom,
                 stopped::completeExceptionally));
         network.follow(catalog.view());
         own(new Services(

@@ -39,12 +39,13 @@ public final class Membership implements AutoCloseable {
     private volatile boolean ready;
 
     /** @throws TrixelException if the node's disk belongs to a federation other than its configuration's */
-    public Membership(LocalNode node, Peers peers, Writer writer, RaftSettings settings, Path logFolder) {
+    public Membership(
+            LocalNode node, Peers peers, Writer writer, RaftSettings settings, Path logFolder, Runnable makeRoom) {
         this.node = node;
         this.peers = peers;
         this.writer = writer;
         this.founder = new Founder(node);
-        this.keeper = new VoterKeeper(node, settings, logFolder);
+        this.keeper = new VoterKeeper(node, settings, logFolder, makeRoom);
         this.seating = new Seating(node, peers, settings.longestSilence());
         this.watchdog = new Watchdog(node.replica());
         node.identity().founding().ifPresent(founder::checkFederation);

@@ -45,15 +45,17 @@ final class VoterKeeper implements AutoCloseable {
     private final LocalNode node;
     private final RaftSettings settings;
     private final Path folder;
+    private final Runnable makeRoom;
     private int triesToBind;
     private boolean unfit;
     /** A seat that has just been drawn has no log that could be at fault if Ratis fails to start. */
     private boolean seatIsUnused;
 
-    VoterKeeper(LocalNode node, RaftSettings settings, Path folder) {
+    VoterKeeper(LocalNode node, RaftSettings settings, Path folder, Runnable makeRoom) {
         this.node = node;
         this.settings = settings;
         this.folder = folder;
+        this.makeRoom = makeRoom;
     }
 
     /** Starts Ratis if these answers allow it. */
@@ -74,7 +76,7 @@ final class VoterKeeper implements AutoCloseable {
         long acknowledged = witnesses.stream()
                 .mapToLong(Description::getAskerAcknowledged)
                 .reduce(node.replica().head().getAcknowledgedOrDefault(seat.id(), -1), Math::max);
-        if (node.replica().index() < Voter.indexNeeded(seatFolder) || freeBytes() < FREE_BYTES_TO_START || !canBind()) {
+        if (node.replica().index() < Voter.indexNeeded(seatFolder) || lacks(FREE_BYTES_TO_START) || !canBind()) {
             return Verdict.UNDECIDED;
         }
         try {
@@ -102,7 +104,7 @@ final class VoterKeeper implements AutoCloseable {
 
     /** Ratis must not run on a full disk: asked for a vote, it would replace the file of its term with an empty one. */
     boolean isOutOfRoom() {
-        return freeBytes() < FREE_BYTES_TO_GO_ON;
+        return lacks(FREE_BYTES_TO_GO_ON);
     }
 
     /** Forgets the verdict, since the node has a new disk incarnation. */
@@ -134,6 +136,14 @@ final class VoterKeeper implements AutoCloseable {
         }
         unfit = true;
         return Verdict.UNFIT;
+    }
+
+    private boolean lacks(long bytes) {
+        if (freeBytes() >= bytes) {
+            return false;
+        }
+        makeRoom.run();
+        return freeBytes() < bytes;
     }
 
     private long freeBytes() {

@@ -41,6 +41,7 @@ public final class StatusCommand extends ClientCommand {
             boolean caughtUp,
             long missingPieces,
             long bytesStored,
+            boolean diskFull,
             Repaired repaired) {
         static NodeRow of(NodeStatus node) {
             return new NodeRow(
@@ -51,12 +52,18 @@ public final class StatusCommand extends ClientCommand {
                     node.getCaughtUp(),
                     node.getMissingPieces(),
                     node.getBytesStored(),
+                    node.getDiskFull(),
                     new Repaired(
                             node.getRepairedPieces(), node.getRepairBytesWithinSite(), node.getRepairBytesCrossSite()));
         }
 
         List<String> cells() {
-            return List.of(name, site, voter ? "yes" : "", state(), up ? Human.bytes(bytesStored) : "");
+            return List.of(
+                    name,
+                    site,
+                    voter ? "yes" : "",
+                    state() + (diskFull ? ", DISK FULL" : ""),
+                    up ? Human.bytes(bytesStored) : "");
         }
 
         private String state() {
@@ -75,6 +82,7 @@ public final class StatusCommand extends ClientCommand {
             long version,
             int nodesUp,
             int nodesDown,
+            int disksFull,
             boolean fullyReplicated,
             boolean catalogAvailable,
             String survives,
@@ -88,11 +96,17 @@ public final class StatusCommand extends ClientCommand {
                     status.getVersion(),
                     up,
                     nodes.size() - up,
+                    (int) nodes.stream().filter(NodeRow::diskFull).count(),
                     status.getFullyReplicated(),
                     status.getCatalogAvailable(),
                     status.getSurvives(),
                     AtRisk.of(status.getRisk()),
                     nodes);
+        }
+
+        private String describeNodes() {
+            String full = disksFull == 0 ? "" : "; %d with a FULL DISK, which takes no more data".formatted(disksFull);
+            return nodesUp + " up, " + nodesDown + " down" + full;
         }
 
         String describe() {
@@ -103,7 +117,7 @@ public final class StatusCommand extends ClientCommand {
                             List.of(
                                     "version",
                                     version + (catalogAvailable ? "" : " or later: the catalog is UNAVAILABLE")),
-                            List.of("nodes", nodesUp + " up, " + nodesDown + " down"),
+                            List.of("nodes", describeNodes()),
                             List.of("fully replicated", fullyReplicated ? "yes" : "no"),
                             List.of("data survives", survives),
                             List.of("at risk", atRisk.describe())));

@@ -72,6 +72,7 @@ public final class Census {
                 .setMissingPieces(missing.map(Gaps.Total::pieces).orElse(0L))
                 .setIncompleteSlots(ByteString.copyFrom(slots.toByteArray()))
                 .setBytesStored(pieces.bytesStored())
+                .setDiskFull(!pieces.hasRoom())
                 .build();
     }
 

@@ -50,10 +50,15 @@ public final class Ballast implements AutoCloseable {
         chore = new Chore("ballast", PAUSE, this::trim);
     }
 
-    private void trim() {
+    /** If the disk is full, returns when the ballast's room is free, whichever thread has freed it. */
+    public synchronized void makeRoom() {
         if (freeBytes() < LOW_BYTES) {
             drop(forRunning);
         }
+    }
+
+    private void trim() {
+        makeRoom();
         for (Path file : List.of(forStarting, forRunning)) {
             if (file.toFile().length() < FILE_BYTES && freeBytes() >= AMPLE_BYTES) {
                 fill(file);
