@@ -49,4 +49,7 @@ swath's "exchanged" row already stores the narrow halo that the benchmark's own 
   22 cm from a tile was thus in its halo or not by the company it kept, and a rim could differ from a halo cut at ingest. No
   job can reach such a cell. Boxes now reach a metre further, so that the cell's own test decides. It showed at the 440th
   try of a property that usually has 60.
+- A thousand tries on, that property found a second such cell. The test of whether an extent touches a trixel errs towards
+  yes, and for cells 90 degrees wide it erred beyond the largest cell's radius, where rims do not look. Again the ingest
+  stored a cell that no job could use; it now heeds the radius too.
 - An exchange holds a tile's rim in memory, so one over 64 MiB is refused.

@@ -29,8 +29,13 @@ record HaloRule(Halo halo) {
     }
 
     boolean reaches(Trixel trixel, RectilinearGrid grid, int row, int column) {
-        return reaches(trixel, grid.latitude(row), grid.longitude(column))
-                || Cover.mayTouch(trixel, GridExtents.of(grid).extent(row, column));
+        int latitude = grid.latitude(row);
+        int longitude = grid.longitude(column);
+        GridExtents extents = GridExtents.of(grid);
+        // An extent may be said to touch too much. Rims look no further than the radius, so nor may an ingest.
+        return reaches(trixel, latitude, longitude)
+                || (Cover.mayTouch(trixel, extents.extent(row, column))
+                        && Cover.mayBeWithin(trixel, latitude, longitude, extents.largestRadiusMillimetres()));
     }
 
     /** False only if no cell in the box reaches the trixel. For a rectilinear grid, the box must hold the extents. */

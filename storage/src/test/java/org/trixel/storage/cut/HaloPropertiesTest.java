@@ -77,6 +77,12 @@ class HaloPropertiesTest {
         rimsHoldJustTheHaloOfAWiderCut(-1433805);
     }
 
+    /** Has cells 90 degrees wide, whose corners lie in the bounds of trixels that they do not touch. */
+    @Example
+    void rimsAgreeOnVeryLargeCells() {
+        rimsHoldJustTheHaloOfAWiderCut(-25707);
+    }
+
     private static byte[] gather(List<Batch> batches, Scenario wide, Tile target) {
         Dataset dataset = wide.dataset();
         List<byte[]> rims = new ArrayList<>();
