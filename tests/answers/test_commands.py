@@ -165,3 +165,9 @@ def test_concurrent_ingests_each_get_a_version_of_their_own(mirror, tmp_path, ra
     versions = each_of(range(6), lambda n: mirror.ingest("raced", files[n], site=sites[n % 3]))
     assert len(set(versions)) == 6
     each_of(versions, lambda version: mirror.check(job, snapshot=version))
+
+
+def test_a_clients_log_stays_out_of_its_json(mirror):
+    outcome = mirror.cluster.call("status", json=True, env={"TRIXEL_LOG": "debug"})
+    assert outcome.json()["nodes_down"] == 0
+    assert "DEBUG" in outcome.stderr

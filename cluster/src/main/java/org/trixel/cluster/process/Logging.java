@@ -1,7 +1,5 @@
 package org.trixel.cluster.process;
 
-import java.io.OutputStream;
-import java.io.PrintStream;
 import java.util.List;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
@@ -31,12 +29,15 @@ public final class Logging {
     /** Drops all that is logged from now on, unless {@code TRIXEL_LOG} is set. */
     public static void end() {
         if (System.getenv("TRIXEL_LOG") == null) {
-            System.setErr(new PrintStream(OutputStream.nullOutputStream()));
+            // The logger holds on to this stream, so replacing it would not do.
+            System.err.close();
         }
     }
 
     private static void configure(String defaultLevel) {
         setDefault("defaultLogLevel", level(defaultLevel));
+        // The settings in jHDF's jar would choose standard output, which belongs to the command.
+        setDefault("logFile", "System.err");
         setDefault("showDateTime", "true");
         setDefault("dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
         setDefault("showThreadName", "false");
