@@ -4,6 +4,7 @@ import io.grpc.BindableService;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.UUID;
+import org.trixel.catalog.state.Compactions;
 import org.trixel.catalog.state.Custody;
 import org.trixel.catalog.state.Enrolment;
 import org.trixel.catalog.state.Keeping;
@@ -85,6 +86,8 @@ public interface Catalog extends AutoCloseable {
 
     /** Says how long versions and jobs are kept, drops datasets, and collects what has expired. */
     Keeping keeping();
+
+    Compactions compactions();
 
     Reshaping reshaping();
 

@@ -7,6 +7,7 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.trixel.catalog.peer.SharedWrites;
 import org.trixel.catalog.peer.Writer;
+import org.trixel.catalog.state.Compactions;
 import org.trixel.catalog.state.Custody;
 import org.trixel.catalog.state.Enrolment;
 import org.trixel.catalog.state.Keeping;
@@ -104,6 +105,11 @@ public abstract class LoggedCatalog implements Catalog {
     @Override
     public Enrolment enrolment() {
         return replica().enrolment(this::write);
+    }
+
+    @Override
+    public Compactions compactions() {
+        return replica().compactions(this::write);
     }
 
     @Override

@@ -8,13 +8,14 @@ import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 
-/** One batch of a committed ingest. Thread-safe. */
+/** One batch of a committed ingest, or one that compaction made of several. Thread-safe. */
 public interface StoredBatch {
     BatchId id();
 
     /** The log index of the entry that made it. With its number, this is its place in the catalog. */
     long serial();
 
+    /** That added its first unit. Those of a merged batch came with different versions. */
     long version();
 
     /** The halo that its pieces were cut with. */
@@ -30,6 +31,14 @@ public interface StoredBatch {
 
     /** The size of one copy of all its pieces. */
     long bytes();
+
+    /** In bytes. For a merged batch, the sum of its sources'. */
+    long largestPiece();
+
+    int unitCount();
+
+    /** The units that a version, which the view must have reached, or any later one holds. Ascending. */
+    List<Integer> unitsNeededFrom(long version);
 
     /** Every tile for which it has a piece, be it only of halo cells. */
     List<Tile> footprint();

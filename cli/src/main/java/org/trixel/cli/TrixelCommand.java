@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 import org.trixel.cli.bench.BenchCommand;
+import org.trixel.cli.bench.CompactionBenchCommand;
 import org.trixel.cli.bench.DemoCommand;
 import org.trixel.cli.command.Context;
 import org.trixel.cli.dataset.DatasetCommand;
@@ -15,6 +16,7 @@ import org.trixel.cli.dataset.DeleteCommand;
 import org.trixel.cli.dataset.IngestCommand;
 import org.trixel.cli.dataset.InspectCommand;
 import org.trixel.cli.federation.ClusterCommand;
+import org.trixel.cli.federation.CompactionCommand;
 import org.trixel.cli.federation.ConfigureCommand;
 import org.trixel.cli.federation.NodeCommand;
 import org.trixel.cli.federation.RetentionCommand;
@@ -62,6 +64,7 @@ final class TrixelCommand implements Context {
             NodeCommand.class,
             StatusCommand.class,
             RetentionCommand.class,
+            CompactionCommand.class,
             InspectCommand.class,
             DatasetCommand.class,
             IngestCommand.class,
@@ -70,7 +73,8 @@ final class TrixelCommand implements Context {
             RunCommand.class,
             SubmitCommand.class,
             ResultCommand.class,
-            BenchCommand.class);
+            BenchCommand.class,
+            CompactionBenchCommand.class);
 
     @Option(
             names = {"-h", "--help"},

@@ -30,6 +30,9 @@ import org.trixel.protocol.security.Tls;
 import org.trixel.protocol.security.Token;
 import org.trixel.protocol.v1.AlterRequest;
 import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.CompactionRequest;
+import org.trixel.protocol.v1.CompactionSettings;
+import org.trixel.protocol.v1.CompactionState;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.CreateRequest;
 import org.trixel.protocol.v1.DatasetList;
@@ -98,6 +101,15 @@ public final class TrixelClient implements AutoCloseable {
 
     public FederationStatus status() {
         return nodes.call(ClientsGrpc.getStatusMethod(), _ -> Empty.getDefaultInstance(), timeout);
+    }
+
+    /** Changes those settings that are given, if any. */
+    public CompactionState compaction(CompactionSettings change) {
+        CompactionRequest.Builder request = CompactionRequest.newBuilder().setChange(change);
+        return nodes.call(
+                ClientsGrpc.getCompactionMethod(),
+                millis -> request.setTimeoutMillis(millis).build(),
+                timeout);
     }
 
     public void createDataset(Dataset dataset) {

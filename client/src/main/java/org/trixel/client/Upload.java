@@ -170,6 +170,10 @@ final class Upload implements AutoCloseable {
                     .addAllOwnedTimes(
                             batch.ownedTimes().stream().map(ModelWire::encode).toList())
                     .setCells(batch.cells())
+                    .setLargestPiece(batch.pieces().values().stream()
+                            .mapToLong(piece -> piece.length)
+                            .max()
+                            .orElse(0))
                     .setBytes(batch.pieces().values().stream()
                             .mapToLong(piece -> piece.length)
                             .sum())

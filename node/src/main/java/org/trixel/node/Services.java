@@ -11,6 +11,8 @@ import org.trixel.node.balance.Switchover;
 import org.trixel.node.balance.Witness;
 import org.trixel.node.collect.Collector;
 import org.trixel.node.collect.RetentionDesk;
+import org.trixel.node.compact.Compactor;
+import org.trixel.node.compact.PieceBuilder;
 import org.trixel.node.data.Datasets;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.Removals;
@@ -62,6 +64,7 @@ public final class Services implements AutoCloseable {
     private final Sweeping sweeping;
     private final RunningJobs runningJobs;
     private final Steward steward;
+    private final Compactor compactor;
 
     public Services(
             Network network,
@@ -87,6 +90,9 @@ public final class Services implements AutoCloseable {
                 List.of(new Switchover(catalog, new Prover(network, catalog)), new Collector(catalog.keeping())::plan));
         runningJobs = new RunningJobs(catalog.keeping());
         new RetentionDesk(catalog).route(routes);
+        compactor = new Compactor(network, catalog, sweeping.renewalPeriod());
+        routes.unary(ClientsGrpc.getCompactionMethod(), compactor::configure);
+        routes.unary(PeersGrpc.getBuildMethod(), new PieceBuilder(network.self(), catalog, pieces, cpu)::build);
         routeUpkeep(refill);
         routeDatasets();
         routeIngests();
@@ -190,6 +196,7 @@ public final class Services implements AutoCloseable {
     public void close() {
         runningJobs.close();
         steward.close();
+        compactor.close();
         sweeping.close();
         caretaker.close();
         cpu.close();

@@ -12,6 +12,7 @@ final class Batches {
         int number = batch.getId().getNumber();
         transition.changes().remove(Units.batchKey(batch.getSerial(), number));
         TimeIndex.remove(transition.changes(), batch);
+        Waste.forget(transition.changes(), batch);
         for (BatchRecord.StandIn standIn : batch.getStandInsList()) {
             transition.changes().remove(StandIns.keyOf(standIn.getNode(), batch.getSerial(), number));
         }

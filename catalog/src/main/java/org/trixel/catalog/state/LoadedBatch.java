@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.v1.BatchRecord;
@@ -44,7 +45,11 @@ final class LoadedBatch implements StoredBatch {
     private final long bytes;
     private final TileRuns footprint;
     private volatile Loans loans;
+    private final long largestPiece;
     private final int[] units;
+    /** For each unit; empty unless the batch was merged. */
+    private final long[] addedAt;
+
     private volatile Hidings hidings;
 
     /** The version and the map's index must be the view's from before the record was read. */
@@ -62,6 +67,10 @@ final class LoadedBatch implements StoredBatch {
         this.footprint = new TileRuns(record.getFootprint());
         this.loans = loansOf(record, mapIndex);
         this.units = Ints.toArray(record.getUnitsList());
+        this.largestPiece = record.getLargestPiece();
+        this.addedAt = record.getOriginsList().stream()
+                .mapToLong(BatchRecord.Origin::getVersion)
+                .toArray();
         this.hidings = new Hidings(completeThrough, Longs.toArray(record.getHiddenAtList()));
     }
 
@@ -106,6 +115,25 @@ final class LoadedBatch implements StoredBatch {
     }
 
     @Override
+    public long largestPiece() {
+        return largestPiece;
+    }
+
+    @Override
+    public int unitCount() {
+        return units.length;
+    }
+
+    @Override
+    public List<Integer> unitsNeededFrom(long first) {
+        long[] hiddenAt = hidingsThrough(first).hiddenAt();
+        return IntStream.range(0, units.length)
+                .filter(place -> hiddenAt[place] == 0 || hiddenAt[place] > first)
+                .mapToObj(place -> units[place])
+                .toList();
+    }
+
+    @Override
     public List<Tile> footprint() {
         return footprint.toList();
     }
@@ -118,7 +146,7 @@ final class LoadedBatch implements StoredBatch {
     @Override
     public boolean isVisible(int unit, long snapshot) {
         int place = Arrays.binarySearch(units, unit);
-        if (place < 0 || snapshot < version) {
+        if (place < 0 || snapshot < (addedAt.length == 0 ? version : addedAt[place])) {
             return false;
         }
         long hiddenAt = hidingsThrough(snapshot).hiddenAt()[place];
@@ -154,6 +182,7 @@ final class LoadedBatch implements StoredBatch {
     int heapBytes() {
         return FIXED_HEAP_BYTES
                 + units.length * (Integer.BYTES + Long.BYTES)
+                + addedAt.length * Long.BYTES
                 + ownedTimes.size() * OWNED_TIMES_HEAP_BYTES
                 + footprint.heapBytes()
                 + loans.standIns().stream()

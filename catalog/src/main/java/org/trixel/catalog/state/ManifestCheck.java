@@ -150,6 +150,7 @@ final class ManifestCheck {
                 .addAllOwnedTimes(batch.getOwnedTimesList())
                 .setCells(batch.getCells())
                 .setBytes(batch.getBytes())
+                .setLargestPiece(Math.clamp(batch.getLargestPiece(), 0, batch.getBytes()))
                 .addAllUnits(units)
                 .addAllHiddenAt(Collections.nCopies(units.size(), 0L));
     }

@@ -81,6 +81,10 @@ public final class Replica implements AutoCloseable {
         return new Custody(store, log, releaseListeners::add);
     }
 
+    public Compactions compactions(Custody.Log log) {
+        return new Compactions(store, view, log);
+    }
+
     public Keeping keeping(Custody.Log log) {
         return new Keeping(store, view, log);
     }
@@ -107,7 +111,11 @@ public final class Replica implements AutoCloseable {
         outcome.changes().put(Table.HEAD.key, outcome.head());
         outcome.changes().put(Table.RECENT_ENTRIES.key.and(entry.getIndex()), entry);
         outcome.changes().remove(Table.RECENT_ENTRIES.key.and(entry.getIndex() - entriesKept));
-        store.write(outcome.changes());
+        if (outcome.kind() == Command.KindCase.COMPACT) {
+            view.mergeGuard().write(() -> store.write(outcome.changes()));
+        } else {
+            store.write(outcome.changes());
+        }
         if (!outcome.head().getSeatsList().equals(head().getSeatsList())) {
             // After a loss of power, this is how a node knows that its vote is needed.
             store.sync();

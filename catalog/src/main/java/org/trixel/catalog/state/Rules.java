@@ -97,6 +97,8 @@ final class Rules {
             case BEGIN -> new MapChanges(transition).begin(command.getBegin());
             case SWITCH_OVER -> new MapChanges(transition).switchOver(command.getSwitchOver());
             case CANCEL -> new MapChanges(transition).cancel(command.getCancel());
+            case COMPACT -> new Merging(transition, datasets).compact(command.getCompact());
+            case CONFIGURE_COMPACTION -> Merging.configure(transition, command.getConfigureCompaction());
             case JOIN -> members.join(command.getJoin());
             case RESTAND -> members.restand(command.getRestand());
             case SETTLE -> members.settle();

@@ -42,7 +42,8 @@ import org.trixel.protocol.v1.JobRecord;
 
 /**
  * Reads the state without a lock. The store may be a little ahead of the published head, so every answer is cut to a
- * version; and what is true of a version stays true, so no cache is ever invalidated.
+ * version; and what is true of a version stays true, so no cache is ever invalidated. A merge changes only which
+ * batches hold it, and answers from before a merge are not used after it.
  */
 final class StateView implements CatalogView {
     private static final long CACHED_BATCH_BYTES = 48 << 20;
@@ -57,11 +58,12 @@ final class StateView implements CatalogView {
                 Comparator.comparingLong(Place::serial).thenComparingInt(Place::number);
     }
 
-    private record Search(String dataset, TimeRange times, long snapshot) {}
+    private record Search(String dataset, TimeRange times, long snapshot, long lastMerge) {}
 
     private final Store store;
     private final Federation founders;
     private final TileMap firstMap;
+    private final MergeGuard mergeGuard = new MergeGuard(() -> storedHead().getLastMerge());
     private final Cache<Place, LoadedBatch> batches = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(CACHED_BATCH_BYTES)
@@ -73,7 +75,7 @@ final class StateView implements CatalogView {
             .maximumWeight(CACHED_ANSWER_BYTES)
             .weigher((Search _, List<LoadedBatch> answer) -> Ints.saturatedCast(FIXED_ANSWER_BYTES
                     + answer.stream().mapToLong(LoadedBatch::heapBytes).sum()))
-            .build(CacheLoader.from(this::search));
+            .build(CacheLoader.from(search -> mergeGuard.read(() -> search(search))));
 
     private volatile Published published;
 
@@ -113,6 +115,10 @@ final class StateView implements CatalogView {
 
     Head head() {
         return published.head();
+    }
+
+    MergeGuard mergeGuard() {
+        return mergeGuard;
     }
 
     Roll roll() {
@@ -236,7 +242,8 @@ final class StateView implements CatalogView {
             throw Drops.dropped(dataset);
         }
         try {
-            return Collections.unmodifiableList(answers.getUnchecked(new Search(dataset, times, snapshot)));
+            return Collections.unmodifiableList(
+                    answers.getUnchecked(new Search(dataset, times, snapshot, head().getLastMerge())));
         } catch (UncheckedExecutionException e) {
             Throwables.throwIfUnchecked(e.getCause());
             throw e;
@@ -315,17 +322,21 @@ final class StateView implements CatalogView {
             return Optional.empty();
         }
         if (dataset.schema().geometry() instanceof Geometry.Swath) {
-            AtomicReference<TimeRange> span = new AtomicReference<>();
-            TimeIndex.search(store, dataset.id(), TimeRange.ALWAYS, version(), (_, _, start, end) -> {
-                TimeRange times = new TimeRange(start, end);
-                span.updateAndGet(sofar -> sofar == null ? times : sofar.span(times));
-            });
-            return Optional.ofNullable(span.get());
+            return mergeGuard.read(() -> granuleTimes(dataset));
         }
         Key steps = Table.UNITS.key.and(dataset.id());
         return Stream.concat(store.firstKey(steps).stream(), store.lastKey(steps).stream())
                 .map(step -> new TimeRange(step.numberFromEnd(0), step.numberFromEnd(0) + 1))
                 .reduce(TimeRange::span);
+    }
+
+    private Optional<TimeRange> granuleTimes(Dataset swath) {
+        AtomicReference<TimeRange> span = new AtomicReference<>();
+        TimeIndex.search(store, swath.id(), TimeRange.ALWAYS, version(), (_, _, start, end) -> {
+            TimeRange times = new TimeRange(start, end);
+            span.updateAndGet(sofar -> sofar == null ? times : sofar.span(times));
+        });
+        return Optional.ofNullable(span.get());
     }
 
     Head storedHead() {

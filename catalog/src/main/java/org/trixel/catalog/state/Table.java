@@ -40,6 +40,8 @@ enum Table {
     HOLDERS(17),
     /** Slot → {@code SlotRecord} of its next holders, while its move is pending. */
     MOVES(18),
+    /** See {@link Waste}. */
+    WASTE(19),
     /** The one {@code RollRecord}. */
     ROLL(25),
     /** Version → the clock when it was made, until the version before it has expired. */

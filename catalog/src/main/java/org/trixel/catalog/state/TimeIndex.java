@@ -2,6 +2,8 @@ package org.trixel.catalog.state;
 
 import java.nio.ByteBuffer;
 import java.util.Collections;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.trixel.catalog.store.Changes;
 import org.trixel.catalog.store.Key;
 import org.trixel.catalog.store.Store;
@@ -14,10 +16,12 @@ import org.trixel.protocol.ModelWire;
  * that last less than 2^n ms. A search then has to begin only that much early, and one long batch does not slow the
  * search among short ones.
  *
- * <p>A row: dataset, span class, start, serial, batch number → end, its version, the version that hid the batch's last unit.
+ * <p>A row: dataset, span class, start, serial, batch number → end, its version, the version that hid the batch's last unit,
+ * and the start and end of its live units' times.
  */
 final class TimeIndex {
     interface Visitor {
+        /** The times are those of its live units, as far as they are known apart. */
         void visit(long serial, int number, long start, long end);
     }
 
@@ -26,13 +30,16 @@ final class TimeIndex {
     /** Returns the batch's span class. */
     static int put(Changes changes, BatchRecord batch) {
         TimeRange times = ModelWire.decode(batch.getTimes());
+        TimeRange live = liveTimes(batch).orElse(times);
         long goneAt = batch.getHiddenAtList().contains(0L) ? Long.MAX_VALUE : Collections.max(batch.getHiddenAtList());
         changes.put(
                 keyOf(batch),
-                ByteBuffer.allocate(3 * Long.BYTES)
+                ByteBuffer.allocate(5 * Long.BYTES)
                         .putLong(times.end())
                         .putLong(batch.getVersion())
                         .putLong(goneAt)
+                        .putLong(live.start())
+                        .putLong(live.end())
                         .array());
         return spanClass(times);
     }
@@ -54,11 +61,18 @@ final class TimeIndex {
                 long end = row.getLong();
                 long version = row.getLong();
                 if (end > times.start() && version <= snapshot && row.getLong() > snapshot) {
-                    visitor.visit(key.numberFromEnd(1), (int) key.numberFromEnd(0), key.numberFromEnd(2), end);
+                    visitor.visit(key.numberFromEnd(1), (int) key.numberFromEnd(0), row.getLong(), row.getLong());
                 }
                 return true;
             });
         }
+    }
+
+    private static Optional<TimeRange> liveTimes(BatchRecord batch) {
+        return IntStream.range(0, batch.getOriginsCount())
+                .filter(place -> batch.getHiddenAt(place) == 0)
+                .mapToObj(place -> ModelWire.decode(batch.getOrigins(place).getTimes()))
+                .reduce(TimeRange::span);
     }
 
     private static Key keyOf(BatchRecord batch) {

@@ -2,19 +2,24 @@ package org.trixel.catalog.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.catalog.store.Key;
 import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.catalog.v1.BatchRecordOrBuilder;
 import org.trixel.catalog.v1.IngestRecord;
 import org.trixel.catalog.v1.Totals;
 import org.trixel.catalog.v1.UnitRecord;
@@ -68,6 +73,19 @@ final class Units {
         });
     }
 
+    /** Moves the sources' units to a merged batch, and removes the sources. */
+    static void replace(Transition transition, Dataset dataset, List<BatchRecord> sources, BatchRecord merged) {
+        Units units = new Units(transition, dataset);
+        for (BatchRecord source : sources) {
+            Batches.remove(transition, source);
+            units.count(source, -1);
+        }
+        units.put(merged);
+        StandIns.list(transition.changes(), merged);
+        units.relocate(sources, merged);
+        units.finish(transition.head().getVersion());
+    }
+
     /** A repeat gets the same version, even if its dataset has been dropped since. */
     private static long once(Transition transition, Key id, LongConsumer change) {
         Optional<IngestRecord> known = transition.store().get(id, IngestRecord.parser());
@@ -103,12 +121,17 @@ final class Units {
                         manifest.getStepsList().stream().map(prefix::and),
                         manifest.getGranulesList().stream().map(prefix::and))
                 .toList();
-        List<UnitRecord.Builder> units = IntStream.range(0, keys.size())
-                .mapToObj(unit -> UnitRecord.newBuilder().setSerial(serial()).setUnit(unit))
-                .toList();
+        List<UnitRecord.Builder> units =
+                keys.stream().map(_ -> UnitRecord.newBuilder()).toList();
         for (BatchRecord.Builder batch : batches) {
-            batch.getUnitsList()
-                    .forEach(unit -> units.get(unit).addBatches(batch.getId().getNumber()));
+            for (int unit : batch.getUnitsList()) {
+                units.get(unit).addPlaces(place(batch, unit));
+                if (manifest.getGranulesCount() > 0) {
+                    batch.addGranules(manifest.getGranules(unit));
+                } else {
+                    batch.addSteps(manifest.getSteps(unit));
+                }
+            }
             put(batch.setSerial(serial()).setVersion(version).build());
             StandIns.list(transition.changes(), batch);
         }
@@ -117,6 +140,41 @@ final class Units {
             transition.changes().put(keys.get(unit), units.get(unit).build());
         }
         totals.setUnits(totals.getUnits() + keys.size());
+    }
+
+    /** A unit may be in several of the sources, and in other batches besides. */
+    private void relocate(List<BatchRecord> sources, BatchRecord merged) {
+        Set<List<Long>> gone = sources.stream()
+                .map(source -> List.of(source.getSerial(), (long) source.getId().getNumber()))
+                .collect(Collectors.toSet());
+        Map<ByteString, List<UnitRecord.Place>> arrivals = new LinkedHashMap<>();
+        Key prefix = Table.UNITS.key.and(dataset.id());
+        for (int unit = 0; unit < merged.getUnitsCount(); unit++) {
+            if (merged.getHiddenAt(unit) == 0) {
+                Key key = merged.getGranulesCount() > 0
+                        ? prefix.and(merged.getGranules(unit))
+                        : prefix.and(merged.getSteps(unit));
+                arrivals.computeIfAbsent(key.toByteString(), _ -> new ArrayList<>())
+                        .add(place(merged, unit));
+            }
+        }
+        arrivals.forEach((row, places) -> {
+            Key key = Key.of(row.toByteArray());
+            transition.store().get(key, UnitRecord.parser()).orElseThrow().getPlacesList().stream()
+                    .filter(place -> !gone.contains(List.of(place.getSerial(), (long) place.getBatch())))
+                    .forEach(places::add);
+            transition
+                    .changes()
+                    .put(key, UnitRecord.newBuilder().addAllPlaces(places).build());
+        });
+    }
+
+    private UnitRecord.Place place(BatchRecordOrBuilder madeNow, int unit) {
+        return UnitRecord.Place.newBuilder()
+                .setSerial(serial())
+                .setBatch(madeNow.getId().getNumber())
+                .setUnit(unit)
+                .build();
     }
 
     private void remove(DeleteRequest request) {
@@ -146,10 +204,10 @@ final class Units {
 
     private void lose(UnitRecord unit) {
         totals.setUnits(totals.getUnits() - 1);
-        for (int batch : unit.getBatchesList()) {
-            losses.computeIfAbsent(unit.getSerial(), _ -> new TreeMap<>())
-                    .computeIfAbsent(batch, _ -> new ArrayList<>())
-                    .add(unit.getUnit());
+        for (UnitRecord.Place place : unit.getPlacesList()) {
+            losses.computeIfAbsent(place.getSerial(), _ -> new TreeMap<>())
+                    .computeIfAbsent(place.getBatch(), _ -> new ArrayList<>())
+                    .add(place.getUnit());
         }
     }
 
@@ -169,13 +227,19 @@ final class Units {
         transition.changes().put(batchKey(batch.getSerial(), batch.getId().getNumber()), batch);
         totals.setSpanClasses(totals.getSpanClasses() | 1L << TimeIndex.put(transition.changes(), batch));
         Garbage.noteIfHidden(transition, batch);
+        Waste.note(transition.changes(), batch);
         count(batch, 1);
     }
 
     private void count(BatchRecord batch, int sign) {
         int live = Collections.frequency(batch.getHiddenAtList(), 0L);
         int all = batch.getUnitsCount();
-        long cells = batch.getCells() / all * live + batch.getCells() % all * live / all;
+        long cells = batch.getOriginsCount() == 0
+                ? batch.getCells() / all * live + batch.getCells() % all * live / all
+                : IntStream.range(0, all)
+                        .filter(place -> batch.getHiddenAt(place) == 0)
+                        .mapToLong(place -> batch.getOrigins(place).getCells())
+                        .sum();
         totals.setCells(totals.getCells() + sign * cells);
         totals.setBytes(totals.getBytes() + (live > 0 ? sign * batch.getBytes() : 0));
     }

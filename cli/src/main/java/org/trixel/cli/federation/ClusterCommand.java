@@ -17,6 +17,7 @@ import org.trixel.cluster.LocalCluster;
 import org.trixel.cluster.LocalNode;
 import org.trixel.cluster.link.Cut;
 import org.trixel.model.time.RetentionPolicy;
+import org.trixel.protocol.v1.CompactionSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -59,6 +60,12 @@ public final class ClusterCommand {
         @Mixin
         RetentionOptions retention;
 
+        @Option(names = "--no-compaction", description = "Leaves small ingests as they are.")
+        boolean noCompaction;
+
+        @Option(names = "--compact-after", paramLabel = "T", description = "As `compaction --quiet` (at first: 10m).")
+        Optional<Duration> compactAfter = Optional.empty();
+
         record Started(List<LocalNode> nodes, String survives) {}
 
         @Override
@@ -76,6 +83,7 @@ public final class ClusterCommand {
                     client.retain(retention::applyTo);
                 }
             }
+            setCompaction(cluster);
             String survives = CopyRule.of(cluster.federation()).description();
             terminal().answer(new Started(cluster.nodes(), survives), () -> """
                     The cluster serves, with %s at %s.
@@ -83,6 +91,17 @@ public final class ClusterCommand {
                     To use it: eval "$(./trixel cluster env --dir %s)"\
                     """.formatted(
                             nodes, String.join(", ", cluster.federation().sites()), survives, quote(dir.toString())));
+        }
+
+        private void setCompaction(LocalCluster cluster) {
+            if (noCompaction || compactAfter.isPresent()) {
+                CompactionSettings.Builder change =
+                        CompactionSettings.newBuilder().setEnabled(!noCompaction);
+                compactAfter.map(Duration::toMillis).ifPresent(change::setQuietMillis);
+                try (TrixelClient client = cluster.client(cluster.nodes(), CATALOG_WAIT)) {
+                    client.compaction(change.build());
+                }
+            }
         }
     }
 
@@ -112,6 +131,12 @@ public final class ClusterCommand {
     static final class StartNode extends InFolder {
         @Parameters(paramLabel = "NAME", description = "As in D/cluster.json.")
         String name;
+
+        @Option(names = "--no-compaction", description = "Leaves small ingests as they are.")
+        boolean noCompaction;
+
+        @Option(names = "--compact-after", paramLabel = "T", description = "As `compaction --quiet` (at first: 10m).")
+        Optional<Duration> compactAfter = Optional.empty();
 
         record Started(String name, boolean ready) {}
 

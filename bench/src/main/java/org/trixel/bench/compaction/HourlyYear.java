@@ -1,0 +1,142 @@
+package org.trixel.bench.compaction;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.trixel.bench.load.Loader;
+import org.trixel.bench.synthetic.Archive;
+import org.trixel.bench.synthetic.ArchiveSpec;
+import org.trixel.bench.synthetic.GridProduct;
+import org.trixel.client.TrixelClient;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.time.Calendar;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.CompactionSettings;
+import org.trixel.protocol.v1.CompactionState;
+import org.trixel.protocol.v1.NodeStatus;
+
+/** Loads the same rain twice, in one ingest and hour by hour, and compares scans of the two before and after compaction. */
+public final class HourlyYear {
+    private static final int INGESTS_AT_ONCE = 8;
+    private static final Duration POLL = Duration.ofMillis(500);
+    /** The compactor and the sweeper each look for work every second. */
+    private static final Duration SETTLED = Duration.ofSeconds(8);
+
+    private final TrixelClient client;
+    private final GridProduct bulk;
+    private final GridProduct hourly;
+    private final Consumer<String> progress;
+
+    /** @param storedBytes of all copies, as the nodes count them */
+    public record Layout(long storedBytes, Scans.Pair globalScan, Scans.Pair pointSeries) {}
+
+    /** @param writeAmplification the bytes that compaction wrote, over those that were ingested */
+    public record Report(
+            long ingests,
+            double ingestSeconds,
+            long bulkStoredBytes,
+            Layout uncompacted,
+            Layout compacted,
+            long batchesAfter,
+            double compactionSeconds,
+            double writeAmplification) {
+        public boolean answersAgree() {
+            return Stream.of(uncompacted, compacted)
+                    .allMatch(layout ->
+                            layout.globalScan().agree() && layout.pointSeries().agree());
+        }
+    }
+
+    /** The federation must be empty, and stays as this leaves it. */
+    public HourlyYear(TrixelClient client, ArchiveSpec spec, Consumer<String> progress) {
+        this.client = client;
+        this.progress = progress;
+        bulk = new Archive(spec, "bulk_").rain();
+        hourly = new Archive(spec, "hourly_").rain();
+    }
+
+    public Report run(int repeats) {
+        client.compaction(CompactionSettings.newBuilder().setEnabled(false).build());
+        long bulkBytes = loadInBulk();
+        Stopwatch ingesting = new Stopwatch();
+        long ingests = loadHourly();
+        double ingestSeconds = ingesting.elapsed().toNanos() / 1e9;
+        Layout before = measure(bulkBytes, repeats);
+        progress.accept("Compacting");
+        client.compaction(CompactionSettings.newBuilder()
+                .setEnabled(true)
+                .setQuietMillis(0)
+                .build());
+        Duration compacting = awaitSettled(() -> state().getBatchesMade());
+        awaitSettled(this::storedBytes);
+        Layout after = measure(bulkBytes, repeats);
+        CompactionState state = state();
+        return new Report(
+                ingests,
+                ingestSeconds,
+                bulkBytes,
+                before,
+                after,
+                ingests - state.getBatchesReplaced() + state.getBatchesMade(),
+                compacting.toNanos() / 1e9,
+                (double) state.getBytesWritten() / client.dataset(hourly.name()).bytes());
+    }
+
+    private long loadInBulk() {
+        progress.accept("Loading in bulk");
+        client.createDataset(bulk.dataset());
+        Loader.ingest(bulk, bulk.files(bulk.times()), client);
+        return storedBytes();
+    }
+
+    private long loadHourly() {
+        client.createDataset(hourly.dataset());
+        long hours = hourly.times().length() / Calendar.HOUR_MILLIS;
+        try (Crew crew = new Crew(INGESTS_AT_ONCE)) {
+            for (long hour = 0; hour < hours; hour++) {
+                progress.accept("Ingesting hour %,d of %,d".formatted(hour + 1, hours));
+                long start = hourly.times().start() + hour * Calendar.HOUR_MILLIS;
+                List<CellSource> files = hourly.files(new TimeRange(start, start + Calendar.HOUR_MILLIS));
+                crew.start(() -> Loader.ingest(hourly, files, client));
+            }
+            crew.awaitAll();
+        }
+        return hours;
+    }
+
+    private Layout measure(long bulkBytes, int repeats) {
+        progress.accept("Scanning");
+        Scans scans = new Scans(client, bulk, hourly, repeats);
+        return new Layout(storedBytes() - bulkBytes, scans.global(), scans.series());
+    }
+
+    /** Returns how long the figure went on changing. */
+    private static Duration awaitSettled(LongSupplier figure) {
+        Stopwatch watch = new Stopwatch();
+        Duration lastChange = Duration.ZERO;
+        for (long last = figure.getAsLong(); watch.elapsed().minus(lastChange).compareTo(SETTLED) < 0; ) {
+            Waits.sleep(POLL);
+            long now = figure.getAsLong();
+            if (now != last) {
+                last = now;
+                lastChange = watch.elapsed();
+            }
+        }
+        return lastChange;
+    }
+
+    private CompactionState state() {
+        return client.compaction(CompactionSettings.getDefaultInstance());
+    }
+
+    private long storedBytes() {
+        return client.status().getNodesList().stream()
+                .mapToLong(NodeStatus::getBytesStored)
+                .sum();
+    }
+}

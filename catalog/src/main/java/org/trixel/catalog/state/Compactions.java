@@ -1,0 +1,70 @@
+package org.trixel.catalog.state;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.trixel.catalog.StoredBatch;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.Command;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.protocol.v1.CompactionSettings;
+import org.trixel.protocol.v1.CompactionState;
+import org.trixel.protocol.v1.MergeSource;
+import org.trixel.protocol.v1.Receipt;
+
+/** The catalog's side of compaction. Writes behave as those of {@link Catalog} do. Thread-safe. */
+public final class Compactions {
+    static final Duration LONGEST_QUIET = Duration.ofDays(365);
+
+    private static final CompactionSettings DEFAULTS = CompactionSettings.newBuilder()
+            .setEnabled(true)
+            .setQuietMillis(Duration.ofMinutes(10).toMillis())
+            .setMany(64)
+            .build();
+
+    private final Store store;
+    private final StateView view;
+    private final Custody.Log log;
+
+    Compactions(Store store, StateView view, Custody.Log log) {
+        this.store = store;
+        this.view = view;
+        this.log = log;
+    }
+
+    /** With every setting given. */
+    public CompactionState state() {
+        CompactionState stored = view.head().getCompaction();
+        return stored.toBuilder()
+                .setSettings(DEFAULTS.toBuilder().mergeFrom(stored.getSettings()))
+                .build();
+    }
+
+    /** Changes those settings that are given. */
+    public void configure(CompactionSettings change, Duration timeout) {
+        log.write(Command.newBuilder().setConfigureCompaction(change).build(), timeout);
+    }
+
+    /** Some of the batches of which a good part may be left out by now. */
+    public List<StoredBatch> wasteful(int limit) {
+        long completeThrough = view.version();
+        long mapIndex = view.tileMap().index();
+        Set<String> current = view.datasets().stream().map(Dataset::id).collect(Collectors.toSet());
+        return Waste.upTo(store, view.horizon(), current, limit).stream()
+                .<StoredBatch>map(record -> new LoadedBatch(view, completeThrough, mapIndex, record))
+                .toList();
+    }
+
+    /**
+     * Puts batch 0 of an id in the place of its sources, and so releases their pieces. Refuses with {@code STALE_INGEST}
+     * if the id was barred, a source has gone, or the receipts fall short of the copy rule. A repeat does nothing.
+     */
+    public void commit(UUID id, List<MergeSource> sources, List<Receipt> receipts, Duration timeout) {
+        Command.Compact.Builder compact =
+                Command.Compact.newBuilder().setId(id.toString()).addAllReceipts(receipts);
+        sources.forEach(source -> compact.addSources(source.toBuilder().clearFootprint()));
+        log.write(Command.newBuilder().setCompact(compact).build(), timeout);
+    }
+}

@@ -1,0 +1,60 @@
+package org.trixel.catalog.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.trixel.catalog.store.Changes;
+import org.trixel.catalog.store.Key;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.BatchRecord;
+
+/**
+ * Finds the batches that are worth rewriting: those that still have a live unit, and so are never collected whole, but of
+ * which a quarter is hidden from every version that is kept.
+ *
+ * <p>A row: the version that completed that quarter, serial, batch number → nothing.
+ */
+final class Waste {
+    private static final int SHARE = 4;
+
+    private Waste() {}
+
+    static void note(Changes changes, BatchRecord batch) {
+        if (batch.getHiddenAtList().contains(0L)) {
+            keyOf(batch).ifPresent(key -> changes.put(key, new byte[0]));
+        } else {
+            forget(changes, batch);
+        }
+    }
+
+    static void forget(Changes changes, BatchRecord batch) {
+        keyOf(batch).ifPresent(changes::remove);
+    }
+
+    /** The longest waiting first. */
+    static List<BatchRecord> upTo(Store store, long horizon, Set<String> datasets, int limit) {
+        List<BatchRecord> batches = new ArrayList<>();
+        store.scan(Table.WASTE.key, Table.WASTE.key.and(horizon + 1), (key, _) -> {
+            store.get(Units.batchKey(key.numberFromEnd(1), key.numberFromEnd(0)), BatchRecord.parser())
+                    .filter(batch -> datasets.contains(batch.getDataset()))
+                    .ifPresent(batches::add);
+            return batches.size() < limit;
+        });
+        return batches;
+    }
+
+    /** Later hidings have later versions, so a batch's key never changes once it has one. */
+    private static Optional<Key> keyOf(BatchRecord batch) {
+        return batch.getHiddenAtList().stream()
+                .filter(version -> version != 0)
+                .sorted()
+                .skip(Math.ceilDiv(batch.getUnitsCount(), SHARE) - 1)
+                .findFirst()
+                .map(version -> Table.WASTE
+                        .key
+                        .and(version)
+                        .and(batch.getSerial())
+                        .and(batch.getId().getNumber()));
+    }
+}

@@ -1,0 +1,106 @@
+package org.trixel.node.compact;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.StoredBatch;
+import org.trixel.model.error.TrixelException;
+import org.trixel.node.net.Network;
+import org.trixel.node.work.Chore;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.CompactionRequest;
+import org.trixel.protocol.v1.CompactionSettings;
+import org.trixel.protocol.v1.CompactionState;
+
+/**
+ * Merges small batches, and rewrites those that are largely garbage, one merge at a time. It acts on the catalog's leader
+ * only. Two at once would be harmless: the catalog refuses a merge whose sources have gone.
+ */
+public final class Compactor implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+    private static final Duration LONGEST_REST = Duration.ofMinutes(2);
+    private static final int REWRITES_A_ROUND = 16;
+
+    private final Network network;
+    private final Catalog catalog;
+    private final Duration renewalPeriod;
+    private final Chore chore;
+    private Backlog backlog;
+    /** After a failure, which may have had every holder write pieces in vain. */
+    private Duration rest = Duration.ZERO;
+
+    /** @param renewalPeriod how often a lease must be renewed */
+    public Compactor(Network network, Catalog catalog, Duration renewalPeriod) {
+        this.network = network;
+        this.catalog = catalog;
+        this.renewalPeriod = renewalPeriod;
+        backlog = new Backlog(catalog.view());
+        chore = new Chore("compact", PAUSE, this::mergeSmall, this::rewriteWasteful);
+    }
+
+    /** Answers {@code trixel compaction}. */
+    public CompactionState configure(CompactionRequest request) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        if (request.getChange().equals(CompactionSettings.getDefaultInstance())) {
+            catalog.sync(timeout);
+        } else {
+            catalog.compactions().configure(request.getChange(), timeout);
+        }
+        return catalog.compactions().state();
+    }
+
+    private void mergeSmall() {
+        if (!isActive()) {
+            backlog = new Backlog(catalog.view());
+            return;
+        }
+        for (Backlog.Due due : backlog.due(settings())) {
+            List<List<StoredBatch>> merges =
+                    Tiers.merges(backlog.batchesOf(due.group()), Tiers.Size::of, due.isQuiet());
+            if (!merges.stream().allMatch(this::attempt)) {
+                backlog.postpone(due);
+                return;
+            }
+            backlog.done(due);
+        }
+    }
+
+    private void rewriteWasteful() {
+        if (isActive()) {
+            catalog.compactions().wasteful(REWRITES_A_ROUND).forEach(batch -> attempt(List.of(batch)));
+        }
+    }
+
+    private boolean attempt(List<StoredBatch> batches) {
+        Waits.sleep(rest);
+        if (!isActive()) {
+            return false;
+        }
+        try {
+            new Merge(network, catalog, batches).run(renewalPeriod);
+            rest = Duration.ZERO;
+            return true;
+        } catch (TrixelException e) {
+            LOG.info("Cannot merge {} batches now: {}", batches.size(), e.getMessage());
+            rest = Comparators.min(LONGEST_REST, rest.plus(rest.dividedBy(2)).plus(PAUSE));
+            return false;
+        }
+    }
+
+    private boolean isActive() {
+        return catalog.leads() && catalog.isReady() && settings().getEnabled();
+    }
+
+    private CompactionSettings settings() {
+        return catalog.compactions().state().getSettings();
+    }
+
+    @Override
+    public void close() {
+        chore.close();
+    }
+}
