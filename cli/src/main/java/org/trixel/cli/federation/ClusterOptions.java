@@ -30,6 +30,12 @@ public final class ClusterOptions {
     @Option(names = "--wan-mbit", paramLabel = "N", description = "Caps what each site sends to each other, in Mbit/s.")
     Optional<Double> wanMegabits = Optional.empty();
 
+    @Option(
+            names = "--wan-queue-ms",
+            paramLabel = "MS",
+            description = "Gives each capped link one queue this deep, instead of fair turns for its connections.")
+    Optional<Integer> wanQueueMillis = Optional.empty();
+
     @Option(names = "--tile-level", paramLabel = "L", description = "The level of the trixels that data is cut into.")
     Optional<Integer> tileLevel = Optional.empty();
 
@@ -63,7 +69,8 @@ public final class ClusterOptions {
                         bucket.map(Duration::toMillis).orElse(base.tiling().bucketMillis())),
                 new Wan(
                         roundTripMillis.isEmpty() ? base.wan().roundTripMillis() : roundTripMillis,
-                        wanMegabits.orElse(base.wan().megabitsPerSecond())),
+                        wanMegabits.orElse(base.wan().megabitsPerSecond()),
+                        wanQueueMillis.orElse(base.wan().queueMillis())),
                 new Limits(
                         maxResultBytes.orElse(base.limits().resultBytes()),
                         maxCrossSiteBytes.orElse(base.limits().crossSiteBytes())),

@@ -12,13 +12,15 @@ final class Link {
     private static final long CREDIT_NANOS = 2_000_000;
 
     private final long delayNanos;
+    private final long queueNanos;
     private final double nanosPerByte;
     private long freeAt = System.nanoTime();
     private long bytes;
     private boolean cut;
 
     /** A capacity of 0 is no limit. */
-    Link(Duration delay, double megabitsPerSecond) {
+    Link(Duration delay, double megabitsPerSecond, Duration queue) {
+        this.queueNanos = queue.toNanos();
         this.delayNanos = delay.toNanos();
         this.nanosPerByte = megabitsPerSecond == 0 ? 0 : 8000 / megabitsPerSecond;
     }
@@ -27,7 +29,7 @@ final class Link {
         return delayNanos;
     }
 
-    /** How much a connection may send in one turn, so that a bulk transfer delays a heartbeat only a little. */
+    /** How much a connection may send in one turn: about a millisecond's worth. */
     int packetBytes() {
         return Math.clamp((long) (PACKET_NANOS / nanosPerByte), SMALLEST_PACKET, LARGEST_PACKET);
     }
@@ -37,6 +39,11 @@ final class Link {
         bytes += length;
         freeAt = Math.max(freeAt, now - CREDIT_NANOS) + (long) (length * nanosPerByte);
         return Math.max(freeAt, now);
+    }
+
+    /** When a connection may queue its next packet: as soon as there is room, as TCP fills any buffer that it finds. */
+    long roomAfter(long departure) {
+        return departure - queueNanos;
     }
 
     synchronized void setCut(boolean cut) {

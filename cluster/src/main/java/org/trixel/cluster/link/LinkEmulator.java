@@ -27,8 +27,10 @@ public final class LinkEmulator implements AutoCloseable {
     public LinkEmulator(Federation federation, Wan wan) throws IOException {
         sites = federation.sites();
         links = new Link[sites.size()][sites.size()];
-        forEachPair((from, to) ->
-                links[from][to] = new Link(wan.oneWayDelay(from, to, sites.size()), wan.megabitsPerSecond()));
+        forEachPair((from, to) -> links[from][to] = new Link(
+                wan.oneWayDelay(from, to, sites.size()),
+                wan.megabitsPerSecond(),
+                Duration.ofMillis(wan.queueMillis())));
         for (Member member : federation.members()) {
             int to = sites.indexOf(member.site());
             for (int from = 0; from < sites.size(); from++) {

@@ -48,7 +48,7 @@ final class Pipe {
                 window.acquire(length);
                 long departure = link.depart(length, System.nanoTime());
                 inFlight.add(new Packet(Arrays.copyOf(buffer, length), departure + link.delayNanos()));
-                sleepUntil(departure);
+                sleepUntil(link.roomAfter(departure));
             }
         } catch (IOException | InterruptedException senderGone) {
             // What it had sent still arrives, and then the end.

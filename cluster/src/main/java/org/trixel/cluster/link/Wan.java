@@ -10,8 +10,9 @@ import org.trixel.model.error.TrixelException;
  *
  * @param roundTripMillis none for no delay, one for all pairs, or one a pair in the order 1-2, 1-3, ..., 2-3, ...
  * @param megabitsPerSecond what one site can send to one other; 0 for no limit
+ * @param queueMillis how long a queue bulk transfers can build, in which all others wait too; 0 for fair turns instead
  */
-public record Wan(List<Double> roundTripMillis, double megabitsPerSecond) {
+public record Wan(List<Double> roundTripMillis, double megabitsPerSecond, int queueMillis) {
     public static final Wan NONE = new Wan(List.of(), 0);
 
     public Wan {
@@ -24,6 +25,14 @@ public record Wan(List<Double> roundTripMillis, double megabitsPerSecond) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT, "A link needs a positive capacity, not %s Mbit/s.", megabitsPerSecond);
         }
+        if (queueMillis < 0 || queueMillis > 10_000) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "A link's queue must lie between 0 and 10000 ms, not %s.", queueMillis);
+        }
+    }
+
+    public Wan(List<Double> roundTripMillis, double megabitsPerSecond) {
+        this(roundTripMillis, megabitsPerSecond, 0);
     }
 
     public boolean needsEmulator() {

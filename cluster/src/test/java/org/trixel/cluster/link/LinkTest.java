@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LinkTest {
     @Test
     void packetsOfAllConnectionsQueueForOneCapacity() {
-        var link = new Link(Duration.ZERO, 8);
+        var link = new Link(Duration.ZERO, 8, Duration.ZERO);
         long now = System.nanoTime() + 1_000_000_000;
         long first = link.depart(100_000, now);
         long second = link.depart(50_000, now);
@@ -19,9 +21,20 @@ class LinkTest {
         assertThat(link.bytes()).isEqualTo(150_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200})
+    void aSmallPacketWaitsForAllThatABulkSenderHasQueued(int queueMillis) {
+        var link = new Link(Duration.ZERO, 80, Duration.ofMillis(queueMillis));
+        long now = System.nanoTime() + 1_000_000_000;
+        for (int packet = 0; packet < 1000; packet++) {
+            now = Math.max(now, link.roomAfter(link.depart(link.packetBytes(), now)));
+        }
+        assertThat(Duration.ofNanos(link.depart(100, now) - now).toMillis()).isEqualTo(queueMillis);
+    }
+
     @Test
     void anUncappedLinkQueuesNothing() {
-        var link = new Link(Duration.ofMillis(20), 0);
+        var link = new Link(Duration.ofMillis(20), 0, Duration.ZERO);
         long now = System.nanoTime();
         assertThat(link.depart(1 << 30, now)).isEqualTo(now);
         assertThat(link.packetBytes()).isEqualTo(64 << 10);
