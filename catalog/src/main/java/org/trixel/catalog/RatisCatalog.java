@@ -80,7 +80,7 @@ public final class RatisCatalog extends LoggedCatalog {
      *
      * @param folder for the catalog alone
      * @param bindAddress where a voter listens on its Raft port
-     * @param channels to other nodes' {@link Catalog#service()}; they must take messages of 64 MiB
+     * @param channels to other nodes' {@link Catalog#service()}; they must take messages of 64 MiB, and try to connect for every call
      * @param makeRoom frees what it can of a full disk; a voter stops only if that is not enough
      * @param onFatal told, once, if this node must stop, as when its federation differs from its peers'
      * @throws TrixelException if the folder cannot be used, or belongs to a federation that differs

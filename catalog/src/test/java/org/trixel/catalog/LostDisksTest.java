@@ -26,8 +26,11 @@ import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.Retention;
 import org.trixel.catalog.raft.Voter;
 import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Founding;
+import org.trixel.catalog.v1.Registration;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.model.federation.Member;
 import org.trixel.model.time.TimeRange;
 
 /** Nodes that come back with less than they had. */
@@ -94,6 +97,30 @@ class LostDisksTest {
             nodes.awaitSeated("a2");
             assertThat(nodes.catalog("a2").view().version()).isEqualTo(1);
             assertThat(nodes.catalog("a2").disk()).isNotEqualTo(firstDisk);
+        }
+    }
+
+    /** A process that has died, with its disk, may have proposed a registration that enters the log only now. */
+    @Test
+    void aNodeWhoseRegistrationIsDisplacedRegistersAgain() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            RatisCatalog witness = nodes.catalog("a1");
+            RatisCatalog displaced = nodes.catalog("a3");
+            String retired = displaced.disk();
+            Registration.Builder late =
+                    Registration.newBuilder().setNode("a3").setDisk("lost").setStarts(1);
+            witness.write(Command.newBuilder().setRegister(late).build(), PATIENCE);
+
+            Member a3 = nodes.federation.member("a3");
+            await(
+                    "the catalog knows the disk that a3 has",
+                    () -> witness.view().diskOf(a3).orElseThrow().equals(displaced.disk()));
+            assertThat(displaced.disk()).isNotIn(retired, "lost");
+
+            nodes.awaitSeated("a3");
+            nodes.stop("a2");
+            assertThat(nodes.ingest("a3", 0)).isEqualTo(1);
         }
     }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -38,6 +37,7 @@ import org.trixel.catalog.v1.DescribeRequest;
 import org.trixel.catalog.v1.Description;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.security.Authority;
 
 /** Catalogs on real sockets and disks, and the faults that can befall them. */
@@ -217,17 +217,11 @@ final class TestFederation implements AutoCloseable {
 
     /** What a node says of itself, wherever it runs. All defaults if it does not answer. */
     Description describe(String name) {
-        try {
-            ManagedChannel channel = TestNode.connect(federation.member(name), TestNode.credentials(root));
-            try {
-                return CatalogPeerGrpc.newBlockingStub(channel)
-                        .withDeadlineAfter(Duration.ofSeconds(5))
-                        .describe(DescribeRequest.newBuilder()
-                                .setWantsFounding(true)
-                                .build());
-            } finally {
-                channel.shutdownNow();
-            }
+        try (Dialer.Line channel = TestNode.connect(federation.member(name), TestNode.credentials(root))) {
+            return CatalogPeerGrpc.newBlockingStub(channel)
+                    .withDeadlineAfter(Duration.ofSeconds(5))
+                    .describe(
+                            DescribeRequest.newBuilder().setWantsFounding(true).build());
         } catch (IOException | StatusRuntimeException e) {
             return Description.getDefaultInstance();
         }

@@ -1,7 +1,5 @@
 package org.trixel.catalog;
 
-import io.grpc.Grpc;
-import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
@@ -22,6 +20,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
+import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.security.Credentials;
 import org.trixel.protocol.security.Tls;
 
@@ -32,7 +31,7 @@ final class TestNode implements AutoCloseable {
     final RatisCatalog catalog;
     final CompletableFuture<TrixelException> fatal = new CompletableFuture<>();
 
-    private final Map<Member, ManagedChannel> channels = new HashMap<>();
+    private final Map<Member, Dialer.Line> channels = new HashMap<>();
     private final Server server;
 
     TestNode(Federation federation, Member self, Path root, Retention retention, Duration longestSilence)
@@ -46,7 +45,7 @@ final class TestNode implements AutoCloseable {
         try {
             catalog = new RatisCatalog(settings, root.resolve(self.name()), channels::get, () -> {}, fatal::complete);
         } catch (RuntimeException e) {
-            channels.values().forEach(ManagedChannel::shutdownNow);
+            channels.values().forEach(Dialer.Line::close);
             throw e;
         }
         server = NettyServerBuilder.forAddress(new InetSocketAddress(LOOPBACK, self.port()), Tls.forServer(credentials))
@@ -84,16 +83,14 @@ final class TestNode implements AutoCloseable {
         return new Credentials(root.resolve("authority.pem"), root.resolve("node.pem"), root.resolve("node.key"));
     }
 
-    static ManagedChannel connect(Member member, Credentials credentials) throws IOException {
-        return Grpc.newChannelBuilderForAddress(member.host(), member.port(), Tls.forPeer(credentials))
-                .maxInboundMessageSize(64 << 20)
-                .build();
+    static Dialer.Line connect(Member member, Credentials credentials) throws IOException {
+        return Dialer.with(Tls.forPeer(credentials)).dial(member.host(), member.port());
     }
 
     @Override
     public void close() throws InterruptedException {
         server.shutdownNow().awaitTermination();
-        channels.values().forEach(ManagedChannel::shutdownNow);
+        channels.values().forEach(Dialer.Line::close);
         catalog.close();
     }
 }

@@ -40,8 +40,11 @@ final class Nodes implements AutoCloseable {
     /** After this long elsewhere, the first nodes listed get another turn, since they are likely the nearest. */
     private static final Duration LONGEST_AWAY = Duration.ofMinutes(1);
 
-    /** A call that lasted longer than it takes to notice a frozen node was with one that still answered. */
-    private static final Duration WAS_ALIVE = Duration.ofSeconds(5);
+    /**
+     * A node that is lost later than this into a call has wasted the request's time, in its queue or by freezing. Quicker
+     * failures count against the timeout, or they could go on for ever.
+     */
+    private static final Duration WASTED = Duration.ofSeconds(2);
 
     private final List<URI> urls;
     private final Dialer dialer;
@@ -90,7 +93,6 @@ final class Nodes implements AutoCloseable {
     /** Repeats an attempt, at one node after another, for as long as its failures may be that node's own. */
     void withFailover(Patience patience, Consumer<Connection> attempt) {
         TrixelException mostTelling = null;
-        boolean overdue = false;
         while (true) {
             int node = -1;
             Stopwatch tried = new Stopwatch();
@@ -104,16 +106,14 @@ final class Nodes implements AutoCloseable {
                     throw e;
                 }
                 mostTelling = mostTelling == null || e.code() != ErrorCode.NODE_UNREACHABLE ? e : mostTelling;
-                // Time spent queued at a node that then died is not the request's fault, however often that happens.
                 if (node >= 0
                         && e.code() == ErrorCode.NODE_UNREACHABLE
-                        && tried.elapsed().compareTo(WAS_ALIVE) > 0) {
+                        && tried.elapsed().compareTo(WASTED) > 0) {
                     patience.progressed();
                 }
-                if (patience.isOver() && (overdue || node < 0)) {
+                if (patience.isOver()) {
                     throw mostTelling;
                 }
-                overdue = patience.isOver();
                 leave(node, e.code());
                 Waits.sleep(PAUSE);
             }

@@ -1,6 +1,7 @@
 package org.trixel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
@@ -49,11 +50,23 @@ class NodesTest {
         try (Nodes nodes = new Nodes(List.of("a:1", "b:1", "c:1"), dialer)) {
             nodes.withFailover(new Patience(Duration.ofSeconds(1)), _ -> {
                 if (tries.incrementAndGet() <= 2) {
-                    Waits.sleep(Duration.ofMillis(5100));
+                    Waits.sleep(Duration.ofMillis(2100));
                     throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Connection reset");
                 }
             });
         }
         assertThat(tries).hasValue(3);
+    }
+
+    @Test
+    void aRequestEndsThoughEveryNodeAnswersPingsAndDropsCalls() {
+        Dialer dialer =
+                (_, _) -> new ScriptedLine(_ -> Pong.newBuilder().setReady(true).build());
+        try (Nodes nodes = new Nodes(List.of("a:1", "b:1"), dialer)) {
+            assertThatThrownBy(() -> nodes.withFailover(new Patience(Duration.ofMillis(500)), _ -> {
+                        throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Connection reset");
+                    }))
+                    .hasMessage("Connection reset");
+        }
     }
 }

@@ -1,7 +1,6 @@
 package org.trixel.catalog.peer;
 
 import io.grpc.Channel;
-import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -122,11 +121,6 @@ public final class Peers {
     }
 
     Channel channel(Member member) {
-        Channel channel = channels.apply(member);
-        // Callers pace their own retries. Left alone, gRPC would ignore a node that is back for up to two minutes.
-        if (channel instanceof ManagedChannel managed) {
-            managed.resetConnectBackoff();
-        }
-        return channel;
+        return channels.apply(member);
     }
 }

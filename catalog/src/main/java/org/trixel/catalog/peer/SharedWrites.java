@@ -17,6 +17,7 @@ import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.Patience;
 
 /**
  * Lets jobs share log writes. A job joins only a write that has not been sent yet, so its snapshot is never older than
@@ -29,7 +30,7 @@ public final class SharedWrites {
 
     private static final int JOBS_IN_A_WRITE = 128;
 
-    private record Waiter(Optional<Command.Job> job, Deadline deadline, CompletableFuture<Void> written) {}
+    private record Waiter(Optional<Command.Job> job, Patience patience, CompletableFuture<Void> written) {}
 
     private final ToLongBiFunction<Command, Duration> writer;
     private final Executor threads;
@@ -48,7 +49,7 @@ public final class SharedWrites {
             var _ = writer.applyAsLong(confirm(job.stream()), timeout);
             return;
         }
-        Waiter waiter = new Waiter(job, Deadline.after(timeout), new CompletableFuture<>());
+        Waiter waiter = new Waiter(job, new Patience(timeout), new CompletableFuture<>());
         try {
             enqueue(waiter);
             waiter.written().get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
@@ -88,7 +89,7 @@ public final class SharedWrites {
         for (List<Waiter> share; !(share = nextShare()).isEmpty(); ) {
             try {
                 Duration longest = Collections.max(
-                        share.stream().map(waiter -> waiter.deadline().left()).toList());
+                        share.stream().map(waiter -> waiter.patience().left()).toList());
                 var _ = writer.applyAsLong(confirm(share.stream().flatMap(waiter -> waiter.job().stream())), longest);
                 share.forEach(waiter -> waiter.written().complete(null));
             } catch (RuntimeException e) {

@@ -18,6 +18,7 @@ import org.trixel.catalog.v1.ProposeRequest;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.Patience;
 
 /**
  * Gets a command into the log. A write is done when this node's own replica has applied it, which also gives its
@@ -54,16 +55,16 @@ public final class Writer {
     /** Returns the command's value, or throws its refusal. */
     public long write(Command command, Duration timeout) {
         Proposal proposal = Proposals.pack(command);
-        Deadline deadline = Deadline.after(timeout);
+        Patience patience = new Patience(timeout);
         CompletableFuture<Long> outcome = node.replica().expect(proposal);
         try {
             while (!outcome.isDone()) {
-                if (deadline.hasPassed() || threads.isShutdown()) {
+                if (patience.isOver() || threads.isShutdown()) {
                     throw unavailable();
                 }
                 Optional<Member> leader = follower.leader();
                 if (leader.isPresent()) {
-                    tryOnce(leader.get(), proposal, outcome, deadline);
+                    tryOnce(leader.get(), proposal, outcome, patience);
                 }
                 pause(outcome);
             }
@@ -77,11 +78,11 @@ public final class Writer {
         }
     }
 
-    private void tryOnce(Member leader, Proposal proposal, CompletableFuture<Long> outcome, Deadline deadline)
+    private void tryOnce(Member leader, Proposal proposal, CompletableFuture<Long> outcome, Patience patience)
             throws InterruptedException {
         Duration timeout = TRY_TIMEOUT.plusMillis(proposal.getCommand().size() / BYTES_A_MILLISECOND);
         CompletableFuture<ProposeReply> reply = send(leader, proposal, timeout);
-        while (!outcome.isDone() && !deadline.hasPassed() && !threads.isShutdown() && isPromising(leader, reply)) {
+        while (!outcome.isDone() && !patience.isOver() && !threads.isShutdown() && isPromising(leader, reply)) {
             pause(outcome);
         }
         if (reply.state() == Future.State.FAILED) {
