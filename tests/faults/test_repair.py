@@ -3,7 +3,11 @@
 import shutil
 from pathlib import Path
 
-from harness.cluster import eventually
+import numpy as np
+
+from harness.cluster import Cluster, eventually
+from harness.files import write_grid
+from harness.mirror import Mirror
 from harness.weather import MAIN_JOB
 
 
@@ -13,6 +17,13 @@ def rows(cluster, names):
 
 def repaired(cluster, names, kind):
     return sum(node["repaired"][kind] for node in rows(cluster, names))
+
+
+def assert_each_piece_crossed_about_once(cluster, site, *datasets):
+    one_copy = sum(cluster.json("dataset", "show", name)["bytes"] for name in datasets)
+    crossed = repaired(cluster, site, "bytes_cross_site")
+    assert one_copy <= crossed <= 1.1 * one_copy
+    assert repaired(cluster, site, "bytes_within_site") >= 2 * one_copy - crossed
 
 
 def test_a_node_is_refilled_by_its_own_site_and_a_site_by_one_copy_of_each_piece(federation, weather):
@@ -34,9 +45,23 @@ def test_a_node_is_refilled_by_its_own_site_and_a_site_by_one_copy_of_each_piece
     assert cluster.status()["at_risk"] == {"fewest_copies": 4, "below_copy_rule": 1, "without_copy": 0}
     cluster.start(*site)
     cluster.await_full_replication()
-    # Twins share a piece that has crossed, though a node does not wait for a twin that has not started yet.
-    assert repaired(cluster, site, "bytes_within_site") > 0
+    assert_each_piece_crossed_about_once(cluster, site, "cloud", "rain")
     assert not any(federation.check(MAIN_JOB, site=third)["bytes"]["cross_site"].values())
+
+
+def test_a_node_that_starts_late_leaves_to_its_twins_what_they_are_already_fetching(tmp_path, seed):
+    """The link is slow, so that the first nodes are likely still at work when the others start."""
+    lat, lon, hours = np.arange(-89.5, 90), np.arange(-179.5, 180), np.arange(96)
+    noise = np.random.default_rng(seed).random((len(hours), len(lat), len(lon)), np.float32)
+    with Cluster(tmp_path / "cluster", wan_mbit=16) as cluster:
+        Mirror(cluster, tmp_path).load("noise", write_grid(tmp_path / "noise.nc", lat, lon, hours, {"value": noise}))
+        cluster.await_full_replication()
+        site = cluster.names(cluster.sites()[2])
+        cluster.wipe(*site)
+        cluster.start(*site[3:])
+        cluster.start(*site[:3])
+        cluster.await_full_replication()
+        assert_each_piece_crossed_about_once(cluster, site, "noise")
 
 
 def test_the_scrub_repairs_rot_that_no_job_has_met(federation, weather):

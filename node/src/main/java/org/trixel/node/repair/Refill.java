@@ -8,6 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -52,6 +54,9 @@ public final class Refill {
     private final LocalPieces pieces;
     private final RimExchange exchange;
     private final Cpu cpu;
+    /** What this node is fetching from other sites now. A twin that started later must not fetch it too. */
+    private final Set<PieceKey> crossing = ConcurrentHashMap.newKeySet();
+
     private final AtomicLong copied = new AtomicLong();
     private final AtomicLong bytesWithinSite = new AtomicLong();
     private final AtomicLong bytesCrossSite = new AtomicLong();
@@ -95,6 +100,18 @@ public final class Refill {
         if (asked.isEmpty()) {
             return;
         }
+        List<PieceKey> fromAfar = near
+                ? List.of()
+                : asked.stream().map(index -> duties.get(index).key()).toList();
+        crossing.addAll(fromAfar);
+        try {
+            copy(node, duties, asked, answers);
+        } finally {
+            fromAfar.forEach(crossing::remove);
+        }
+    }
+
+    private void copy(Member node, List<Duties.Duty> duties, List<Integer> asked, Scatter.Answers answers) {
         CopyRequest.Builder request = CopyRequest.newBuilder();
         asked.stream()
                 .map(duties::get)
@@ -106,11 +123,15 @@ public final class Refill {
         AtomicLong bytes = new AtomicLong();
         network.stream(node, PeersGrpc.getCopyMethod(), request.build(), copy -> {
             int index = asked.get(copy.getItem());
+            if (copy.getOnItsWay()) {
+                answers.accept(List.of(index), () -> {});
+                return;
+            }
             answers.accept(
                     List.of(index),
                     () -> unsynced.put(duties.get(index).key(), copy.getPiece().toByteArray()));
             if (!node.equals(network.self())) {
-                (near ? bytesWithinSite : bytesCrossSite)
+                (network.isAtThisSite(node) ? bytesWithinSite : bytesCrossSite)
                         .addAndGet(copy.getPiece().size());
             }
             copied.incrementAndGet();
@@ -195,18 +216,25 @@ public final class Refill {
     }
 
     public void serve(Member caller, CopyRequest request, Consumer<CopiedPiece> replies) {
+        boolean near = network.isAtThisSite(caller);
         cpu.computeEach(
                 cpu.upkeep(),
                 request.getKeysCount(),
-                item -> readOrCut(ModelWire.decode(request.getKeys(item)), request.getCuts(item)),
-                (intact, item) -> intact.ifPresent(piece -> {
-                    if (!network.isAtThisSite(caller)) {
-                        Waits.sleep(network.linkBudget().reserve(caller.site(), piece.length));
+                item -> offer(ModelWire.decode(request.getKeys(item)), request.getCuts(item), near),
+                (offer, item) -> offer.ifPresent(copy -> {
+                    if (!near) {
+                        Waits.sleep(network.linkBudget()
+                                .reserve(caller.site(), copy.getPiece().size()));
                     }
-                    replies.accept(CopiedPiece.newBuilder()
-                            .setItem(item)
-                            .setPiece(UnsafeByteOperations.unsafeWrap(piece))
-                            .build());
+                    replies.accept(copy.setItem(item).build());
                 }));
+    }
+
+    private Optional<CopiedPiece.Builder> offer(PieceKey key, CutProto cut, boolean near) {
+        // Before reading, since the piece may arrive in between.
+        boolean onItsWay = near && crossing.contains(key);
+        return readOrCut(key, cut)
+                .map(piece -> CopiedPiece.newBuilder().setPiece(UnsafeByteOperations.unsafeWrap(piece)))
+                .or(() -> onItsWay ? Optional.of(CopiedPiece.newBuilder().setOnItsWay(true)) : Optional.empty());
     }
 }
