@@ -15,6 +15,7 @@ import org.trixel.node.job.KeptChunks;
 import org.trixel.node.net.GrpcNetwork;
 import org.trixel.node.net.GrpcServer;
 import org.trixel.node.net.Routes;
+import org.trixel.node.net.link.Links;
 import org.trixel.node.sweep.Ballast;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.Waits;
@@ -60,12 +61,9 @@ public final class Node implements AutoCloseable {
         Routes routes = new Routes();
 
         PieceStore store = own(DiskPieceStore.open(dir.resolve("pieces")));
+        Dialer dialer = Dialer.with(Tls.forPeer(config.credentials()));
         GrpcNetwork network = own(new GrpcNetwork(
-                config.members().founders(),
-                self,
-                Dialer.with(Tls.forPeer(config.credentials())),
-                routes,
-                config.repairMbit() * 1e6 / Byte.SIZE));
+                config.members().founders(), self, dialer, routes, config.repairMbit() * 1e6 / Byte.SIZE));
         Catalog catalog = own(RatisCatalog.start(
                 config.members(),
                 self,
@@ -76,6 +74,8 @@ public final class Node implements AutoCloseable {
                 ballast::makeRoom,
                 stopped::completeExceptionally));
         network.follow(catalog.view());
+        Links links = own(new Links(catalog.view()::federation, self, dialer));
+        network.use(links);
         own(new Services(
                 network,
                 config.limits(),
@@ -91,6 +91,7 @@ public final class Node implements AutoCloseable {
                 config.credentials(),
                 config.tokenSha256(),
                 routes,
+                links,
                 catalog.service()));
         LOG.info("Node {} of {} listens on {}:{}", self, self.site(), config.listen(), self.port());
     }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -42,7 +43,13 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     private final Set<Member> suspects = ConcurrentHashMap.newKeySet();
     private final Map<Member, Long> lastCheckNanos = new ConcurrentHashMap<>();
     private volatile Supplier<Federation> members;
+    private volatile Lanes lanes = (_, _) -> Optional.empty();
     private volatile boolean closed;
+
+    /** Says which calls have a channel of their own. The others share one socket to each node with the catalog. */
+    public interface Lanes {
+        Optional<Channel> channelFor(Member to, MethodDescriptor<?, ?> method);
+    }
 
     /** @param repairBytesPerSecond what this whole site may send to another for repairs */
     public GrpcNetwork(Federation founders, Member self, Dialer dialer, Routes routes, double repairBytesPerSecond) {
@@ -57,6 +64,10 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     /** The catalog needs a network to start, so the network learns of it afterwards. */
     public void follow(CatalogView catalog) {
         members = catalog::federation;
+    }
+
+    public void use(Lanes lanes) {
+        this.lanes = lanes;
     }
 
     @Override
@@ -74,7 +85,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s has left the federation.", to);
         }
         try {
-            connection(to).stream(method, request, replies);
+            connection(to).stream(lanes.channelFor(to, method).orElse(channel(to)), method, request, replies);
             suspects.remove(to);
         } catch (TrixelException e) {
             if (e.code() == ErrorCode.NODE_UNREACHABLE) {

@@ -13,10 +13,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.node.net.link.Links;
 import org.trixel.protocol.rpc.Connection;
 import org.trixel.protocol.security.Credentials;
 import org.trixel.protocol.security.Tls;
 import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.LinksGrpc;
 import org.trixel.protocol.v1.PeersGrpc;
 
 /** The node's one port for clients and peers. */
@@ -30,6 +32,7 @@ public final class GrpcServer implements AutoCloseable {
             Credentials credentials,
             String tokenSha256,
             Routes routes,
+            Links links,
             BindableService catalog)
             throws IOException {
         server = NettyServerBuilder.forAddress(new InetSocketAddress(address, self.port()), Tls.forServer(credentials))
@@ -42,6 +45,9 @@ public final class GrpcServer implements AutoCloseable {
                 .permitKeepAliveWithoutCalls(true)
                 .addService(define(ClientsGrpc.getServiceDescriptor(), routes))
                 .addService(define(PeersGrpc.getServiceDescriptor(), routes))
+                .addService(ServerServiceDefinition.builder(LinksGrpc.getServiceDescriptor())
+                        .addMethod(LinksGrpc.getHaulMethod(), (call, _) -> links.serve(call, Gate.CALLER.get(), routes))
+                        .build())
                 .addService(catalog)
                 .intercept(new Gate(members, self, tokenSha256))
                 .build()

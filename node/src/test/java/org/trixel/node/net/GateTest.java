@@ -24,6 +24,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
+import org.trixel.node.net.link.Links;
 import org.trixel.protocol.rpc.Connection;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.security.Authority;
@@ -48,6 +49,7 @@ class GateTest {
     private final Token token = authority.newToken();
     private Member self;
     private Credentials credentials;
+    private Links links;
     private GrpcServer server;
 
     @BeforeEach
@@ -67,6 +69,7 @@ class GateTest {
         credentials = authority.issue("self", List.of(HOST), folder);
         Federation federation = new Federation(List.of(self, new Member("peer", "site", HOST, 1, 1)), Tiling.DEFAULT)
                 .without(new Member("gone", "site", HOST, 2, 2));
+        links = new Links(() -> federation, self, Dialer.with(Tls.forPeer(credentials)));
         server = new GrpcServer(
                 HOST,
                 self,
@@ -74,12 +77,14 @@ class GateTest {
                 credentials,
                 token.sha256(),
                 routes,
+                links,
                 () -> ServerServiceDefinition.builder("catalog").build());
     }
 
     @AfterEach
     void stop() {
         server.close();
+        links.close();
     }
 
     private <Q, R> R call(ChannelCredentials who, MethodDescriptor<Q, R> method, Q request) {

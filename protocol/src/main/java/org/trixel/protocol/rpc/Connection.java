@@ -21,7 +21,7 @@ import org.trixel.protocol.v1.Pong;
 
 /**
  * Blocking calls to one node. Calls have no deadline, since work may take any time. Instead a quiet call pings the
- * node, and fails if that goes unanswered: a frozen node is noticed in seconds, and an idle federation sends nothing.
+ * node, and fails if that goes unanswered: a frozen node is noticed in seconds, and an idle connection sends nothing.
  */
 public final class Connection implements AutoCloseable {
     public static final int LARGEST_MESSAGE_BYTES = 64 << 20;
@@ -58,7 +58,12 @@ public final class Connection implements AutoCloseable {
      * is interrupted, the call is cancelled at the other end too.
      */
     public <Q, R> void stream(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
-        Exchange<Q, R> exchange = new Exchange<>(calls, method, CallOptions.DEFAULT, request);
+        stream(calls, method, request, replies);
+    }
+
+    /** Likewise, over another channel to the same node. */
+    public <Q, R> void stream(Channel channel, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        Exchange<Q, R> exchange = new Exchange<>(channel, method, CallOptions.DEFAULT, request);
         try {
             exchange.drain(replies, new Watch());
         } finally {
@@ -69,11 +74,16 @@ public final class Connection implements AutoCloseable {
     /** Shares a ping that is under way. Fails with a {@link TrixelException} within a few seconds. */
     public synchronized CompletableFuture<Pong> ping() {
         if (ping == null || ping.isDone()) {
-            CompletableFuture<Pong> answer = new CompletableFuture<>();
-            ping = answer;
-            Thread.startVirtualThread(() -> sendPing(answer));
+            ping = pingAnew();
         }
         return ping;
+    }
+
+    /** Shares none, so its answer takes a whole round trip. */
+    public CompletableFuture<Pong> pingAnew() {
+        CompletableFuture<Pong> answer = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> sendPing(answer));
+        return answer;
     }
 
     private void sendPing(CompletableFuture<Pong> answer) {
