@@ -82,8 +82,13 @@ load with no fault at all, at about 360 ns a cell. A restarted node is slower st
    has no timeout, and such a connection is now replaced after 12 s (`EagerChannelTest`). **The cause is inferred**: the
    machine was destroyed before its sockets were looked at, and the fix has not run on real machines.
 
+## The planted skipped sync
+
+One site of three one-core VMs ran `72962fd` with `chaos/planted/skipped-sync.patch`, under the chaos workload, and all three
+lost power at once. Their segments were empty afterwards, and `status` said that each lacked 3,421 pieces. The checker failed
+the run: eight violations of `goes-on` and one of `recovers`. No answer was wrong; jobs over the lost cells failed clearly.
+The audit, which waits a minute for each lost version, was cut short, so its verdict on `saved` was only that it had not ended.
+
 ## Not done
 
-- The planted `skipped-sync` bug, which only a real loss of power can show.
 - Replacing a whole site on real machines, and so the budget for repair on a real link.
-- On a link, only repair gives way. The catalog, jobs and ingests share it as TCP sees fit.
