@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.trixel.catalog.placement.CopyRule;
 import org.trixel.catalog.placement.SeatPlan;
+import org.trixel.catalog.placement.Splitting;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.federation.Federation;
@@ -54,6 +55,8 @@ public interface CatalogView {
     TileMap tileMap();
 
     CopyRule copyRule();
+
+    Splitting splitting();
 
     /**
      * The batches committed at or before a snapshot that have a unit visible at it, and whose times overlap a range;

@@ -22,6 +22,7 @@ import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.SplittingProto;
 
 /** What a catalog does whoever orders its log: each write is a command, and each read is of this node's replica. */
 public abstract class LoggedCatalog implements Catalog {
@@ -79,6 +80,11 @@ public abstract class LoggedCatalog implements Catalog {
             return new TrixelException(
                     ErrorCode.UNKNOWN_SNAPSHOT, "The version did not exist yet when the job arrived. Submit it again.");
         });
+    }
+
+    @Override
+    public void setSplitting(SplittingProto change, Duration timeout) {
+        write(Command.newBuilder().setSplitting(change).build(), timeout);
     }
 
     @Override

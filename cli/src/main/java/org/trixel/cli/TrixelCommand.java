@@ -26,6 +26,9 @@ import org.trixel.cli.job.ResultCommand;
 import org.trixel.cli.job.RunCommand;
 import org.trixel.cli.job.SubmitCommand;
 import org.trixel.cli.terminal.Terminal;
+import org.trixel.cli.tiles.MapCommand;
+import org.trixel.cli.tiles.SplitCommand;
+import org.trixel.cli.tiles.SplittingCommand;
 import org.trixel.client.TrixelClient;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -65,6 +68,9 @@ final class TrixelCommand implements Context {
             StatusCommand.class,
             RetentionCommand.class,
             CompactionCommand.class,
+            MapCommand.class,
+            SplitCommand.class,
+            SplittingCommand.class,
             InspectCommand.class,
             DatasetCommand.class,
             IngestCommand.class,

@@ -112,6 +112,10 @@ public final class TrixelClient implements AutoCloseable {
                 timeout);
     }
 
+    public TileMapClient tiles() {
+        return new TileMapClient(nodes, timeout);
+    }
+
     public void createDataset(Dataset dataset) {
         CreateRequest.Builder request =
                 CreateRequest.newBuilder().setId(newId()).setDataset(DatasetWire.encode(dataset));

@@ -20,9 +20,17 @@ import org.trixel.node.sweep.Sweeping;
  * The shape of a federation on one machine.
  *
  * @param heap each node's, as for {@code -Xmx}
+ * @param processors that each node may use; 0 to let each site's nodes together fill the machine
  */
 public record ClusterSpec(
-        int sites, int nodesPerSite, Tiling tiling, Wan wan, Limits limits, String heap, long sweepAfterMillis) {
+        int sites,
+        int nodesPerSite,
+        Tiling tiling,
+        Wan wan,
+        Limits limits,
+        String heap,
+        long sweepAfterMillis,
+        int processors) {
     private static final List<String> SITE_NAMES = List.of("tallgrass", "fjordvik", "oakmere");
     private static final int MOST_NODES = 200;
 
@@ -43,6 +51,9 @@ public record ClusterSpec(
         if (limits.resultBytes() <= 0 || limits.crossSiteBytes() <= 0) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "A limit must be a positive number of bytes.");
         }
+        if (processors < 0) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "A node cannot have %d processors.", processors);
+        }
         Sweeping.checkPatience(Duration.ofMillis(sweepAfterMillis));
         wan.checkFits(sites);
     }
@@ -55,19 +66,24 @@ public record ClusterSpec(
                 Wan.NONE,
                 Limits.DEFAULT,
                 "1g",
-                Sweeping.DEFAULT_PATIENCE.toMillis());
+                Sweeping.DEFAULT_PATIENCE.toMillis(),
+                0);
     }
 
     public ClusterSpec withTiling(Tiling other) {
-        return new ClusterSpec(sites, nodesPerSite, other, wan, limits, heap, sweepAfterMillis);
+        return new ClusterSpec(sites, nodesPerSite, other, wan, limits, heap, sweepAfterMillis, processors);
     }
 
     public ClusterSpec withWan(Wan other) {
-        return new ClusterSpec(sites, nodesPerSite, tiling, other, limits, heap, sweepAfterMillis);
+        return new ClusterSpec(sites, nodesPerSite, tiling, other, limits, heap, sweepAfterMillis, processors);
     }
 
     public ClusterSpec withHeap(String other) {
-        return new ClusterSpec(sites, nodesPerSite, tiling, wan, limits, other, sweepAfterMillis);
+        return new ClusterSpec(sites, nodesPerSite, tiling, wan, limits, other, sweepAfterMillis, processors);
+    }
+
+    public ClusterSpec withProcessors(int other) {
+        return new ClusterSpec(sites, nodesPerSite, tiling, wan, limits, heap, sweepAfterMillis, other);
     }
 
     /** Names the nodes, and takes two ports for each. */

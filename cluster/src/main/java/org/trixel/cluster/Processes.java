@@ -67,7 +67,8 @@ final class Processes {
     private static List<String> jvmOptions(ClusterSpec spec) {
         int cores = Runtime.getRuntime().availableProcessors();
         // A job may run at one site alone, so each site's nodes together can fill the machine.
-        int processors = Math.max(Math.min(cores, FEWEST_PROCESSORS), Math.ceilDiv(cores, spec.nodesPerSite()));
+        int share = Math.max(Math.min(cores, FEWEST_PROCESSORS), Math.ceilDiv(cores, spec.nodesPerSite()));
+        int processors = spec.processors() > 0 ? spec.processors() : share;
         return List.of("-Xmx" + spec.heap(), "-Xms64m", "-XX:+UseParallelGC", "-XX:ActiveProcessorCount=" + processors);
     }
 

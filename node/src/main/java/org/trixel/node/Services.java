@@ -17,6 +17,9 @@ import org.trixel.node.data.Datasets;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.Removals;
 import org.trixel.node.data.RimExchange;
+import org.trixel.node.heat.Atlas;
+import org.trixel.node.heat.Gauge;
+import org.trixel.node.heat.ScanLoad;
 import org.trixel.node.ingest.Committer;
 import org.trixel.node.ingest.Replicator;
 import org.trixel.node.ingest.SiteRelay;
@@ -35,6 +38,9 @@ import org.trixel.node.repair.Refill;
 import org.trixel.node.repair.Widening;
 import org.trixel.node.scan.Scanner;
 import org.trixel.node.scan.Summaries;
+import org.trixel.node.split.HandSplit;
+import org.trixel.node.split.Scales;
+import org.trixel.node.split.Splitter;
 import org.trixel.node.sweep.Sweeping;
 import org.trixel.node.sweep.Voucher;
 import org.trixel.node.work.Cpu;
@@ -56,6 +62,7 @@ public final class Services implements AutoCloseable {
     private final Catalog catalog;
     private final Routes routes;
     private final Cpu cpu = new Cpu(Runtime.getRuntime().availableProcessors());
+    private final ScanLoad load = new ScanLoad();
     private final LocalPieces pieces;
     private final Removals removals;
     private final Datasets datasets;
@@ -87,7 +94,10 @@ public final class Services implements AutoCloseable {
         sweeping = new Sweeping(network, catalog, store, removals, sweepAfter);
         steward = new Steward(
                 catalog,
-                List.of(new Switchover(catalog, new Prover(network, catalog)), new Collector(catalog.keeping())::plan));
+                List.of(
+                        new Switchover(catalog, new Prover(network, catalog)),
+                        new Splitter(network, catalog),
+                        new Collector(catalog.keeping())::plan));
         runningJobs = new RunningJobs(catalog.keeping());
         new RetentionDesk(catalog).route(routes);
         compactor = new Compactor(network, catalog, sweeping.renewalPeriod());
@@ -95,6 +105,7 @@ public final class Services implements AutoCloseable {
         routes.unary(PeersGrpc.getBuildMethod(), new PieceBuilder(network.self(), catalog, pieces, cpu)::build);
         routeUpkeep(refill);
         routeDatasets();
+        routeTiles(store);
         routeIngests();
         routeSweeping();
         routeJobs(limits, kept);
@@ -136,6 +147,19 @@ public final class Services implements AutoCloseable {
         routes.unary(PeersGrpc.getBackfillMethod(), widening::backfill);
     }
 
+    private void routeTiles(PieceStore store) {
+        routes.unary(PeersGrpc.getHeatMethod(), new Gauge(network.self(), catalog.view(), store, load, cpu)::read);
+        routes.unary(PeersGrpc.getWeighMethod(), new Scales(catalog.view(), store, pieces, cpu)::weigh);
+        routes.unary(ClientsGrpc.getShowMapMethod(), new Atlas(network, catalog)::show);
+        routes.stream(
+                ClientsGrpc.getSplitTilesMethod(),
+                (_, request, replies) -> new HandSplit(network, catalog, request).run(replies));
+        routes.unary(ClientsGrpc.getSetSplittingMethod(), request -> {
+            catalog.setSplitting(request.getChange(), Duration.ofMillis(request.getTimeoutMillis()));
+            return catalog.view().splitting().encode();
+        });
+    }
+
     private void routeIngests() {
         SiteRelay relay = new SiteRelay(network, catalog, pieces);
         routes.unary(
@@ -173,7 +197,7 @@ public final class Services implements AutoCloseable {
                 PeersGrpc.getMergeMethod(), new Merger(network, catalog.view(), plans, kept, cpu, heapShare())::merge);
         routes.stream(
                 PeersGrpc.getScanMethod(),
-                new Scanner(network, catalog.view(), plans, pieces, rims, summaries, cpu, heapShare())::scan);
+                new Scanner(network, catalog.view(), plans, pieces, rims, summaries, cpu, load, heapShare())::scan);
         routes.stream(PeersGrpc.getExtractMethod(), rims::extract);
         routes.stream(PeersGrpc.getSummariseMethod(), summaries::summarise);
     }

@@ -90,7 +90,8 @@ public final class Archive {
 
     private SwathProduct swath(String name, double pixelKilometres, Duration lag, double reachKilometres) {
         TimeRange last = new TimeRange(times.end() - spec.swathDays() * Calendar.DAY_MILLIS, times.end());
-        return new SwathProduct(prefix + name, halo(reachKilometres), last, pixelKilometres, lag, seedOf(name));
+        return new SwathProduct(
+                prefix + name, halo(reachKilometres), last, () -> new Orbit(pixelKilometres), lag, seedOf(name));
     }
 
     private Halo halo(double leastKilometres) {

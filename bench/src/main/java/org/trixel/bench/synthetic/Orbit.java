@@ -11,7 +11,7 @@ import org.trixel.model.time.Calendar;
  * Where a scanner on a sun-synchronous polar orbiter looks: 705 km up, inclined by 98.2 degrees, with a swath of
  * 2,330 km. Every lap traces the same figure, further west, so one lap is worked out and the others are turned copies.
  */
-final class Orbit {
+final class Orbit implements Track {
     static final int GRANULES_A_LAP = 20;
     /** A lap takes 98.8 minutes. */
     static final long GRANULE_MILLIS = 296_400;
@@ -35,17 +35,18 @@ final class Orbit {
         IntStream.range(0, GRANULES_A_LAP * scans).parallel().forEach(this::trace);
     }
 
-    /** A granule's rows. */
-    int scans() {
+    @Override
+    public int scans() {
         return scans;
     }
 
-    int pixels() {
+    @Override
+    public int pixels() {
         return pixels;
     }
 
-    /** @param start the time of the granule's first scan */
-    Positions positions(int granule, long start, int firstScan, int scanCount) {
+    @Override
+    public Positions positions(int granule, long start, int firstScan, int scanCount) {
         int from = (granule % GRANULES_A_LAP * scans + firstScan) * pixels;
         int count = scanCount * pixels;
         int lap = granule / GRANULES_A_LAP;

@@ -24,7 +24,7 @@ import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
-/** Brightness temperatures from a scanner on the {@link Orbit}, in granules of about five minutes. */
+/** Brightness temperatures from a scanner on some {@link Track}, in granules of about five minutes. */
 public final class SwathProduct implements Product {
     private static final GlobalGrid SCENE_GRID = GlobalGrid.ofCells(250_000);
     private static final int SCENE_DRIFT_MILLIS_A_MICRODEGREE = 12;
@@ -33,18 +33,18 @@ public final class SwathProduct implements Product {
     private final TimeRange times;
     private final long firstGranuleStart;
     private final int seed;
-    private final Supplier<Orbit> orbit;
+    private final Supplier<Track> scanner;
     private final Supplier<Texture> scene;
 
     /** @param lag how far it flies behind the first satellite on the same ground track */
-    SwathProduct(String name, Halo halo, TimeRange times, double pixelKilometres, Duration lag, int seed) {
+    SwathProduct(String name, Halo halo, TimeRange times, Supplier<Track> track, Duration lag, int seed) {
         Variable variable = new Variable("brightness", "K", List.of());
         Schema schema = new Schema(new Geometry.Swath(), Schema.Timing.INSTANTS, Calendar.STANDARD, List.of(variable));
         this.dataset = new Dataset(name, schema, halo, Map.of());
         this.times = times;
         this.firstGranuleStart = Archive.START + lag.toMillis();
         this.seed = seed;
-        this.orbit = Suppliers.memoize(() -> new Orbit(pixelKilometres));
+        this.scanner = Suppliers.memoize(track::get);
         this.scene = Suppliers.memoize(() -> new Texture(SCENE_GRID, seed, 10, 6));
     }
 
@@ -60,14 +60,15 @@ public final class SwathProduct implements Product {
 
     @Override
     public double cellsAnHour() {
-        return (double) orbit.get().scans() * orbit.get().pixels() * Calendar.HOUR_MILLIS / Orbit.GRANULE_MILLIS;
+        return (double) scanner.get().scans() * scanner.get().pixels() * Calendar.HOUR_MILLIS / Orbit.GRANULE_MILLIS;
     }
 
     /** A granule belongs to the hour in which it starts. */
     @Override
     public List<CellSource> files(TimeRange hours) {
         return IntStream.range(firstFrom(hours.start()), firstFrom(hours.end()))
-                .<CellSource>mapToObj(number -> new Granule(number, orbit.get(), scene.get()))
+                .filter(scanner.get()::has)
+                .<CellSource>mapToObj(number -> new Granule(number, scanner.get(), scene.get()))
                 .toList();
     }
 
@@ -124,10 +125,10 @@ public final class SwathProduct implements Product {
 
     private final class Granule implements CellSource {
         private final int number;
-        private final Orbit track;
+        private final Track track;
         private final Texture pattern;
 
-        Granule(int number, Orbit track, Texture pattern) {
+        Granule(int number, Track track, Texture pattern) {
             this.number = number;
             this.track = track;
             this.pattern = pattern;

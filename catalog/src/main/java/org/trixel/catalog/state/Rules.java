@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.placement.Splitting;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.store.Changes;
 import org.trixel.catalog.store.Store;
@@ -87,6 +88,11 @@ final class Rules {
             case DROP -> datasets.drop(command.getDrop());
             case COMMIT -> Units.commit(transition, datasets, command.getCommit());
             case DELETE -> Units.delete(transition, datasets, command.getDelete());
+            case SPLITTING -> {
+                Splitting.check(
+                        transition.head().mergeSplitting(command.getSplitting()).getSplitting());
+                yield 0;
+            }
             case CONFIRM -> Jobs.confirm(transition, datasets.byName(), command.getConfirm());
             case RETAIN -> Horizon.retain(transition, command.getRetain());
             case COLLECT -> new Garbage(transition).collect(datasets.byName().values());

@@ -22,6 +22,7 @@ import org.trixel.catalog.StoredBatch;
 import org.trixel.catalog.placement.CopyRule;
 import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.placement.SeatPlan;
+import org.trixel.catalog.placement.Splitting;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.Voters;
 import org.trixel.catalog.store.Key;
@@ -218,6 +219,11 @@ final class StateView implements CatalogView {
     @Override
     public TileMap tileMap() {
         return published.tileMap();
+    }
+
+    @Override
+    public Splitting splitting() {
+        return Splitting.of(head().getSplitting());
     }
 
     @Override

@@ -11,6 +11,7 @@ import org.trixel.catalog.placement.CopyRule;
 import org.trixel.cli.command.AnsweringCommand;
 import org.trixel.cli.terminal.Human;
 import org.trixel.cli.terminal.ProgressLine;
+import org.trixel.cli.tiles.SplittingOptions;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.ClusterSpec;
 import org.trixel.cluster.LocalCluster;
@@ -18,6 +19,7 @@ import org.trixel.cluster.LocalNode;
 import org.trixel.cluster.link.Cut;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.protocol.v1.CompactionSettings;
+import org.trixel.protocol.v1.SplittingProto;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -66,17 +68,26 @@ public final class ClusterCommand {
         @Option(names = "--compact-after", paramLabel = "T", description = "As `compaction --quiet` (at first: 10m).")
         Optional<Duration> compactAfter = Optional.empty();
 
+        @Mixin
+        SplittingOptions splitting;
+
         record Started(List<LocalNode> nodes, String survives) {}
 
         @Override
         public void run() {
-            // Bad times are refused before anything starts.
+            // Bad settings are refused before anything starts.
             retention.applyTo(RetentionPolicy.DEFAULT);
+            SplittingProto settings = splitting.change();
             ClusterSpec base = LocalCluster.find(dir).map(LocalCluster::spec).orElse(ClusterSpec.DEFAULT);
             LocalCluster cluster = LocalCluster.prepare(dir, options.applyTo(base));
             String nodes = Human.count(cluster.nodes().size(), "node");
             try (var line = new ProgressLine(terminal(), "Starting " + nodes)) {
                 cluster.start(ready -> line.show("Starting " + nodes + ": " + ready + " ready"));
+            }
+            if (!settings.equals(SplittingProto.getDefaultInstance())) {
+                try (TrixelClient client = cluster.client(cluster.nodes(), CATALOG_WAIT)) {
+                    client.tiles().setSplitting(settings);
+                }
             }
             if (retention.isGiven()) {
                 try (TrixelClient client = cluster.client(cluster.nodes(), CATALOG_WAIT)) {

@@ -45,6 +45,12 @@ public final class ClusterOptions {
     @Option(names = "--heap", paramLabel = "SIZE", description = "Each node's heap (default: 1g).")
     Optional<String> heap = Optional.empty();
 
+    @Option(
+            names = "--processors",
+            paramLabel = "N",
+            description = "Each node's (default: enough to fill the machine).")
+    Optional<Integer> processors = Optional.empty();
+
     @Option(names = "--max-result-bytes", paramLabel = "N", description = "Refuses jobs with a larger result.")
     Optional<Long> maxResultBytes = Optional.empty();
 
@@ -75,6 +81,7 @@ public final class ClusterOptions {
                         maxResultBytes.orElse(base.limits().resultBytes()),
                         maxCrossSiteBytes.orElse(base.limits().crossSiteBytes())),
                 heap.orElse(base.heap()),
-                sweepAfter.map(Duration::toMillis).orElse(base.sweepAfterMillis()));
+                sweepAfter.map(Duration::toMillis).orElse(base.sweepAfterMillis()),
+                processors.orElse(base.processors()));
     }
 }

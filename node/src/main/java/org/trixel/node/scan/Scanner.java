@@ -25,6 +25,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.RimExchange;
+import org.trixel.node.heat.ScanLoad;
 import org.trixel.node.net.Meter;
 import org.trixel.node.net.Network;
 import org.trixel.node.plan.Plan;
@@ -56,6 +57,7 @@ public final class Scanner {
     private final RimExchange rims;
     private final Summaries summaries;
     private final Cpu cpu;
+    private final ScanLoad load;
     private final MemoryBudget memory;
     /** Every request has one lane of tiles. These are the further ones, shared by all, that fill idle cores. */
     private final Semaphore spareLanes;
@@ -68,6 +70,7 @@ public final class Scanner {
             RimExchange rims,
             Summaries summaries,
             Cpu cpu,
+            ScanLoad load,
             MemoryBudget memory) {
         this.network = network;
         this.catalog = catalog;
@@ -76,6 +79,7 @@ public final class Scanner {
         this.rims = rims;
         this.summaries = summaries;
         this.cpu = cpu;
+        this.load = load;
         this.memory = memory;
         spareLanes = new Semaphore(cpu.cores() - 1);
     }
@@ -161,7 +165,7 @@ public final class Scanner {
 
         private boolean add(ChunkScan scan, TileInput input, TileReading reading) {
             return reading.attempt(() -> cpu.compute(share, () -> {
-                        scan.add(input);
+                        load.measure(input.tile(), () -> scan.add(input));
                         return scan;
                     }))
                     .isPresent();

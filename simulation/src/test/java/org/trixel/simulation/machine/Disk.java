@@ -22,6 +22,7 @@ import org.trixel.protocol.rpc.Waits;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 import org.trixel.storage.disk.PieceStore;
+import org.trixel.storage.disk.TileSizes;
 import org.trixel.storage.piece.PieceBytes;
 
 /** A node's pieces. It remembers what faults have taken, so that a check can tell that from what the code lost. */
@@ -195,6 +196,13 @@ public final class Disk {
 
         @Override
         public void tidy() {}
+
+        @Override
+        public TileSizes sizes() {
+            TileSizes sizes = new TileSizes();
+            pieces.forEach((key, bytes) -> sizes.add(key.tile(), bytes.length));
+            return sizes;
+        }
 
         @Override
         public long bytesStored() {

@@ -173,6 +173,11 @@ public final class DiskPieceStore implements PieceStore {
         listeners.add(listener);
     }
 
+    @Override
+    public TileSizes sizes() {
+        return inventory.sizes();
+    }
+
     /** The size of the segment files. */
     @Override
     public long bytesStored() {

@@ -29,6 +29,7 @@ final class Inventory implements AutoCloseable {
     private final Segments segments;
     private final Room room;
     private final Map<Integer, Long> liveBytes = new ConcurrentHashMap<>();
+    private final TileSizes sizes = new TileSizes();
 
     /** Null while it is being mended. */
     private volatile @Nullable PieceIndex index;
@@ -51,8 +52,9 @@ final class Inventory implements AutoCloseable {
         try {
             int highest = new Recovery(segments, opened).run();
             liveBytes.clear();
-            opened.scan(new byte[0], (_, location) -> {
-                count(location, 1);
+            sizes.clear();
+            opened.scan(new byte[0], (key, location) -> {
+                count(key, location, 1);
                 return true;
             });
             index = opened;
@@ -107,6 +109,10 @@ final class Inventory implements AutoCloseable {
         return keys;
     }
 
+    TileSizes sizes() {
+        return sizes;
+    }
+
     long liveBytes(int segment) {
         return liveBytes.getOrDefault(segment, 0L);
     }
@@ -115,18 +121,17 @@ final class Inventory implements AutoCloseable {
     void add(List<RecordHeader> records) {
         Map<ByteBuffer, Location> latest = new HashMap<>();
         records.forEach(record -> latest.put(ByteBuffer.wrap(record.key()), record.location()));
-        List<Location> replaced = latest.keySet().stream()
-                .flatMap(key -> entry(key.array()).stream())
-                .toList();
+        Map<ByteBuffer, Location> replaced = new HashMap<>();
+        latest.keySet().forEach(key -> entry(key.array()).ifPresent(old -> replaced.put(key, old)));
         run(open -> open.add(records));
-        latest.values().forEach(location -> count(location, 1));
-        replaced.forEach(location -> count(location, -1));
+        latest.forEach((key, location) -> count(key.array(), location, 1));
+        replaced.forEach((key, location) -> count(key.array(), location, -1));
     }
 
     void remove(byte[] key) {
         entry(key).ifPresent(location -> {
             run(open -> open.remove(key));
-            count(location, -1);
+            count(key, location, -1);
         });
     }
 
@@ -151,8 +156,9 @@ final class Inventory implements AutoCloseable {
         return call(open -> open.find(key));
     }
 
-    private void count(Location location, int sign) {
+    private void count(byte[] key, Location location, int sign) {
         long bytes = sign * (location.end() - location.offset());
+        sizes.add(Keys.decode(key).tile(), bytes);
         liveBytes.merge(location.segment(), bytes, (old, more) -> old + more == 0 ? null : old + more);
     }
 

@@ -55,6 +55,9 @@ public interface PieceStore extends AutoCloseable {
 
     void listen(Listener listener);
 
+    /** The bytes of each tile's pieces, as they are now. */
+    TileSizes sizes();
+
     /** Dead space included. */
     long bytesStored();
 

@@ -1,0 +1,36 @@
+package org.trixel.bench.skew;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.trixel.bench.query.Kind;
+import org.trixel.bench.query.Query;
+import org.trixel.bench.synthetic.Product;
+import org.trixel.bench.synthetic.SkewedArchive;
+import org.trixel.mesh.Box;
+import org.trixel.model.time.TimeRange;
+
+/** A daily map of one scanner's pixels, wherever the nearest of another's is warm. */
+record SkewJob(String name, Query query) {
+    private static final Box ARCTIC = new Box(66_000_000, 90_000_000, -180_000_000, 180_000_000);
+
+    /** One for each storm, one for the Arctic during the last storm's days, and one for the globe and all days. */
+    static List<SkewJob> all(SkewedArchive archive) {
+        List<SkewJob> jobs = new ArrayList<>();
+        for (int storm = 0; storm < SkewedArchive.STORMS; storm++) {
+            Query query =
+                    nearest(archive.storm(), archive.radar(), archive.daysOfStorm(storm), archive.regionOfStorm(storm));
+            jobs.add(new SkewJob("storm " + (storm + 1), query));
+        }
+        TimeRange latest = archive.daysOfStorm(SkewedArchive.STORMS - 1);
+        jobs.add(new SkewJob("arctic", nearest(archive.ice(), archive.sounder(), latest, ARCTIC)));
+        jobs.add(new SkewJob("global", nearest(archive.imager(), archive.sounder(), archive.times(), Box.WORLD)));
+        return jobs;
+    }
+
+    private static Query nearest(Product driver, Product partner, TimeRange time, Box region) {
+        String match = "match: nearest, km: %d, within: 5m"
+                .formatted(partner.dataset().halo().millimetres() / 1_000_000);
+        Query.Mask warm = new Query.Mask(partner, match, partner.name() + ".brightness > 235");
+        return new Query(Kind.SWATH_NEAREST, driver, warm, Query.Grouping.DAILY_MAP, time, region, "average");
+    }
+}

@@ -1,0 +1,222 @@
+package org.trixel.bench.skew;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.math.Quantiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.trixel.bench.check.Checker;
+import org.trixel.bench.load.Loader;
+import org.trixel.bench.setup.Clients;
+import org.trixel.bench.setup.Part;
+import org.trixel.bench.synthetic.Product;
+import org.trixel.bench.synthetic.SkewedArchive;
+import org.trixel.client.TileMapClient;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.MapReply;
+import org.trixel.protocol.v1.SelectionProto;
+import org.trixel.protocol.v1.SplittingProto;
+
+/** Loads a skewed archive with splitting off and measures; turns it on while jobs run; and measures again. */
+public final class SkewRun {
+    private static final int SITES = 3;
+    private static final int MOST_TILES = 10_000;
+    private static final Duration INTERVAL = Duration.ofSeconds(2);
+    /** The map has settled when it has not changed for this long, with jobs running. */
+    private static final Duration SETTLED = INTERVAL.multipliedBy(8);
+
+    private static final Duration LONGEST_SPLIT = Duration.ofMinutes(15);
+
+    /** The default floors are for archives some hundred times as dense as this one at a scale of 1. */
+    private static final long FLOOR_BYTES = 1_000_000;
+
+    private static final long FLOOR_LOAD_MILLIS = 1000;
+
+    private final SkewedArchive archive;
+    private final double scale;
+    private final int repeats;
+    private final Clients clients;
+    private final Consumer<String> stages;
+    private final TileMapClient tiles;
+    private final List<SkewJob> jobs;
+    private final Runner runner = new Runner();
+
+    /** @param stages is told what is being done */
+    public SkewRun(int seed, double scale, int repeats, Clients clients, Consumer<String> stages) {
+        this.archive = new SkewedArchive(seed, scale);
+        this.scale = scale;
+        this.repeats = repeats;
+        this.clients = clients;
+        this.stages = stages;
+        tiles = clients.of(0).tiles();
+        jobs = SkewJob.all(archive);
+    }
+
+    /** Leaves the federation's settings as it found them. */
+    public SkewReport run(Path evidence) throws IOException {
+        checkUnused();
+        SplittingProto settings = map(1).getSplitting();
+        try {
+            tiles.setSplitting(SplittingProto.newBuilder().setOn(false).build());
+            load();
+            round();
+            SkewReport.State off = measure("off");
+            SkewReport.Change change = letSplit();
+            SkewReport.State on = measure("on");
+            stages.accept("Checking");
+            return new SkewReport(
+                    map(1).getNodesCount(),
+                    off,
+                    change,
+                    on,
+                    runner.answers(),
+                    new Checker(evidence).check(runner.latestAnswers(), jobs.size()));
+        } finally {
+            tiles.setSplitting(settings);
+        }
+    }
+
+    private void checkUnused() {
+        if (map(1).getNodesList().stream().anyMatch(node -> node.getHeat().getBytes() > 0)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "The federation already has data on this seed's days. Give another --seed.");
+        }
+    }
+
+    private void load() {
+        Loader loader = new Loader(Part.WHOLE);
+        for (Product product : archive.products()) {
+            stages.accept("Loading " + product.name());
+            loader.load(product, clients.of(archive.products().indexOf(product)));
+        }
+    }
+
+    private SkewReport.Change letSplit() {
+        stages.accept("Splitting, while jobs run");
+        long splitsBefore = map(1).getSplits();
+        int runsBefore = runner.runs();
+        tiles.setSplitting(SplittingProto.newBuilder()
+                .setOn(true)
+                .setFloorBytes(Math.round(scale * FLOOR_BYTES))
+                .setFloorLoadMillis(Math.round(scale * FLOOR_LOAD_MILLIS))
+                .setIntervalMillis(INTERVAL.toMillis())
+                .build());
+        try (Crew crew = new Crew(1)) {
+            AtomicBoolean isOver = new AtomicBoolean();
+            crew.start(() -> {
+                while (!isOver.get()) {
+                    round();
+                }
+            });
+            Duration lastChange = awaitSettled();
+            isOver.set(true);
+            crew.awaitAll();
+            return new SkewReport.Change(
+                    map(1).getSplits() - splitsBefore, lastChange.toMillis() / 1e3, runner.runs() - runsBefore);
+        }
+    }
+
+    /** Returns how long after the call the map changed last. */
+    private Duration awaitSettled() {
+        Stopwatch watch = Stopwatch.createStarted();
+        Patience quiet = new Patience(SETTLED);
+        for (MapReply last = map(1); last.getPendingSplits() > 0 || !quiet.isOver(); ) {
+            Waits.sleep(INTERVAL);
+            MapReply now = map(1);
+            if (now.getIndex() != last.getIndex()) {
+                quiet.progressed();
+            } else if (quiet.waited().compareTo(LONGEST_SPLIT) > 0) {
+                throw new TrixelException(
+                        ErrorCode.DATA_UNAVAILABLE, "Splits stay pending. See `trixel status` and `trixel map`.");
+            }
+            last = now;
+        }
+        return watch.elapsed().minus(quiet.waited());
+    }
+
+    private SkewReport.State measure(String state) {
+        stages.accept("Measuring with splitting " + state);
+        round();
+        Collection<Double> busy = scanSecondsDuring(this::round);
+        List<SkewReport.Timing> timings = jobs.stream().map(this::time).toList();
+        MapReply map = map(MOST_TILES);
+        List<Long> leaves = map.getLeavesList().stream()
+                .map(leaf -> leaf.getHeat().getBytes())
+                .toList();
+        List<Long> nodes = map.getNodesList().stream()
+                .map(node -> node.getHeat().getBytes())
+                .toList();
+        return new SkewReport.State(
+                leaves.size(),
+                Collections.max(leaves),
+                (long) median(leaves),
+                nodes.stream().mapToLong(Long::longValue).sum(),
+                Collections.max(nodes) / median(nodes),
+                Collections.max(busy) / median(busy),
+                timings);
+    }
+
+    /** Every site runs every job. */
+    private void round() {
+        Crew.forEach(
+                IntStream.range(0, SITES).boxed().toList(),
+                site -> jobs.forEach(job -> runner.run(job, clients.of(site))));
+    }
+
+    private SkewReport.Timing time(SkewJob job) {
+        List<Double> seconds = new ArrayList<>();
+        List<Double> scans = new ArrayList<>();
+        List<Double> busiest = new ArrayList<>();
+        for (int run = 0; run < repeats; run++) {
+            Collection<Double> nodes = scanSecondsDuring(() -> {
+                Stopwatch watch = Stopwatch.createStarted();
+                runner.run(job, clients.of(0));
+                seconds.add(watch.elapsed().toNanos() / 1e9);
+            });
+            scans.add(nodes.stream().mapToDouble(Double::doubleValue).sum());
+            busiest.add(Collections.max(nodes));
+        }
+        return new SkewReport.Timing(job.name(), runner.cellsOf(job), median(seconds), median(scans), median(busiest));
+    }
+
+    private Collection<Double> scanSecondsDuring(Runnable work) {
+        Map<String, Double> before = scanSeconds();
+        work.run();
+        return scanSeconds().entrySet().stream()
+                .map(node -> node.getValue() - before.getOrDefault(node.getKey(), 0.0))
+                .toList();
+    }
+
+    private Map<String, Double> scanSeconds() {
+        return map(1).getNodesList().stream()
+                .collect(Collectors.toMap(
+                        MapReply.Node::getName, node -> node.getHeat().getScanSeconds()));
+    }
+
+    private MapReply map(int limit) {
+        return tiles.map(
+                SelectionProto.newBuilder()
+                        .setTimes(ModelWire.encode(archive.times()))
+                        .build(),
+                limit);
+    }
+
+    private static double median(Collection<? extends Number> values) {
+        return Quantiles.median().compute(values);
+    }
+}

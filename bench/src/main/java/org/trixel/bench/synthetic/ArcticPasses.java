@@ -1,0 +1,27 @@
+package org.trixel.bench.synthetic;
+
+import org.trixel.model.cells.Positions;
+
+/** A scanner for sea ice, which is on for the tenth of each lap that is nearest the north pole. */
+record ArcticPasses(Orbit orbit) implements Track {
+    @Override
+    public int scans() {
+        return orbit.scans();
+    }
+
+    @Override
+    public int pixels() {
+        return orbit.pixels();
+    }
+
+    @Override
+    public boolean has(int granule) {
+        int pastThePole = granule % Orbit.GRANULES_A_LAP - Orbit.GRANULES_A_LAP / 4;
+        return pastThePole == -1 || pastThePole == 0;
+    }
+
+    @Override
+    public Positions positions(int granule, long start, int firstScan, int scanCount) {
+        return orbit.positions(granule, start, firstScan, scanCount);
+    }
+}

@@ -1,0 +1,27 @@
+package org.trixel.cli.tiles;
+
+import org.trixel.cli.command.ClientCommand;
+import org.trixel.protocol.v1.SelectionProto;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "map",
+        sortOptions = false,
+        description = "Shows the largest and busiest tiles, who holds them, and each node's share.")
+public final class MapCommand extends ClientCommand {
+    @Mixin
+    SelectionOptions tiles;
+
+    @Option(names = "--limit", paramLabel = "N", description = "The most tiles to list (default: 20).")
+    int limit = 20;
+
+    @Override
+    public void run() {
+        SelectionProto selection = tiles.selection();
+        MapView view = MapView.of(
+                request("Asking the nodes", (client, _) -> client.tiles().map(selection, limit)));
+        terminal().answer(view, view::describe);
+    }
+}

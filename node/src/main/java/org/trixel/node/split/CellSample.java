@@ -1,0 +1,78 @@
+package org.trixel.node.split;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.trixel.mesh.Cover;
+import org.trixel.mesh.Htm;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+
+/** Some of a tile's cells, owned or halo, that each stand for an equal share of its bytes. */
+final class CellSample {
+    /** A child has a piece for each of its parent's, even an empty one. */
+    private static final long BYTES_AN_EMPTY_PIECE = 100;
+
+    /** @param halo its batch's */
+    record Cell(int latitude, int longitude, long time, Halo halo) {}
+
+    private final Tile tile;
+    private final long bytes;
+    private final int pieces;
+    private final List<Cell> cells;
+    private final Map<Integer, List<int[]>> placesByLevels = new HashMap<>();
+
+    CellSample(Tile tile, long bytes, int pieces, List<Cell> cells) {
+        this.tile = tile;
+        this.bytes = bytes;
+        this.pieces = pieces;
+        this.cells = cells;
+    }
+
+    /** Gives each cell to every child that owns it, or has it in its halo. */
+    Forecast forecast(Division division) {
+        List<Tile> children = division.childrenOf(tile);
+        int trixels = children.size() / division.parts();
+        List<int[]> places = placesByLevels.computeIfAbsent(
+                division.levels(),
+                levels -> cells.stream().map(cell -> placesOf(cell, levels)).toList());
+        long[] counts = new long[children.size()];
+        for (int first = 0; first < counts.length; first += trixels) {
+            TimeRange period = children.get(first).period();
+            for (int index = 0; index < cells.size(); index++) {
+                Cell cell = cells.get(index);
+                if (period.widenedBy(cell.halo().millis()).contains(cell.time())) {
+                    for (int place : places.get(index)) {
+                        counts[first + place]++;
+                    }
+                }
+            }
+        }
+        long headers = Math.min(bytes, pieces * BYTES_AN_EMPTY_PIECE);
+        double bytesACell = (double) (bytes - headers) / Math.max(cells.size(), 1);
+        return new Forecast(
+                division,
+                bytes,
+                Arrays.stream(counts)
+                        .mapToObj(count -> headers + Math.round(count * bytesACell))
+                        .toList());
+    }
+
+    /** The finer trixels that would keep a cell, numbered from 0 within the tile's. */
+    private int[] placesOf(Cell cell, int levels) {
+        if (levels == 0) {
+            return new int[] {0};
+        }
+        int level = tile.trixel().level() + levels;
+        List<Trixel> near = cell.halo().millimetres() == 0
+                ? List.of(Htm.trixelOf(cell.latitude(), cell.longitude(), level))
+                : Cover.ofCap(cell.latitude(), cell.longitude(), cell.halo().millimetres(), level);
+        return near.stream()
+                .filter(trixel -> trixel.ancestor(tile.trixel().level()).equals(tile.trixel()))
+                .mapToInt(trixel -> (int) (trixel.id() - (tile.trixel().id() << 2 * levels)))
+                .toArray();
+    }
+}

@@ -1,0 +1,32 @@
+package org.trixel.node.split;
+
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * What a division would make of a tile.
+ *
+ * @param bytes of the tile
+ * @param children the bytes of each, halos included
+ */
+record Forecast(Division division, long bytes, List<Long> children) {
+
+    /** For a tile that is empty, or whose holders do not say. */
+    static Forecast even(Division division, long bytes) {
+        int count = division.parts() << 2 * division.levels();
+        return new Forecast(division, bytes, Collections.nCopies(count, bytes / count));
+    }
+
+    long largest() {
+        return Collections.max(children);
+    }
+
+    long total() {
+        return children.stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** What the new halos and headers add, as a share of the tile. */
+    double growth() {
+        return (double) total() / bytes - 1;
+    }
+}
