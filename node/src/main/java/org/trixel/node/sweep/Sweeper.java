@@ -9,10 +9,12 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.catalog.Catalog;
 import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.state.Custody;
@@ -26,9 +28,12 @@ import org.trixel.node.data.Removals;
 import org.trixel.storage.disk.PieceStore;
 
 /**
- * Removes the pieces that the catalog has released: all of a barred ingest or of a batch that has gone, a committed one's copies for which this node
- * is neither holder nor stand-in, and rims of a halo that has been widened since. A view that is behind only keeps a
- * piece longer. It looks at every ingest after the start and when its tiles change, and else at those that change.
+ * Removes the pieces that the catalog has released: all of a barred ingest or of a batch that has gone, a committed one's
+ * copies for which this node is neither holder nor stand-in, and rims of a halo that has been widened since. It looks at
+ * every ingest after the start and when its tiles change, and else at those that change.
+ *
+ * <p>A view that is behind only keeps a piece longer, unless it is behind the disk: after a loss of power it may lack
+ * the very change that brought a piece here. So the tile map counts only once the view has caught up since the start.
  */
 final class Sweeper implements PieceStore.Listener, Custody.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
@@ -40,16 +45,27 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
     private final PieceStore store;
     private final Removals removals;
     private final Silence silence;
+    private final BooleanSupplier isReady;
     private final Set<UUID> due = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean allAreDue = new AtomicBoolean(true);
     private final Map<String, Halo> halos = new HashMap<>();
 
     private TileMap map;
+    private boolean hasCaughtUp;
 
     /** The loans for whose sake pieces were kept. */
     private final Set<Custody.Loan> loans = ConcurrentHashMap.newKeySet();
 
-    Sweeper(Member self, CatalogView catalog, Custody custody, PieceStore store, Removals removals, Silence silence) {
+    /** @param isReady as {@link Catalog#isReady} */
+    Sweeper(
+            Member self,
+            CatalogView catalog,
+            BooleanSupplier isReady,
+            Custody custody,
+            PieceStore store,
+            Removals removals,
+            Silence silence) {
+        this.isReady = isReady;
         this.removals = removals;
         this.map = catalog.tileMap();
         this.self = self;
@@ -110,6 +126,10 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
     }
 
     private void noteMap() {
+        if (!hasCaughtUp && isReady.getAsBoolean()) {
+            hasCaughtUp = true;
+            allAreDue.set(true);
+        }
         TileMap before = map;
         map = catalog.tileMap();
         if (!map.differenceFor(self, before).isEmpty()) {
@@ -150,7 +170,7 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
             if (dataset.isEmpty()) {
                 return true;
             }
-            boolean isKept = key.tile().isTimeless() || map.keeps(self, key.tile());
+            boolean isKept = !hasCaughtUp || key.tile().isTimeless() || map.keeps(self, key.tile());
             if (!key.rim().equals(Halo.NONE)) {
                 Halo usable = halos.getOrDefault(dataset.get(), Halo.NONE);
                 return !isKept || (usable.covers(key.rim()) && !usable.equals(key.rim()));

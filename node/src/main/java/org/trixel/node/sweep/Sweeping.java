@@ -32,7 +32,8 @@ public final class Sweeping implements AutoCloseable {
     public Sweeping(Network network, Catalog catalog, PieceStore store, Removals removals, Duration patience) {
         this.patience = patience;
         Silence silence = new Silence(catalog.custody(), catalog::sync, patience);
-        Sweeper sweeper = new Sweeper(network.self(), catalog.view(), catalog.custody(), store, removals, silence);
+        Sweeper sweeper = new Sweeper(
+                network.self(), catalog.view(), catalog::isReady, catalog.custody(), store, removals, silence);
         store.listen(sweeper);
         catalog.custody().listen(sweeper);
         HandBack handBack = new HandBack(network, catalog.view(), catalog.custody());

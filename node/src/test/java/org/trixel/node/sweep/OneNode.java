@@ -64,6 +64,7 @@ final class OneNode implements AutoCloseable {
     final Member outsider;
 
     boolean catalogIsDown;
+    boolean isReady = true;
     int writes;
 
     /** Runs once, after the next command was proposed and before it is applied. */
@@ -148,7 +149,8 @@ final class OneNode implements AutoCloseable {
     }
 
     Sweeper newSweeper(Member self, Silence silence) {
-        Sweeper sweeper = new Sweeper(self, replica.view(), custody, store, new Removals(replica.view()), silence);
+        Sweeper sweeper =
+                new Sweeper(self, replica.view(), () -> isReady, custody, store, new Removals(replica.view()), silence);
         store.listen(sweeper);
         return sweeper;
     }

@@ -111,6 +111,22 @@ class SweeperTest {
         assertThat(node.store.ingests()).containsExactly(ingest);
     }
 
+    /** The entries that it has yet to replay may be those that made it a holder. */
+    @Test
+    void aRestartedNodeJudgesNoCopySpareUntilItHasCaughtUp() {
+        PieceKey barred = node.receive();
+        node.custody.abandon(barred.batch().ingest(), SOON);
+        node.commit(key, node.holders);
+        node.isReady = false;
+        Sweeper outsiders = node.newSweeper(node.outsider, node.newSilence());
+        outsiders.sweep();
+        assertThat(node.store.ingests()).containsExactly(ingest);
+
+        node.isReady = true;
+        outsiders.sweep();
+        assertThat(node.store.ingests()).isEmpty();
+    }
+
     @Test
     void aRimGoesOnceAWiderHaloIsUsable() {
         node.commit(key, node.holders);
