@@ -175,6 +175,9 @@ public final class TileMap {
             return MapDifference.NONE;
         }
         boolean hasMoves = IntStream.range(0, SLOTS)
+                .filter(slot -> !holdersOfSlot(slot).equals(other.holdersOfSlot(slot))
+                        || moves.containsKey(slot)
+                        || other.moves.containsKey(slot))
                 .anyMatch(slot -> keepsSlot(node, slot) != other.keepsSlot(node, slot)
                         || holdersOfSlot(slot).contains(node)
                                 != other.holdersOfSlot(slot).contains(node));
