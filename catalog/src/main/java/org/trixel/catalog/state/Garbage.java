@@ -20,6 +20,7 @@ import org.trixel.model.dataset.Dataset;
  */
 final class Garbage {
     private static final int JOBS_AT_ONCE = 1024;
+    private static final int SPENT_IDS_AT_ONCE = 16 * JOBS_AT_ONCE;
     private static final int ROWS_AT_ONCE = 1024;
 
     private final Transition transition;
@@ -55,6 +56,7 @@ final class Garbage {
                 .toList();
 
         boolean more = Jobs.forgetOld(transition, JOBS_AT_ONCE);
+        SpentJobIds.removeOld(transition, SPENT_IDS_AT_ONCE);
         more |= Horizon.advance(transition, readable);
         removeHidden();
         drops.forEach(this::clearAway);

@@ -37,6 +37,7 @@ final class Jobs {
 
     /** Refuses a job that cannot be confirmed at its snapshot in this state. */
     static void check(Store store, HeadOrBuilder head, Map<String, Dataset> datasets, JobRecord job) {
+        SpentJobIds.check(store, job.getId());
         Horizon.checkOffered(head, job.getSnapshot());
         for (String id : job.getDatasetsList()) {
             Drops.checkExistedAt(store, Datasets.current(store, datasets, id), job.getSnapshot());
@@ -148,6 +149,7 @@ final class Jobs {
     private static void forget(Transition transition, String id) {
         named(transition.store(), id).ifPresent(job -> pins(job).forEach(transition.changes()::remove));
         transition.changes().remove(Table.JOBS.key.and(id));
+        SpentJobIds.add(transition, id);
     }
 
     private static List<Key> pins(JobRecord job) {

@@ -54,6 +54,10 @@ enum Table {
     DROPS(24),
     /** Job id → the clock when it was last renewed. */
     JOB_RENEWALS(30),
+    /** Job id → nothing, for a while after the job was forgotten. */
+    SPENT_JOB_IDS(40),
+    /** Clock when it was forgotten, job id → job id. */
+    SPENT_JOB_AGES(41),
     /** Index → {@code Entry}, for the latest. Last, since it is no part of the state that nodes copy. */
     RECENT_ENTRIES(100);
 

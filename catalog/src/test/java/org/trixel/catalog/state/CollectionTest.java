@@ -123,6 +123,20 @@ class CollectionTest {
     }
 
     @Test
+    void aLateRepeatOfASubmissionDoesNotBringAForgottenJobBackAtAnotherVersion() {
+        keep(HOUR_LONG, Duration.ofMinutes(1));
+        assertThat(confirm(pinned("late", log.commit(steps(log.view, 0))))).isTrue();
+        pass(HOUR_LONG);
+        JobRecord repeat = pinned("late", log.commit(steps(log.view, 0)));
+
+        assertThat(confirm(repeat)).isFalse();
+        assertRefused(ErrorCode.UNKNOWN_JOB, () -> keeping.check(repeat));
+
+        pass(Duration.ofHours(13));
+        assertThat(rowsOf(Table.SPENT_JOB_IDS, Table.SPENT_JOB_AGES)).isZero();
+    }
+
+    @Test
     void aNewLeaderWithAClockFarAheadExpiresNothing() {
         long first = log.commit(steps(log.view, 0));
         log.commit(steps(log.view, 0));
