@@ -38,8 +38,32 @@ class SimulationTest {
         "rim across sites",
         "raw within a site",
         "worst loss",
-        "stand-in for a long step"
+        "stand-in for a long step",
+        "split in space",
+        "split in time",
+        "nested split",
+        "split after a cancelled one",
+        "split filled within a site",
+        "commit of a tile that was split meanwhile",
+        "moves switched",
+        "moves cancelled",
+        "switch before a batch was proven",
+        "switch refused",
+        "batch removed by COMPACT",
+        "batch removed by COLLECT",
+        "released piece swept",
+        "expired version kept for a job",
+        "dropped dataset kept for a job",
+        "job refused as EXPIRED_SNAPSHOT",
+        "creation anew done",
+        "ambush Prove",
+        "ambush Copy",
+        "ambush Build",
+        "late SWITCH_OVER",
+        "late COMPACT"
     };
+
+    private static final List<String> AMBUSHED_ENTRIES = List.of("BEGIN", "SWITCH_OVER", "COMPACT", "COLLECT");
 
     private static Schedules schedules;
 
@@ -64,6 +88,9 @@ class SimulationTest {
                 .isEmpty();
         if (outcomes.size() >= USUAL_SCHEDULES) {
             assertThat(tally).as("what the schedules came to").containsKeys(MUST_HAPPEN);
+            for (String entry : AMBUSHED_ENTRIES) {
+                assertThat(tally).containsKeys("ambush before " + entry, "ambush after " + entry);
+            }
             assertThat(Partners.values()).allMatch(partners -> tally.containsKey("partners found by " + partners));
         }
     }

@@ -21,6 +21,7 @@ import org.trixel.catalog.v1.Proposal;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.simulation.network.Links;
+import org.trixel.simulation.network.Sockets;
 import org.trixel.simulation.world.Dice;
 import org.trixel.simulation.world.Host;
 
@@ -40,8 +41,12 @@ public final class CatalogLog {
     /** Is never behind. */
     private final Replica truth;
 
-    private Consumer<Command> onEntry = _ -> {};
+    private final List<Consumer<Command>> listeners = new ArrayList<>();
+    private final List<Sockets.Tap> taps = new ArrayList<>();
+    private final List<Hold> holds = new ArrayList<>();
     private int elections;
+
+    private record Hold(Command.KindCase kind, List<Runnable> appends) {}
 
     public CatalogLog(Host director, Links links, Federation federation) {
         this.director = director;
@@ -69,7 +74,23 @@ public final class CatalogLog {
 
     /** Calls back at the moment when a command takes effect, or is refused. */
     public void onEntry(Consumer<Command> listener) {
-        onEntry = listener;
+        listeners.add(listener);
+    }
+
+    /** Shows each command as the steps "before KIND" and "after KIND" of its proposer. Returns what removes the tap. */
+    public Runnable tap(Sockets.Tap tap) {
+        taps.add(tap);
+        return () -> taps.remove(tap);
+    }
+
+    /** Keeps proposals of one kind on their way, while others pass. Returns what lets them arrive, in any order. */
+    public Runnable holdBack(Command.KindCase kind) {
+        Hold hold = new Hold(kind, new ArrayList<>());
+        holds.add(hold);
+        return () -> {
+            holds.removeIf(each -> each.appends() == hold.appends());
+            hold.appends().forEach(append -> director.after(dice.millis(0.1, 100), append));
+        };
     }
 
     /** Leaves the log without a leader. Returns what undoes it. */
@@ -87,8 +108,24 @@ public final class CatalogLog {
 
     void propose(Host from, Proposal proposal) {
         if (hasMajority(voter -> links.isOpen(from, voter)) && !links.breaks()) {
-            director.after(links.delay(from, director), () -> append(proposal));
+            Command command = commandOf(proposal);
+            show("before", from, command);
+            Runnable append = () -> append(from, proposal);
+            holds.stream()
+                    .filter(hold -> hold.kind() == command.getKindCase())
+                    .findFirst()
+                    .ifPresentOrElse(
+                            hold -> hold.appends().add(append),
+                            () -> director.after(links.delay(from, director), append));
         }
+    }
+
+    private void show(String when, Host proposer, Command command) {
+        taps.forEach(tap -> tap.sent(proposer, proposer, when + " " + command.getKindCase(), command));
+    }
+
+    private static Command commandOf(Proposal proposal) {
+        return Store.parse(proposal.getCommand().toByteArray(), Command.parser());
     }
 
     /** The first that runs and that this one hears. Under a partition, several may think so. */
@@ -112,7 +149,7 @@ public final class CatalogLog {
         return voters.values().stream().filter(Host::isRunning).filter(inReach).count() >= majority;
     }
 
-    private void append(Proposal proposal) {
+    private void append(Host from, Proposal proposal) {
         if (elections > 0) {
             return;
         }
@@ -123,15 +160,16 @@ public final class CatalogLog {
                 .build();
         entries.add(entry);
         truth.apply(entry);
-        Command command = Store.parse(proposal.getCommand().toByteArray(), Command.parser());
+        Command command = commandOf(proposal);
         if (command.hasRegister() && truth.isRegistered(command.getRegister())) {
             knownBoots.put(
                     command.getRegister().getNode(), command.getRegister().getNonce());
         }
-        onEntry.accept(command);
+        listeners.forEach(listener -> listener.accept(command));
+        show("after", from, command);
         followers.values().forEach(Semaphore::release);
         if (dice.chance(0.03)) {
-            director.after(dice.millis(1, 20_000), () -> append(proposal));
+            director.after(dice.millis(1, 20_000), () -> append(from, proposal));
         }
     }
 }

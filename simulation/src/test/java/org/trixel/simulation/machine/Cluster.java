@@ -3,10 +3,12 @@ package org.trixel.simulation.machine;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.simulation.network.Links;
@@ -23,6 +25,7 @@ public final class Cluster {
     private final Sockets sockets;
     private final CatalogLog log;
     private final List<Machine> machines;
+    private Consumer<PieceKey> onDrop = _ -> {};
 
     /** @param folder for kept chunks, which are real files */
     public Cluster(Host director, Path folder) {
@@ -67,6 +70,30 @@ public final class Cluster {
         return machines.stream().filter(machine -> machine.host() == host).findFirst();
     }
 
+    public Machine machine(String name) {
+        return machines.stream()
+                .filter(machine -> machine.member().name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Those that the catalog has on its roll now. */
+    public List<Machine> members() {
+        List<Member> roll = log.view().federation().members();
+        return machines.stream()
+                .filter(machine -> roll.contains(machine.member()))
+                .toList();
+    }
+
+    /** Calls back after any node has given up a sound piece. */
+    public void onDrop(Consumer<PieceKey> listener) {
+        onDrop = listener;
+    }
+
+    void dropped(PieceKey key) {
+        onDrop.accept(key);
+    }
+
     public List<Machine> machines() {
         return machines;
     }
@@ -75,7 +102,7 @@ public final class Cluster {
         return world;
     }
 
-    public Federation federation() {
+    public Federation founders() {
         return federation;
     }
 

@@ -32,11 +32,13 @@ public final class Disk {
     private final Set<byte[]> rotten = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Map<PieceKey, byte[]> unsyncedDiscards = new LinkedHashMap<>();
     private final Map<PieceKey, Long> lastBootBeforeLoss = new HashMap<>();
-    private Consumer<PieceKey> onDrop = _ -> {};
+    private final Consumer<PieceKey> onDrop;
     private int fillers;
 
-    Disk(World world) {
+    /** @param onDrop is called after the node has given up a sound piece */
+    Disk(World world, Consumer<PieceKey> onDrop) {
         this.world = world;
+        this.onDrop = onDrop;
     }
 
     public List<PieceKey> keys() {
@@ -47,6 +49,10 @@ public final class Disk {
         return pieces.containsKey(key) && !rotten.contains(pieces.get(key));
     }
 
+    public Optional<byte[]> readIntact(PieceKey key) {
+        return isIntact(key) ? Optional.of(pieces.get(key)) : Optional.empty();
+    }
+
     /** Whether a fault has taken the piece, and a node's start that is known as its latest gives no hint of that. */
     public boolean isLostUnnoticed(PieceKey key, long knownBoot) {
         return rotten.contains(pieces.get(key)) || lastBootBeforeLoss.getOrDefault(key, -1L) >= knownBoot;
@@ -55,11 +61,6 @@ public final class Disk {
     /** Whether a fault has taken the piece, and it has not come back. */
     public boolean isLost(PieceKey key) {
         return isLostUnnoticed(key, 0);
-    }
-
-    /** Calls back after the node has given up a sound piece. */
-    public void onDrop(Consumer<PieceKey> listener) {
-        onDrop = listener;
     }
 
     /** Returns what undoes it. */
@@ -169,7 +170,7 @@ public final class Disk {
 
         @Override
         public void remove(Collection<PieceKey> keys) {
-            Waits.sleep(world.dice().millis(1, 200));
+            Waits.sleep(world.dice().millis(1, 200).plus(world.knobs().removalDelay()));
             keys.forEach(Disk.this::drop);
             unsyncedDiscards.clear();
         }

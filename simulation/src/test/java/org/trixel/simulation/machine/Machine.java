@@ -3,6 +3,9 @@ package org.trixel.simulation.machine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.trixel.catalog.Catalog;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
@@ -46,6 +49,7 @@ public final class Machine {
     private long boots;
 
     private Host host;
+    private Optional<Catalog> replica = Optional.empty();
     private int outages;
     private int lags;
 
@@ -53,7 +57,7 @@ public final class Machine {
         this.cluster = cluster;
         this.world = cluster.world();
         this.member = member;
-        disk = new Disk(world);
+        disk = new Disk(world, cluster::dropped);
         renewIncarnation();
         boot();
     }
@@ -71,10 +75,16 @@ public final class Machine {
         return host;
     }
 
+    /** Starts work in its process, if it has one. */
+    public void run(Consumer<Catalog> work) {
+        replica.ifPresent(its -> host.start(() -> work.accept(its)));
+    }
+
     /** Returns what starts it again, unless another outage lasts longer. */
     public Runnable stop(boolean losesPower) {
         if (outages++ == 0) {
             cluster.sockets().kill(host, losesPower);
+            replica = Optional.empty();
             catalog = catalog.afterCrash(world.dice());
             if (losesPower) {
                 disk.losePower();
@@ -138,18 +148,19 @@ public final class Machine {
     }
 
     private void assemble(Host process) {
-        Federation federation = cluster.federation();
+        Federation federation = cluster.founders();
         Routes routes = new Routes();
         try {
             GrpcNetwork network = new GrpcNetwork(
                     federation, member, cluster.sockets().dialerOf(process), routes, REPAIR_BYTES_A_SECOND);
-            SimulatedCatalog replica = new SimulatedCatalog(this, process, cluster.log(), catalog, federation);
-            network.follow(replica.view());
+            Catalog opened = new SimulatedCatalog(this, process, cluster.log(), catalog, federation);
+            replica = Optional.of(opened);
+            network.follow(opened.view());
             var _ = new Services(
                     network,
                     Limits.DEFAULT,
                     world.knobs().sweepAfter(),
-                    replica,
+                    opened,
                     disk.openedBy(process),
                     new KeptChunks(cluster.folder().resolve(member.name())),
                     routes);

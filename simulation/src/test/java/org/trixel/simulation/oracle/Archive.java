@@ -4,13 +4,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.trixel.mesh.Htm;
+import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
+import org.trixel.model.time.TimeRange;
 
 /** The datasets of every schedule. They all lie on one small grid, which spans several trixels, for three days. */
 public enum Archive {
@@ -34,6 +39,21 @@ public enum Archive {
     public static final long STEP_MILLIS = 12 * Calendar.HOUR_MILLIS;
     /** Reaches the diagonal neighbours. */
     public static final long WIDE_HALO_MILLIMETRES = 4_800_000_000L;
+
+    static Archive ofId(String id) {
+        return valueOf(Dataset.nameOf(id).toUpperCase(Locale.ROOT));
+    }
+
+    /** The base tiles that own the grid's cells. */
+    public static List<Tile> tiles(Tiling tiling) {
+        return LATITUDES.stream()
+                .flatMap(lat ->
+                        LONGITUDES.stream().map(lon -> Htm.idOf(lat * 1_000_000, lon * 1_000_000, tiling.level())))
+                .distinct()
+                .flatMap(trixel -> tiling.bucketsOver(new TimeRange(0, DAYS * Calendar.DAY_MILLIS)).stream()
+                        .map(bucket -> new Tile(new Trixel(trixel), bucket)))
+                .toList();
+    }
 
     public String label() {
         return name().toLowerCase(Locale.ROOT);

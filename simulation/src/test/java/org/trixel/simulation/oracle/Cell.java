@@ -11,6 +11,10 @@ public record Cell(int lat, int lon, Unit.Step step, int value) {
         return step.time();
     }
 
+    boolean isLong() {
+        return step.bounds().length() > 6 * Archive.STEP_MILLIS;
+    }
+
     double kilometresTo(Cell other) {
         double north = Math.sin(Math.toRadians(lat - other.lat) / 2);
         double east = Math.sin(Math.toRadians(lon - other.lon) / 2);

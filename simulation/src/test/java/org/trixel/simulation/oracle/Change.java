@@ -19,7 +19,7 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.simulation.world.Dice;
 
 /**
- * An ingest or a delete.
+ * An ingest, a delete, or the drop of a dataset, which names no units.
  *
  * @param units the new cells of each granule by its number, or step by its half-day; none for one that is deleted
  */
@@ -51,8 +51,19 @@ public record Change(Archive archive, SortedMap<Integer, List<Cell>> units) {
         return new Change(archive, new TreeMap<>(Map.of(drawUnit(archive, dice), List.of())));
     }
 
+    public static Change drop(Archive archive) {
+        return new Change(archive, new TreeMap<>());
+    }
+
+    boolean isDrop() {
+        return units.isEmpty();
+    }
+
     /** Returns the version that was acknowledged. */
     public long makeThrough(TrixelClient client) {
+        if (isDrop()) {
+            return client.dropDataset(archive.label());
+        }
         int first = units.firstKey();
         if (!units.get(first).isEmpty()) {
             List<Function<Dataset, CellSource>> files = new ArrayList<>();
@@ -115,6 +126,7 @@ public record Change(Archive archive, SortedMap<Integer, List<Cell>> units) {
 
     @Override
     public String toString() {
-        return (units.get(units.firstKey()).isEmpty() ? "delete " : "ingest ") + archive.label() + units.keySet();
+        String verb = isDrop() ? "drop " : units.get(units.firstKey()).isEmpty() ? "delete " : "ingest ";
+        return verb + archive.label() + units.keySet();
     }
 }

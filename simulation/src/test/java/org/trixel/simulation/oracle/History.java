@@ -25,9 +25,12 @@ public final class History {
     }
 
     public void tookEffect(Command command) {
-        String id = command.hasCommit()
-                ? command.getCommit().getIngest()
-                : command.getDelete().getId();
+        String id = switch (command.getKindCase()) {
+            case COMMIT -> command.getCommit().getIngest();
+            case DELETE -> command.getDelete().getId();
+            case DROP -> command.getDrop().getRequest();
+            default -> throw new AssertionError(command.getKindCase() + " made a version");
+        };
         Host author = attempted.keySet().stream()
                 .filter(client -> client.drew(id))
                 .findFirst()
@@ -52,13 +55,23 @@ public final class History {
         return authors.size();
     }
 
+    /** The version that dropped it last, or 0. */
+    public long lastDropOf(Archive archive) {
+        return authors.stream().map(attempted::get).toList().lastIndexOf(Change.drop(archive)) + 1L;
+    }
+
     List<Cell> cells(Archive archive, long version) {
         Map<Integer, List<Cell>> units = new TreeMap<>();
         authors.stream()
                 .limit(version)
                 .map(attempted::get)
                 .filter(change -> change.archive() == archive)
-                .forEach(change -> units.putAll(change.units()));
+                .forEach(change -> {
+                    if (change.isDrop()) {
+                        units.clear();
+                    }
+                    units.putAll(change.units());
+                });
         return units.values().stream().flatMap(List::stream).toList();
     }
 }

@@ -1,21 +1,15 @@
 package org.trixel.simulation.scenario;
 
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.trixel.catalog.v1.Command;
 import org.trixel.protocol.rpc.Waits;
-import org.trixel.protocol.v1.Receipts;
-import org.trixel.protocol.v1.VouchReply;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.machine.Machine;
-import org.trixel.simulation.network.Sockets;
 import org.trixel.simulation.world.Dice;
 import org.trixel.simulation.world.Host;
 
@@ -24,23 +18,9 @@ import org.trixel.simulation.world.Host;
  * promise allows to be lost together, but on those again and again.
  */
 final class Nemesis {
-    /** Faults that come at random would seldom fall within the milliseconds that these calls take. */
-    private static final List<String> AMBUSHED = List.of(
-            "Replicate",
-            "Relay",
-            "Store",
-            "Commit",
-            "Submit",
-            "Fetch",
-            "Merge",
-            "Scan",
-            "Extract",
-            "Copy",
-            "Backfill",
-            "Vouch",
-            "Renew");
-
-    private static final Duration LONGEST_AMBUSH = Duration.ofSeconds(4);
+    /** Those that strike at the steps of growth. */
+    private static final List<Fault> OF_ONE_NODE =
+            List.of(Fault.CRASH, Fault.CRASH, Fault.FREEZE, Fault.WIPE, Fault.ROLL_BACK, Fault.LAG, Fault.CUT_NODE);
 
     enum Fault {
         CRASH,
@@ -65,17 +45,19 @@ final class Nemesis {
     }
 
     private final Cluster cluster;
-    private final Users users;
+    private final Requests requests;
     private final Dice dice;
+    private final Ambush ambush;
     private final List<Machine> doomed;
     private final Map<Machine, Machine.Image> backups = new HashMap<>();
     /** A few kinds in each schedule, so that they pile up. */
     private final List<Fault> kinds;
 
-    Nemesis(Cluster cluster, Users users) {
+    Nemesis(Cluster cluster, Requests requests) {
         this.cluster = cluster;
-        this.users = users;
+        this.requests = requests;
         dice = cluster.world().dice();
+        ambush = new Ambush(cluster);
         doomed = cluster.drawWorstLoss();
         doomed.forEach(machine -> backups.put(machine, machine.image()));
         kinds = dice.shuffled(List.of(Fault.values())).subList(0, dice.between(2, 8));
@@ -83,8 +65,20 @@ final class Nemesis {
 
     /** Returns when the fault has come and gone. */
     void strike() {
-        Host victim = dice.chance(0.6) ? ambush() : anyNode();
-        Fault fault = dice.pick(kinds);
+        Host victim = dice.chance(0.6) ? ambush.atAnyCall() : ambush.anyNode();
+        strike(dice.pick(kinds), victim);
+    }
+
+    /** Likewise, at one of the steps by which the federation grows. */
+    void strikeAt(Growth growth) {
+        if (dice.chance(0.3)) {
+            delay(dice.pick(growth.entries()));
+        } else {
+            strike(dice.pick(OF_ONE_NODE), ambush.at(dice.pick(growth.steps())));
+        }
+    }
+
+    private void strike(Fault fault, Host victim) {
         cluster.world().note("FAULT", fault.name(), "near", victim);
         cluster.world().count("fault " + fault);
         Runnable undo = begin(fault, victim);
@@ -93,40 +87,25 @@ final class Nemesis {
         undo.run();
     }
 
-    private Host ambush() {
-        String wanted = dice.pick(AMBUSHED);
-        Host victim = awaitSighting(seen -> (from, to, method, _) -> {
-            if (method.equals(wanted) && dice.chance(0.4)) {
-                seen.accept(dice.chance(0.5) ? from : to);
-            }
-        });
-        Waits.sleep(dice.millis(0.05, 100));
-        return victim;
+    /** Lets the world move on between a proposal and its entry, and may replace the disks that it counts on. */
+    private void delay(Command.KindCase kind) {
+        Runnable release = cluster.log().holdBack(kind);
+        ambush.awaitProposal(kind);
+        cluster.world().note("HOLDING BACK", kind.name());
+        if (dice.chance(0.5)) {
+            cluster.world().note("FAULT: the doomed are wiped or rolled back");
+            all(doomed, dice.chance(0.7) ? this::wipe : this::rollBack).run();
+        }
+        Waits.sleep(dice.millis(200, 8000));
+        release.run();
     }
 
     /** Holds up whoever is about to show receipts to the catalog, and replaces the disks that gave them. */
     private Runnable voidReceipts() {
-        Runnable thaw = awaitSighting(seen -> (_, to, method, message) -> {
-                    if ((message instanceof Receipts && method.equals("Replicate")) || message instanceof VouchReply) {
-                        seen.accept(to);
-                    }
-                })
-                .freeze();
+        Runnable thaw = ambush.holderOfReceipts().freeze();
         Waits.sleep(dice.millis(1, 1000));
         all(doomed, this::wipe).run();
         return thaw;
-    }
-
-    private Host awaitSighting(Function<Consumer<Host>, Sockets.Tap> watcher) {
-        BlockingQueue<Host> seen = new LinkedBlockingQueue<>();
-        Runnable untap = cluster.sockets().tap(watcher.apply(seen::add));
-        Host victim = Waits.poll(seen, LONGEST_AMBUSH);
-        untap.run();
-        return victim == null ? anyNode() : victim;
-    }
-
-    private Host anyNode() {
-        return dice.pick(cluster.machines()).host();
     }
 
     private Runnable begin(Fault fault, Host victim) {
@@ -162,7 +141,7 @@ final class Nemesis {
     }
 
     private Runnable killClient() {
-        dice.shuffled(users.clients()).stream().limit(1).forEach(users::kill);
+        dice.shuffled(requests.clients()).stream().limit(1).forEach(requests::kill);
         return () -> {};
     }
 

@@ -3,16 +3,23 @@ package org.trixel.simulation.scenario;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.CompactionSettings;
+import org.trixel.protocol.v1.CopiedPiece;
+import org.trixel.simulation.machine.CatalogLog;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.machine.Machine;
 import org.trixel.simulation.oracle.Archive;
 import org.trixel.simulation.oracle.Change;
 import org.trixel.simulation.oracle.DiskAudit;
 import org.trixel.simulation.oracle.History;
+import org.trixel.simulation.oracle.MapTally;
+import org.trixel.simulation.oracle.Promises;
 import org.trixel.simulation.oracle.Question;
+import org.trixel.simulation.oracle.VersionAudit;
 import org.trixel.simulation.oracle.Wiretap;
 import org.trixel.simulation.world.Dice;
 import org.trixel.simulation.world.Host;
@@ -22,30 +29,43 @@ import org.trixel.simulation.world.World;
 final class Scenario {
     private static final int USERS = 3;
     private static final int REQUESTS_EACH = 3;
+    private static final List<Archive> DROPPED = List.of(Archive.CLOUD, Archive.TRACK);
     private static final Duration LONGEST_RECOVERY = Duration.ofMinutes(3);
 
     private final Cluster cluster;
     private final World world;
     private final Dice dice;
+    private final Growth growth;
+    private final Requests requests;
     private final Users users;
-    private final DiskAudit audit;
+    private final Reshaper reshaper;
+    private final DiskAudit disks;
+    private final VersionAudit versions;
 
     Scenario(Host director, Path folder) {
         world = director.world();
         dice = world.dice();
         cluster = new Cluster(director, folder);
+        growth = Growth.draw(dice);
+        world.note(growth, world.knobs());
+        CatalogLog log = cluster.log();
         History history = new History(world);
-        users = new Users(cluster, history);
-        audit = new DiskAudit(cluster);
+        Promises promises = new Promises(log.view(), growth.retention());
+        requests = new Requests(cluster);
+        users = new Users(world, requests, history, promises);
+        reshaper = new Reshaper(cluster);
+        disks = new DiskAudit(cluster);
+        versions = new VersionAudit(cluster, history, promises);
         cluster.sockets().tap(new Wiretap(world));
-        cluster.log().onEntry(command -> {
-            if (cluster.log().view().version() > history.newest()) {
-                history.tookEffect(command);
-                audit.checkNewestCommit();
-            } else if (command.hasHandBack()) {
-                audit.checkEndedLoans();
+        log.onEntry(new MapTally(world, log.view())::note);
+        log.onEntry(entry -> {
+            if (log.view().version() > history.newest()) {
+                history.tookEffect(entry);
             }
         });
+        log.onEntry(promises::note);
+        log.onEntry(disks::check);
+        log.onEntry(versions::check);
     }
 
     void play() {
@@ -56,8 +76,14 @@ final class Scenario {
                 users.change(Change.drawIngest(archive, dice));
             }
         });
+        if (growth.reshapes() && dice.chance(0.4)) {
+            splitInPeace();
+        }
+        configure();
         storm();
-        awaitRecovery();
+        world.note("HEALED");
+        awaitOrder(growth.collects());
+        DROPPED.forEach(users::createIfDropped);
         if (dice.chance(0.5)) {
             loseTheWorst();
         }
@@ -67,10 +93,38 @@ final class Scenario {
         users.fetchAny();
     }
 
+    private void splitInPeace() {
+        awaitOrder(false);
+        Runnable untap = cluster.sockets().tap((from, to, _, message) -> {
+            if (message instanceof CopiedPiece) {
+                world.check(from.site().equals(to.site()), "A split was filled from another site: %s to %s", from, to);
+                world.count("split filled within a site");
+            }
+        });
+        reshaper.split();
+        Waits.sleep(Duration.ofSeconds(2));
+        awaitOrder(false);
+        untap.run();
+    }
+
+    private void configure() {
+        if (growth.compacts()) {
+            CompactionSettings eager = CompactionSettings.newBuilder()
+                    .setQuietMillis(dice.pick(List.of(0, 0, 300, 2000)))
+                    .setMany(dice.between(2, 6))
+                    .build();
+            requests.make("compaction setting", eager.getQuietMillis(), client -> client.compaction(eager));
+        }
+        if (growth.collects()) {
+            requests.make("retention", "", client -> client.retain(_ -> growth.retention()));
+        }
+    }
+
     private void storm() {
-        users.tolerateFailures(true);
-        Nemesis nemesis = new Nemesis(cluster, users);
+        requests.tolerateFailures(true);
+        Nemesis nemesis = new Nemesis(cluster, requests);
         try (Crew crew = new Crew(Integer.MAX_VALUE)) {
+            grow(crew, nemesis);
             for (int user = 0; user < USERS; user++) {
                 crew.start(() -> useForAWhile(users::doAnything));
             }
@@ -90,7 +144,30 @@ final class Scenario {
             }
             crew.awaitAll();
         }
-        users.tolerateFailures(false);
+        requests.tolerateFailures(false);
+    }
+
+    private void grow(Crew crew, Nemesis nemesis) {
+        for (int planners = growth.reshapes() ? dice.between(1, 2) : 0; planners > 0; planners--) {
+            crew.start(() -> useForAWhile(reshaper::doAnything));
+        }
+        if (growth.drops()) {
+            crew.start(() -> dropSoon(dice.pick(DROPPED)));
+        }
+        for (int faults = growth.entries().isEmpty() ? 0 : dice.between(0, 4); faults > 0; faults--) {
+            crew.start(() -> {
+                Waits.sleep(dice.millis(1, 4000));
+                nemesis.strikeAt(growth);
+            });
+        }
+    }
+
+    private void dropSoon(Archive archive) {
+        Waits.sleep(Duration.ofMillis(dice.between(0, 6000)));
+        users.change(Change.drop(archive));
+        Waits.sleep(dice.millis(1, 3000));
+        users.createIfDropped(archive);
+        users.change(Change.drawIngest(archive, dice));
     }
 
     private void widenSoon(Archive archive) {
@@ -106,14 +183,18 @@ final class Scenario {
     }
 
     /** The disks may take longer than {@code status} does: rot is found by the scrub, and leftovers by the sweep. */
-    private void awaitRecovery() {
-        world.note("HEALED");
+    private void awaitOrder(boolean withoutGarbage) {
         Patience patience = new Patience(LONGEST_RECOVERY);
-        while (audit.anyDisorder().isPresent() || !users.isFullyReplicated()) {
-            world.check(
-                    !patience.isOver(), "No recovery: %s", audit.anyDisorder().orElse("status says so"));
+        for (Optional<String> disorder; (disorder = anyDisorder(withoutGarbage)).isPresent(); ) {
+            world.check(!patience.isOver(), "No recovery: %s", disorder.get());
             Waits.sleep(Duration.ofSeconds(2));
         }
+    }
+
+    private Optional<String> anyDisorder(boolean withoutGarbage) {
+        return disks.anyDisorder()
+                .or(() -> withoutGarbage ? versions.anyGarbage() : Optional.empty())
+                .or(() -> users.isFullyReplicated() ? Optional.empty() : Optional.of("status says so"));
     }
 
     private void loseTheWorst() {

@@ -1,77 +1,52 @@
 package org.trixel.simulation.scenario;
 
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.trixel.client.JobReport;
 import org.trixel.client.ProgressListener;
-import org.trixel.client.TrixelClient;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.v1.Confirmation;
-import org.trixel.simulation.machine.Cluster;
+import org.trixel.simulation.clock.Clock;
 import org.trixel.simulation.oracle.Archive;
 import org.trixel.simulation.oracle.Change;
 import org.trixel.simulation.oracle.History;
+import org.trixel.simulation.oracle.Promises;
 import org.trixel.simulation.oracle.Question;
 import org.trixel.simulation.oracle.Received;
 import org.trixel.simulation.world.Dice;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
-/** What people ask of the federation. Each request has a client process of its own, and is checked as it ends. */
+/** What people ask of the federation. Each request is checked as it ends. */
 final class Users {
-    private static final Duration TIMEOUT = Duration.ofSeconds(20);
-
-    /** The longest that a request may take in all, while faults last for a minute at most. */
-    private static final Duration LONGEST_REQUEST = Duration.ofMinutes(10);
+    private static final Set<ErrorCode> OF_A_FORGOTTEN_JOB = Set.of(
+            ErrorCode.UNKNOWN_JOB, ErrorCode.EXPIRED_SNAPSHOT, ErrorCode.UNKNOWN_SNAPSHOT, ErrorCode.UNKNOWN_DATASET);
 
     private record Submitted(Question question, Confirmation confirmation) {}
 
-    private final Cluster cluster;
     private final World world;
     private final Dice dice;
+    private final Requests requests;
     private final History history;
+    private final Promises promises;
     private final List<Submitted> submitted = new ArrayList<>();
-    private final Map<Host, CompletableFuture<Boolean>> running = new LinkedHashMap<>();
     private final Map<Archive, Halo> acknowledgedHalos = new EnumMap<>(Archive.class);
-    private boolean mayFail;
-    private int clients;
 
-    Users(Cluster cluster, History history) {
-        this.cluster = cluster;
-        this.world = cluster.world();
+    Users(World world, Requests requests, History history, Promises promises) {
+        this.world = world;
         this.dice = world.dice();
+        this.requests = requests;
         this.history = history;
-    }
-
-    /** Whether requests from now on may fail, so long as they say clearly that something is unavailable. */
-    void tolerateFailures(boolean tolerant) {
-        mayFail = tolerant;
-    }
-
-    List<Host> clients() {
-        return List.copyOf(running.keySet());
-    }
-
-    void kill(Host client) {
-        if (running.containsKey(client)) {
-            cluster.sockets().kill(client, dice.chance(0.3));
-            running.get(client).complete(false);
-        }
+        this.promises = promises;
     }
 
     void doAnything() {
@@ -93,25 +68,39 @@ final class Users {
     }
 
     void create(Archive archive) {
-        request("create", archive, client -> client.createDataset(archive.dataset()));
+        requests.make("create", archive, client -> client.createDataset(archive.dataset()));
+    }
+
+    /** An earlier try may yet arrive. */
+    void createIfDropped(Archive archive) {
+        if (!promises.exists(archive)) {
+            requests.make(
+                    "creation anew",
+                    archive,
+                    code -> code == ErrorCode.DATASET_EXISTS && promises.exists(archive),
+                    client -> client.createDataset(archive.dataset()));
+        }
     }
 
     void change(Change change) {
-        request("change", change, client -> {
+        long began = Clock.nanos;
+        Predicate<ErrorCode> isDropped =
+                code -> code == ErrorCode.UNKNOWN_DATASET && promises.wasAbsentSince(change.archive(), began);
+        requests.make("change", change, isDropped, client -> {
             history.attempts(Host.current(), change);
             history.acknowledged(Host.current(), change.makeThrough(client));
         });
     }
 
     void run(Question question) {
-        request(
+        long acknowledged = history.newestAcknowledged();
+        OptionalLong pinned =
+                dice.chance(0.2) ? OptionalLong.of(dice.between(0, (int) acknowledged)) : OptionalLong.empty();
+        requests.make(
                 "job",
-                question,
+                question + " at " + pinned,
+                refusalsOf(question, pinned),
                 client -> unlessTooNarrow(question, () -> {
-                    long acknowledged = history.newestAcknowledged();
-                    OptionalLong pinned = dice.chance(0.2)
-                            ? OptionalLong.of(dice.between(0, (int) acknowledged))
-                            : OptionalLong.empty();
                     Received result = new Received(world, history, question);
                     JobReport report = client.run(question.text(), pinned, result, ProgressListener.NONE);
                     result.checkReport(report, pinned.orElse(acknowledged), pinned.orElse(history.newest()));
@@ -123,17 +112,37 @@ final class Users {
             return;
         }
         Submitted job = dice.pick(submitted);
-        request("fetch", job.question(), client -> {
+        String id = job.confirmation().getJob();
+        Predicate<ErrorCode> isForgotten = code -> OF_A_FORGOTTEN_JOB.contains(code)
+                && !promises.keepsJob(id::equals).orElseThrow();
+        requests.make("fetch", job.question(), isForgotten, client -> {
             Received result = new Received(world, history, job.question());
             long snapshot = job.confirmation().getSnapshot();
-            result.checkReport(
-                    client.result(job.confirmation().getJob(), result, ProgressListener.NONE), snapshot, snapshot);
+            result.checkReport(client.result(id, result, ProgressListener.NONE), snapshot, snapshot);
         });
+    }
+
+    /** Once a job is confirmed, no drop and no expiry may touch it for as long as it is kept. */
+    private Predicate<ErrorCode> refusalsOf(Question question, OptionalLong pinned) {
+        long began = Clock.nanos;
+        List<Archive> read = List.of(question.driver(), question.partners().archive());
+        return code -> promises.keepsJob(Host.current()::drew)
+                .map(isKept -> !isKept && OF_A_FORGOTTEN_JOB.contains(code))
+                .orElseGet(() -> switch (code) {
+                    case UNKNOWN_DATASET -> read.stream().anyMatch(archive -> promises.wasAbsentSince(archive, began));
+                    case EXPIRED_SNAPSHOT -> pinned.stream().anyMatch(version -> isGone(read, version));
+                    default -> false;
+                });
+    }
+
+    private boolean isGone(List<Archive> archives, long version) {
+        return !promises.offers(version)
+                || archives.stream().anyMatch(archive -> history.lastDropOf(archive) > version);
     }
 
     boolean isFullyReplicated() {
         AtomicBoolean answer = new AtomicBoolean();
-        request("status", "", client -> answer.set(client.status().getFullyReplicated()));
+        requests.make("status", "", client -> answer.set(client.status().getFullyReplicated()));
         return answer.get();
     }
 
@@ -144,9 +153,10 @@ final class Users {
     }
 
     private void submit(Question question) {
-        request(
+        requests.make(
                 "submit",
                 question,
+                refusalsOf(question, OptionalLong.empty()),
                 client -> unlessTooNarrow(question, () -> {
                     long acknowledged = history.newestAcknowledged();
                     Confirmation confirmation = client.submit(question.text(), OptionalLong.empty());
@@ -165,7 +175,7 @@ final class Users {
         OptionalLong space = dice.chance(0.7) ? OptionalLong.of(Archive.WIDE_HALO_MILLIMETRES) : none;
         OptionalLong time = space.isEmpty() || dice.chance(0.5) ? OptionalLong.of(Archive.STEP_MILLIS) : none;
         Halo halo = new Halo(space.orElse(0), time.orElse(0));
-        request("widening", archive + " to " + halo, client -> {
+        requests.make("widening", archive + " to " + halo, client -> {
             client.widenHalo(archive.label(), space, time, ProgressListener.NONE);
             acknowledgedHalos.merge(archive, halo, Halo::union);
         });
@@ -184,40 +194,5 @@ final class Users {
             }
             world.count("refusal of a narrow halo");
         }
-    }
-
-    private void request(String kind, Object what, Consumer<TrixelClient> action) {
-        Host host = new Host(
-                world, "user" + ++clients, dice.pick(cluster.federation().sites()));
-        CompletableFuture<Boolean> ended = new CompletableFuture<>();
-        running.put(host, ended);
-        world.note(host, "at", host.site(), "begins", kind, what);
-        host.start(() -> {
-            try (TrixelClient client =
-                    new TrixelClient(urlsFrom(host.site()), cluster.sockets().dialerOf(host), TIMEOUT)) {
-                action.accept(client);
-                world.note(host, "is done");
-                world.count(kind + " done");
-            } catch (TrixelException e) {
-                world.note(host, "fails:", e.code().name(), e);
-                world.count(kind + " failed");
-                world.check(mayFail && e.code().exitStatus() == 3, "The %s of %s failed: %s", kind, host, e);
-            }
-            cluster.sockets().kill(host, false);
-            ended.complete(true);
-        });
-        try {
-            ended.get(LONGEST_REQUEST.toSeconds(), TimeUnit.SECONDS);
-        } catch (TimeoutException | ExecutionException | InterruptedException e) {
-            throw new AssertionError("The %s of %s hangs".formatted(kind, host), e);
-        }
-        running.remove(host);
-    }
-
-    private List<String> urlsFrom(String site) {
-        return dice.shuffled(cluster.federation().members()).stream()
-                .sorted(Comparator.comparing(member -> !member.site().equals(site)))
-                .map(member -> member.host() + ":" + member.port())
-                .toList();
     }
 }

@@ -1,0 +1,120 @@
+package org.trixel.simulation.scenario;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.v1.Command;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.Receipts;
+import org.trixel.protocol.v1.VouchReply;
+import org.trixel.simulation.machine.Cluster;
+import org.trixel.simulation.network.Sockets;
+import org.trixel.simulation.world.Dice;
+import org.trixel.simulation.world.Host;
+
+/** Waits for a step of a protocol, and names a victim. Faults at random would seldom fall within its milliseconds. */
+final class Ambush {
+    private static final List<String> CALLS = List.of(
+            "Replicate",
+            "Relay",
+            "Store",
+            "Commit",
+            "Submit",
+            "Fetch",
+            "Merge",
+            "Scan",
+            "Extract",
+            "Copy",
+            "Backfill",
+            "Vouch",
+            "Renew");
+
+    private static final Duration WAIT_FOR_A_CALL = Duration.ofSeconds(4);
+    private static final Duration WAIT_FOR_GROWTH = Duration.ofSeconds(10);
+
+    private final Cluster cluster;
+    private final Dice dice;
+    /** The old and the new holders, of the last changes that were pending. */
+    private List<Member> concerned = List.of();
+
+    Ambush(Cluster cluster) {
+        this.cluster = cluster;
+        dice = cluster.world().dice();
+        cluster.log().onEntry(this::noteConcerned);
+    }
+
+    Host atAnyCall() {
+        Host victim = await(WAIT_FOR_A_CALL, dice.pick(CALLS), 0.4).orElseGet(this::anyNode);
+        Waits.sleep(dice.millis(0.05, 100));
+        return victim;
+    }
+
+    /** @param step a call's name, or "before" or "after" and the kind of a log entry */
+    Host at(String step) {
+        Optional<Host> actor = await(WAIT_FOR_GROWTH, step, 0.6);
+        actor.ifPresent(_ -> cluster.world().count("ambush " + step));
+        Waits.sleep(dice.millis(0.05, 100));
+        return step.contains(" ") && !concerned.isEmpty() && dice.chance(0.6)
+                ? cluster.machine(dice.pick(concerned).name()).host()
+                : actor.orElseGet(this::anyNode);
+    }
+
+    /** Whoever is about to show receipts to the catalog. */
+    Host holderOfReceipts() {
+        return await(WAIT_FOR_A_CALL, seen -> (_, to, method, message) -> {
+                    if ((message instanceof Receipts && method.equals("Replicate")) || message instanceof VouchReply) {
+                        seen.accept(to);
+                    }
+                })
+                .orElseGet(this::anyNode);
+    }
+
+    void awaitProposal(Command.KindCase kind) {
+        await(WAIT_FOR_GROWTH, "before " + kind, 1)
+                .ifPresent(_ -> cluster.world().count("late " + kind));
+    }
+
+    Host anyNode() {
+        return dice.pick(cluster.machines()).host();
+    }
+
+    private Optional<Host> await(Duration longest, String step, double chance) {
+        return await(longest, seen -> (from, to, method, _) -> {
+            if (method.equals(step) && dice.chance(chance)) {
+                seen.accept(dice.chance(0.5) ? from : to);
+            }
+        });
+    }
+
+    private Optional<Host> await(Duration longest, Function<Consumer<Host>, Sockets.Tap> watcher) {
+        BlockingQueue<Host> seen = new LinkedBlockingQueue<>();
+        Sockets.Tap tap = watcher.apply(seen::add);
+        List<Runnable> untaps =
+                List.of(cluster.sockets().tap(tap), cluster.log().tap(tap));
+        Host victim = Waits.poll(seen, longest);
+        untaps.forEach(Runnable::run);
+        return Optional.ofNullable(victim);
+    }
+
+    private void noteConcerned(Command entry) {
+        if (entry.hasBegin()) {
+            TileMap map = cluster.log().view().tileMap();
+            Stream<Integer> slots = Stream.concat(
+                    map.moves().keySet().stream(),
+                    map.pendingSplits().stream()
+                            .flatMap(split ->
+                                    Stream.concat(Stream.of(map.slotOf(split.tile())), split.slots().stream())));
+            concerned = Stream.concat(slots.map(map::holdersOfSlot), map.moves().values().stream())
+                    .flatMap(List::stream)
+                    .distinct()
+                    .toList();
+        }
+    }
+}

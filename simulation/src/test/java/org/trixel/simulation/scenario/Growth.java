@@ -1,0 +1,60 @@
+package org.trixel.simulation.scenario;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.trixel.catalog.v1.Command.KindCase;
+import org.trixel.model.time.RetentionPolicy;
+import org.trixel.simulation.world.Dice;
+
+/** How the federation changes in one schedule. Each way is left out of many, so that the others pile up. */
+record Growth(boolean reshapes, boolean compacts, RetentionPolicy retention, boolean drops) {
+    static Growth draw(Dice dice) {
+        return new Growth(
+                dice.chance(0.6),
+                dice.chance(0.5),
+                dice.chance(0.5) ? new RetentionPolicy(drawTime(dice), drawTime(dice)) : RetentionPolicy.DEFAULT,
+                dice.chance(0.2));
+    }
+
+    private static Duration drawTime(Dice dice) {
+        return Duration.ofSeconds(dice.pick(List.of(1, 1, 3, 10)));
+    }
+
+    boolean collects() {
+        return !retention.equals(RetentionPolicy.DEFAULT);
+    }
+
+    /** The kinds of log entries that it leads to. */
+    List<KindCase> entries() {
+        List<KindCase> kinds = new ArrayList<>();
+        if (reshapes) {
+            kinds.addAll(List.of(KindCase.BEGIN, KindCase.SWITCH_OVER, KindCase.SWITCH_OVER, KindCase.CANCEL));
+        }
+        if (compacts) {
+            kinds.addAll(List.of(KindCase.COMPACT, KindCase.COMPACT));
+        }
+        if (collects()) {
+            kinds.add(KindCase.COLLECT);
+        }
+        if (drops) {
+            kinds.add(KindCase.DROP);
+        }
+        return kinds;
+    }
+
+    /** As {@link Ambush#at} names them. */
+    List<String> steps() {
+        List<String> steps = new ArrayList<>(entries().stream()
+                .flatMap(kind -> Stream.of("before " + kind, "after " + kind))
+                .toList());
+        if (reshapes) {
+            steps.addAll(List.of("Prove", "Prove", "Copy", "Copy"));
+        }
+        if (compacts) {
+            steps.addAll(List.of("Build", "Build"));
+        }
+        return steps;
+    }
+}
