@@ -24,7 +24,7 @@ With 80 ms asked for, and four connections sending as fast as they could beside 
 | none | 6641 | 81.0 ms | 80.8 ms |
 
 Connections take turns of about a millisecond, like a router with fair queueing. A real link with one deep queue would
-delay heartbeats more under load.
+delay heartbeats more under load; `--wan-queue-ms` [models that](link-priority.md).
 
 ## Fifteen JVMs
 

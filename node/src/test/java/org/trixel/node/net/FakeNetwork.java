@@ -16,7 +16,15 @@ public final class FakeNetwork implements Network {
     public final Routes routes = new Routes();
     public final Set<Member> suspects = ConcurrentHashMap.newKeySet();
 
-    private final LinkBudget linkBudget = new LinkBudget(() -> 1e9);
+    private final LinkBudget linkBudget;
+
+    public FakeNetwork() {
+        this(new LinkBudget(() -> 1e9));
+    }
+
+    public FakeNetwork(LinkBudget linkBudget) {
+        this.linkBudget = linkBudget;
+    }
 
     private static Member node(String name) {
         return new Member(name, name.substring(0, 1), "localhost", 1, 2);

@@ -1,0 +1,65 @@
+package org.trixel.node.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trixel.node.net.FakeNetwork.A1;
+import static org.trixel.node.net.FakeNetwork.A2;
+import static org.trixel.node.net.FakeNetwork.B1;
+import static org.trixel.node.net.FakeNetwork.B2;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.state.Replica;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.node.net.FakeNetwork;
+import org.trixel.node.net.LinkBudget;
+import org.trixel.node.work.Cpu;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.CopiedPiece;
+import org.trixel.protocol.v1.CopyRequest;
+import org.trixel.protocol.v1.CutProto;
+import org.trixel.storage.disk.DiskPieceStore;
+import org.trixel.storage.disk.PieceStore;
+
+class RefillTest {
+    /** The example of {@code docs/storage-format.md}. */
+    private static final byte[] PIECE = HexFormat.of()
+            .parseHex("545850430100000015000000bd6774ce010100d00f000001000000050000000200020001"
+                    + "10070a040a01010a0200000000680e1ca6");
+
+    @Test
+    void onlyAPieceForAnotherSiteComesOutOfTheBudget(@TempDir Path folder) {
+        // A byte an hour, so that the time which the test itself takes does not show.
+        LinkBudget budget = new LinkBudget(() -> 1.0 / 3600);
+        Federation federation = new Federation(List.of(A1, A2, B1, B2), Tiling.DEFAULT);
+        PieceKey key =
+                new PieceKey(new BatchId(UUID.randomUUID(), 0), new Tile(new Trixel(128), Tiling.DEFAULT.bucketOf(0)));
+        CopyRequest request = CopyRequest.newBuilder()
+                .addKeys(ModelWire.encode(key))
+                .addCuts(CutProto.getDefaultInstance())
+                .build();
+        List<CopiedPiece> copies = new ArrayList<>();
+        try (PieceStore store = DiskPieceStore.open(folder.resolve("pieces"));
+                Replica replica = new Replica(folder.resolve("catalog"), federation, 100, () -> {});
+                Cpu cpu = new Cpu(1)) {
+            store.put(Map.of(key, PIECE));
+            Refill refill = new Refill(new FakeNetwork(budget), replica.view(), new LocalPieces(store), null, cpu);
+            refill.serve(A2, request, copies::add);
+            refill.serve(B1, request, copies::add);
+        }
+        assertThat(copies).hasSize(2);
+        assertThat(budget.reserve(A2.site(), 1)).isZero();
+        assertThat(budget.reserve(B1.site(), 1).toHours()).isEqualTo(PIECE.length - 1);
+    }
+}
