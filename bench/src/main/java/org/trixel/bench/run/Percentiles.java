@@ -5,7 +5,7 @@ import java.util.List;
 
 /** Of some waits, in seconds. Each is one of them, by nearest rank; all are 0 if there were none. */
 public record Percentiles(int count, double p50, double p99, double max) {
-    static Percentiles of(Collection<Double> seconds) {
+    public static Percentiles of(Collection<Double> seconds) {
         List<Double> sorted = seconds.stream().sorted().toList();
         return new Percentiles(sorted.size(), rank(sorted, 50), rank(sorted, 99), rank(sorted, 100));
     }

@@ -94,12 +94,16 @@ public final class LocalNode {
         return voter().flatMap(Voter::leader).orElse("");
     }
 
-    /** The federation as a founding records it. */
     public List<String> federationText() {
-        Tiling tiling = configured.founders().tiling();
+        return textOf(configured.founders());
+    }
+
+    /** A federation as a founding records it. */
+    public static List<String> textOf(Federation founders) {
+        Tiling tiling = founders.tiling();
         return Stream.concat(
                         Stream.of("tiles of level %d and %d ms".formatted(tiling.level(), tiling.bucketMillis())),
-                        configured.founders().members().stream()
+                        founders.members().stream()
                                 .map(member -> "node %s of site %s at %s, ports %d and %d"
                                         .formatted(
                                                 member.name(),

@@ -1,0 +1,160 @@
+package org.trixel.bench.catalog;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.trixel.catalog.peer.Identity;
+import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.placement.Voters;
+import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.store.DurableFile;
+import org.trixel.catalog.v1.Founding;
+import org.trixel.catalog.v1.Head;
+import org.trixel.client.TrixelClient;
+import org.trixel.cluster.ClusterSpec;
+import org.trixel.cluster.LocalCluster;
+import org.trixel.cluster.LocalNode;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.NodeStatus;
+
+/**
+ * A federation of 180 nodes, of which a bare majority of the voters run, as real processes. Their disks look as if they
+ * had made a given state themselves, and purged their logs since.
+ */
+final class SeededCluster implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofMinutes(20);
+    private static final Pattern HISTOGRAM_TOTAL = Pattern.compile("Total +\\d+ +(\\d+)");
+
+    private final Path folder;
+    private final LocalCluster cluster;
+
+    SeededCluster(Path folder) {
+        this.folder = folder;
+        this.cluster = LocalCluster.prepare(folder, ClusterSpec.of(3, 60).withHeap("1g"));
+    }
+
+    LocalCluster cluster() {
+        return cluster;
+    }
+
+    /** @param catalog a folder with the state, which must be closed */
+    void startVoters(Path catalog) throws IOException {
+        List<Member> voters = Voters.of(cluster.federation());
+        List<Member> running = voters.subList(0, voters.size() / 2 + 1);
+        Founding.Builder founding =
+                Founding.newBuilder().setId(UUID.randomUUID().toString());
+        for (Member voter : voters) {
+            founding.addSeats(new Identity(Files.createDirectories(catalogOf(voter)), voter)
+                    .seat()
+                    .id());
+        }
+        Head head;
+        try (Replica replica = new Replica(catalog, cluster.federation(), 1, () -> {})) {
+            head = replica.head();
+        }
+        founding.addAllFederation(org.trixel.catalog.peer.LocalNode.textOf(cluster.federation()));
+        for (Member voter : running) {
+            Identity identity = new Identity(catalogOf(voter), voter);
+            identity.join(founding.build());
+            seed(catalogOf(voter), identity.seat(), catalog.resolve("state"), head);
+        }
+        Crew.forEach(running, voter -> cluster.startNode(voter.name()));
+        running.forEach(voter -> awaitReady(nodeOf(voter)));
+    }
+
+    /** Starts a member that has never run. It has no pieces, so it has the most gaps that a node can have. */
+    CatalogReport.NewNode startNewNode() throws IOException {
+        Member member = cluster.federation().members().getLast();
+        Stopwatch sinceLaunch = new Stopwatch();
+        cluster.startNode(member.name());
+        LocalNode node = nodeOf(member);
+        awaitReady(node);
+        double following = sinceLaunch.elapsed().toMillis() / 1e3;
+        try (TrixelClient client = cluster.client(List.of(node), PATIENCE)) {
+            NodeStatus status = await(
+                    node,
+                    () -> client.status().getNodesList().stream()
+                            .filter(each -> each.getName().equals(node.name()) && each.getCaughtUp())
+                            .findFirst());
+            double surveyed = sinceLaunch.elapsed().toMillis() / 1e3;
+            return new CatalogReport.NewNode(following, surveyed, status.getMissingPieces(), liveHeapBytes(node));
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        // Cancellation must not cancel the cleaning up.
+        Thread.interrupted();
+        cluster.down();
+        MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    /** RocksDB never changes a table once it is written, so all voters can share those. */
+    private static void seed(Path catalog, Seat seat, Path state, Head head) throws IOException {
+        Path copy = Files.createDirectories(catalog.resolve("state"));
+        for (Path file : MoreFiles.listFiles(state)) {
+            if (file.toString().endsWith(".sst")) {
+                Files.createLink(copy.resolve(file.getFileName()), file);
+            } else {
+                Files.copy(file, copy.resolve(file.getFileName()));
+            }
+        }
+        Path log = Files.createDirectories(catalog.resolve("raft").resolve(seat.disk()));
+        new DurableFile(log.resolve("checkpoint")).write(head);
+    }
+
+    private void awaitReady(LocalNode node) {
+        try (TrixelClient client = cluster.client(List.of(node), PATIENCE)) {
+            await(node, () -> Optional.of(client.isReady()).filter(isReady -> isReady));
+        }
+    }
+
+    private <T> T await(LocalNode node, Supplier<Optional<T>> outcome) {
+        Patience patience = new Patience(PATIENCE);
+        while (true) {
+            checkState(cluster.isRunning(node), "Node %s has stopped; it may have run out of heap", node.name());
+            checkState(!patience.isOver(), "Gave up waiting for node %s", node.name());
+            Optional<T> found = outcome.get();
+            if (found.isPresent()) {
+                return found.get();
+            }
+            Waits.sleep(Duration.ofMillis(250));
+        }
+    }
+
+    private static long liveHeapBytes(LocalNode node) throws IOException {
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        Process histogram = new ProcessBuilder(jcmd, String.valueOf(node.pid()), "GC.class_histogram").start();
+        Matcher total =
+                HISTOGRAM_TOTAL.matcher(new String(histogram.getInputStream().readAllBytes(), UTF_8));
+        checkState(total.find(), "Node %s did not tell its heap", node.name());
+        return Long.parseLong(total.group(1));
+    }
+
+    private Path catalogOf(Member member) {
+        return Path.of(nodeOf(member).dir(), "catalog");
+    }
+
+    private LocalNode nodeOf(Member member) {
+        return cluster.nodes().stream()
+                .filter(node -> node.name().equals(member.name()))
+                .findFirst()
+                .orElseThrow();
+    }
+}
