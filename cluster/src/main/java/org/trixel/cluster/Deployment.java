@@ -14,6 +14,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.time.RetentionPolicy;
 import org.trixel.node.NodeConfig;
 import org.trixel.node.job.Limits;
 import org.trixel.node.sweep.Sweeping;
@@ -27,7 +28,7 @@ import org.trixel.protocol.security.Token;
  *
  * @param data where each node is to keep its data, on its own machine
  */
-public record Deployment(Federation federation, Path data, boolean allowSmall) {
+public record Deployment(Federation federation, Path data, RetentionPolicy retention, boolean allowSmall) {
 
     /** Reads lines of a site and a host. Nodes are named after their site, and numbered in order. */
     public static List<Member> members(List<String> lines, int port) {
@@ -102,6 +103,7 @@ public record Deployment(Federation federation, Path data, boolean allowSmall) {
                         Limits.DEFAULT,
                         NodeConfig.DEFAULT_REPAIR_MBIT,
                         Sweeping.DEFAULT_PATIENCE,
+                        retention,
                         allowSmall)
                 .write(folder.resolve("node.yaml"));
     }

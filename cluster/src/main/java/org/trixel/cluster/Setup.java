@@ -14,6 +14,7 @@ import org.trixel.catalog.placement.CopyRule;
 import org.trixel.cluster.link.Routes;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.time.RetentionPolicy;
 import org.trixel.node.NodeConfig;
 import org.trixel.protocol.security.Authority;
 import org.trixel.protocol.security.Credentials;
@@ -55,6 +56,7 @@ final class Setup {
                             spec.limits(),
                             repairMbit,
                             Duration.ofMillis(spec.sweepAfterMillis()),
+                            RetentionPolicy.DEFAULT,
                             allowSmall)
                     .write(folder.config(name));
             String url = "https://" + Routes.LOOPBACK + ":" + member.port();

@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.RatisCatalog;
 import org.trixel.model.federation.Member;
+import org.trixel.node.collect.FirstRetention;
 import org.trixel.node.job.KeptChunks;
 import org.trixel.node.net.GrpcNetwork;
 import org.trixel.node.net.GrpcServer;
@@ -84,6 +85,7 @@ public final class Node implements AutoCloseable {
                 store,
                 new KeptChunks(dir.resolve("results")),
                 routes));
+        own(new FirstRetention(catalog, config.firstRetention()));
         own(new GrpcServer(
                 config.listen(),
                 self,

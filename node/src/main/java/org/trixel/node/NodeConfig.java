@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.peer.Configured;
@@ -21,6 +22,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.federation.Standing;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Durations;
+import org.trixel.model.time.RetentionPolicy;
 import org.trixel.node.job.Limits;
 import org.trixel.node.sweep.Sweeping;
 import org.trixel.protocol.security.Credentials;
@@ -34,6 +36,7 @@ import org.trixel.protocol.security.Token;
  * @param tokenSha256 see {@link Token#sha256}
  * @param repairMbit what its whole site may send to one other site for repairs, in Mbit/s
  * @param sweepAfter how long an ingest's client may be silent before its pieces are removed
+ * @param firstRetention what the catalog is told if nobody has set its retention yet; from then on the catalog decides
  * @param allowSmall whether it may start in a federation that cannot survive the loss of a site and two more nodes
  */
 public record NodeConfig(
@@ -46,6 +49,7 @@ public record NodeConfig(
         Limits limits,
         double repairMbit,
         Duration sweepAfter,
+        RetentionPolicy firstRetention,
         boolean allowSmall) {
 
     public static final double DEFAULT_REPAIR_MBIT = 400;
@@ -70,6 +74,8 @@ public record NodeConfig(
             @Nullable Long maxCrossSiteBytes,
             @Nullable Double repairMbit,
             @Nullable String sweepAfter,
+            @Nullable String keepVersions,
+            @Nullable String keepJobs,
             boolean allowSmall,
             List<Member> nodes,
             @Nullable List<Member> joined,
@@ -140,6 +146,7 @@ public record NodeConfig(
                 limits,
                 repairMbit,
                 sweepAfter,
+                firstRetention,
                 allowSmall);
     }
 
@@ -173,6 +180,9 @@ public record NodeConfig(
                         Objects.requireNonNullElse(file.maxCrossSiteBytes(), Limits.DEFAULT.crossSiteBytes())),
                 Objects.requireNonNullElse(file.repairMbit(), DEFAULT_REPAIR_MBIT),
                 file.sweepAfter() == null ? Sweeping.DEFAULT_PATIENCE : Durations.parse(file.sweepAfter()),
+                RetentionPolicy.DEFAULT.with(
+                        Optional.ofNullable(file.keepVersions()).map(Durations::parse),
+                        Optional.ofNullable(file.keepJobs()).map(Durations::parse)),
                 file.allowSmall());
     }
 
@@ -193,6 +203,8 @@ public record NodeConfig(
                         limits.crossSiteBytes(),
                         repairMbit,
                         Durations.format(sweepAfter.toMillis()),
+                        Durations.format(firstRetention.versions().toMillis()),
+                        Durations.format(firstRetention.jobs().toMillis()),
                         allowSmall,
                         members.founders().members(),
                         members.joined(),

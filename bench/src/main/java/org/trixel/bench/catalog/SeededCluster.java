@@ -116,7 +116,9 @@ final class SeededCluster implements AutoCloseable {
             }
         }
         Path log = Files.createDirectories(catalog.resolve("raft").resolve(seat.disk()));
-        new DurableFile(log.resolve("checkpoint")).write(head);
+        // Ratis takes a log that ends in term 0 for an empty one, and does not count its votes.
+        new DurableFile(log.resolve("checkpoint"))
+                .write(head.toBuilder().setTerm(1).build());
     }
 
     private void awaitReady(LocalNode node) {

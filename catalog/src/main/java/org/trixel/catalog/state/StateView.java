@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.StoredBatch;
@@ -295,7 +294,7 @@ final class StateView implements CatalogView {
                 search.dataset(),
                 search.times(),
                 search.snapshot(),
-                (serial, number, _, _) -> places.add(new Place(serial, number)));
+                (serial, number) -> places.add(new Place(serial, number)));
         try {
             return places.stream().sorted(Place.ORDER).map(this::load).toList();
         } finally {
@@ -328,21 +327,12 @@ final class StateView implements CatalogView {
             return Optional.empty();
         }
         if (dataset.schema().geometry() instanceof Geometry.Swath) {
-            return mergeGuard.read(() -> granuleTimes(dataset));
+            return mergeGuard.read(() -> TimeIndex.span(store, dataset.id()));
         }
         Key steps = Table.UNITS.key.and(dataset.id());
         return Stream.concat(store.firstKey(steps).stream(), store.lastKey(steps).stream())
                 .map(step -> new TimeRange(step.numberFromEnd(0), step.numberFromEnd(0) + 1))
                 .reduce(TimeRange::span);
-    }
-
-    private Optional<TimeRange> granuleTimes(Dataset swath) {
-        AtomicReference<TimeRange> span = new AtomicReference<>();
-        TimeIndex.search(store, swath.id(), TimeRange.ALWAYS, version(), (_, _, start, end) -> {
-            TimeRange times = new TimeRange(start, end);
-            span.updateAndGet(sofar -> sofar == null ? times : sofar.span(times));
-        });
-        return Optional.ofNullable(span.get());
     }
 
     Head storedHead() {

@@ -1,9 +1,13 @@
 package org.trixel.catalog.state;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.store.Changes;
 import org.trixel.catalog.store.Key;
 import org.trixel.catalog.store.Store;
@@ -21,8 +25,7 @@ import org.trixel.protocol.ModelWire;
  */
 final class TimeIndex {
     interface Visitor {
-        /** The times are those of its live units, as far as they are known apart. */
-        void visit(long serial, int number, long start, long end);
+        void visit(long serial, int number);
     }
 
     private TimeIndex() {}
@@ -61,7 +64,7 @@ final class TimeIndex {
                 long end = row.getLong();
                 long version = row.getLong();
                 if (end > times.start() && version <= snapshot && row.getLong() > snapshot) {
-                    visitor.visit(key.numberFromEnd(1), (int) key.numberFromEnd(0), row.getLong(), row.getLong());
+                    visitor.visit(key.numberFromEnd(1), (int) key.numberFromEnd(0));
                 }
                 return true;
             });
@@ -73,6 +76,52 @@ final class TimeIndex {
                 .filter(place -> batch.getHiddenAt(place) == 0)
                 .mapToObj(place -> ModelWire.decode(batch.getOrigins(place).getTimes()))
                 .reduce(TimeRange::span);
+    }
+
+    /** From the first start to the last end of the live units. Reads the two ends of the index only. */
+    static Optional<TimeRange> span(Store store, String dataset) {
+        List<TimeRange> ends = new ArrayList<>();
+        for (long classes = Units.totals(store, dataset).getSpanClasses(); classes != 0; classes &= classes - 1) {
+            int spanClass = Long.numberOfTrailingZeros(classes);
+            Key prefix = prefix(dataset, spanClass);
+            Optional<TimeRange> first = firstOf(store, prefix);
+
+            first.ifPresent(times -> ends.add(times.span(lastOf(store, prefix, 1L << spanClass, times))));
+        }
+        return ends.stream().reduce(TimeRange::span);
+    }
+
+    private static Optional<TimeRange> firstOf(Store store, Key prefix) {
+        AtomicReference<@Nullable TimeRange> span = new AtomicReference<>();
+        store.scan(prefix, prefix.end(), (key, row) -> {
+            liveTimes(row).ifPresent(times -> span.updateAndGet(sofar -> sofar == null ? times : sofar.span(times)));
+            return span.get() == null || key.numberFromEnd(2) < span.get().start();
+        });
+        return Optional.ofNullable(span.get());
+    }
+
+    /** Looks further and further back, until no batch that starts earlier could end later. */
+    private static TimeRange lastOf(Store store, Key prefix, long longest, TimeRange first) {
+        AtomicReference<TimeRange> span = new AtomicReference<>(first);
+        long from = store.lastKey(prefix).map(key -> key.numberFromEnd(2)).orElse(first.start());
+        Key to = prefix.end();
+        for (long step = longest; ; from -= step, step *= 2) {
+            store.scan(prefix.and(from), to, (key, row) -> {
+                liveTimes(row).ifPresent(times -> span.set(span.get().span(times)));
+                return true;
+            });
+            to = prefix.and(from);
+            if (from + longest <= span.get().end()) {
+                return span.get();
+            }
+        }
+    }
+
+    private static Optional<TimeRange> liveTimes(byte[] value) {
+        ByteBuffer row = ByteBuffer.wrap(value).position(2 * Long.BYTES);
+        return row.getLong() == Long.MAX_VALUE
+                ? Optional.of(new TimeRange(row.getLong(), row.getLong()))
+                : Optional.empty();
     }
 
     private static Key keyOf(BatchRecord batch) {

@@ -80,6 +80,31 @@ class VisibilityTest {
     }
 
     @Test
+    void aSwathsSummarySpansItsLiveGranulesWhateverTheirLengths() {
+        Random random = Search.random();
+        Map<String, TimeRange> live = new HashMap<>();
+        try (TestLog log = new TestLog(folder)) {
+            for (int round = 0; round < 400; round++) {
+                String granule = "g" + random.nextInt(12);
+                if (random.nextInt(3) == 0) {
+                    log.delete(Samples.delete(Samples.SWATH).setGranule(granule).build());
+                    live.remove(granule);
+                } else {
+                    long start = random.nextInt(-5000, 5000);
+                    TimeRange times = new TimeRange(start, start + random.nextInt(1, 4000));
+                    log.commit(Samples.manifest(Samples.SWATH)
+                            .addGranules(granule)
+                            .addBatches(Samples.batch(log.view, times, List.of(Samples.tile(start)), IntStream.of(0))));
+                    live.put(granule, times);
+                }
+
+                assertThat(log.view.summary("swath").times())
+                        .isEqualTo(live.values().stream().reduce(TimeRange::span));
+            }
+        }
+    }
+
+    @Test
     void aGranuleIsReplacedWhollyThoughItsSuccessorLiesElsewhere() {
         try (TestLog log = new TestLog(folder)) {
             log.commit(granule(log, "orbit", 0));

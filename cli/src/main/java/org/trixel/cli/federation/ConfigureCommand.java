@@ -14,7 +14,9 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.RetentionPolicy;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -47,13 +49,20 @@ public final class ConfigureCommand extends AnsweringCommand {
     @Option(names = "--bucket", paramLabel = "T", description = "A tile's length in time, as in 4d.")
     Duration bucket = Duration.ofMillis(Tiling.DEFAULT.bucketMillis());
 
+    @Mixin
+    RetentionOptions retention;
+
     @Option(names = "--allow-small", description = "Accepts fewer than three sites of five nodes.")
     boolean allowSmall;
 
     @Override
     public void run() {
         List<Member> members = Deployment.members(readHosts(), port);
-        new Deployment(new Federation(members, new Tiling(tileLevel, bucket.toMillis())), data, allowSmall)
+        new Deployment(
+                        new Federation(members, new Tiling(tileLevel, bucket.toMillis())),
+                        data,
+                        retention.applyTo(RetentionPolicy.DEFAULT),
+                        allowSmall)
                 .writeTo(output);
         terminal().answer(Map.of("nodes", members), () -> """
                 Wrote a folder for each of %s to %s. Copy each to its host, and run there:

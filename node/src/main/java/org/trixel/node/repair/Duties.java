@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.catalog.placement.TileMap;
@@ -34,6 +35,7 @@ final class Duties {
     private final Member self;
     private final Supplier<TileMap> maps;
     private final CatalogView catalog;
+    private @Nullable OwnLeaves ownLeaves;
 
     Duties(Member self, CatalogView catalog, Supplier<TileMap> maps) {
         this.self = self;
@@ -104,15 +106,17 @@ final class Duties {
     }
 
     private Stream<Duty> mine(Stream<Tile> baseTiles, Dataset dataset, StoredBatch batch, Halo rim) {
-        TileMap map = maps.get();
+        OwnLeaves own = ownLeaves(maps.get());
         return baseTiles
-                .flatMap(map::leavesNowAndNext)
-                .filter(tile -> tile.isTimeless() || map.keeps(self, tile))
-                .map(tile -> new Duty(
-                        dataset,
-                        batch,
-                        new PieceKey(batch.id(), tile, rim),
-                        map.slotOf(tile),
-                        !tile.isTimeless() && !map.holds(self, tile)));
+                .<OwnLeaves.Leaf>mapMulti((base, leaves) -> own.within(base).forEach(leaves))
+                .map(leaf -> new Duty(
+                        dataset, batch, new PieceKey(batch.id(), leaf.tile(), rim), leaf.slot(), leaf.isAhead()));
+    }
+
+    private synchronized OwnLeaves ownLeaves(TileMap map) {
+        if (ownLeaves == null || !ownLeaves.isBy(map)) {
+            ownLeaves = new OwnLeaves(self, map);
+        }
+        return ownLeaves;
     }
 }

@@ -1,16 +1,18 @@
 package org.trixel.node.repair;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.primitives.Shorts;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.model.tile.PieceKey;
@@ -30,11 +32,14 @@ final class Gaps {
     }
 
     /** @param slotsAhead those in which only a pending change lacks something */
-    private record Gap(int pieces, short[] slots, short[] slotsAhead) {}
+    private record Gap(int pieces, List<Short> slots, List<Short> slotsAhead) {}
 
     private final Duties duties;
     private final Predicate<PieceKey> isHere;
-    private final Map<Place, Gap> gaps =
+    /** A period's batches mostly lack the same, so they share one. */
+    private final Interner<Gap> alike = Interners.newWeakInterner();
+
+    private final NavigableMap<Place, Gap> gaps =
             new ConcurrentSkipListMap<>(Comparator.comparingLong(Place::serial).thenComparingInt(Place::number));
 
     Gaps(Duties duties, Predicate<PieceKey> isHere) {
@@ -57,17 +62,17 @@ final class Gaps {
             return false;
         }
         int due = (int) lacking.stream().filter(duty -> !duty.isAhead()).count();
-        gaps.put(Place.of(batch), new Gap(due, slots(lacking, false), slots(lacking, true)));
+        gaps.put(Place.of(batch), alike.intern(new Gap(due, slots(lacking, false), slots(lacking, true))));
         return true;
     }
 
     /** A rim can be gathered again from any copies of its neighbours, so lacking one puts nothing at risk. */
-    private static short[] slots(List<Duties.Duty> lacking, boolean ahead) {
-        return Shorts.toArray(lacking.stream()
+    private static List<Short> slots(List<Duties.Duty> lacking, boolean ahead) {
+        return Shorts.asList(Shorts.toArray(lacking.stream()
                 .filter(duty -> !duty.isRim() && duty.isAhead() == ahead)
                 .map(Duties.Duty::slot)
                 .distinct()
-                .toList());
+                .toList()));
     }
 
     boolean isEmpty() {
@@ -76,16 +81,22 @@ final class Gaps {
 
     /** Oldest first. Forgets the gaps of batches that have been removed from the catalog. */
     void forEachBatch(BiConsumer<String, StoredBatch> action) {
-        Map<Long, Set<Place>> bySerial =
-                gaps.keySet().stream().collect(Collectors.groupingBy(Place::serial, TreeMap::new, Collectors.toSet()));
-        bySerial.forEach((serial, unseen) -> {
-            duties.forEachBatchAt(serial, (dataset, batch) -> {
+        // Those that are found meanwhile wait for the next round, so that this one ends.
+        long last = Optional.ofNullable(gaps.lastEntry())
+                .map(gap -> gap.getKey().serial())
+                .orElse(-1L);
+        for (Place next = gaps.ceilingKey(new Place(0, 0));
+                next != null && next.serial() <= last;
+                next = gaps.ceilingKey(new Place(next.serial() + 1, 0))) {
+            Set<Place> unseen = new HashSet<>(
+                    gaps.subMap(next, new Place(next.serial() + 1, 0)).keySet());
+            duties.forEachBatchAt(next.serial(), (dataset, batch) -> {
                 if (unseen.remove(Place.of(batch))) {
                     action.accept(dataset, batch);
                 }
             });
             unseen.forEach(gaps::remove);
-        });
+        }
     }
 
     /** Leaves out what only pending changes need. */
@@ -111,7 +122,7 @@ final class Gaps {
         return slots;
     }
 
-    private static void mark(short[] some, BitSet slots) {
+    private static void mark(List<Short> some, BitSet slots) {
         for (short slot : some) {
             slots.set(slot);
         }

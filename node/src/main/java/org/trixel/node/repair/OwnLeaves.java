@@ -1,0 +1,50 @@
+package org.trixel.node.repair;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+
+/**
+ * The tiles that a node keeps within each base tile, by one map. Batches come roughly in order of time, and hundreds
+ * share a period, so remembering the last few periods spares a survey nearly all its look-ups. Thread-safe.
+ */
+final class OwnLeaves {
+    private static final int MOST_REMEMBERED = 1 << 14;
+
+    /** @param isAhead whether only a pending change puts it on this node */
+    record Leaf(Tile tile, int slot, boolean isAhead) {}
+
+    private final Member self;
+    private final TileMap map;
+    private final Map<Tile, List<Leaf>> remembered = new ConcurrentHashMap<>();
+
+    OwnLeaves(Member self, TileMap map) {
+        this.self = self;
+        this.map = map;
+    }
+
+    boolean isBy(TileMap other) {
+        return map == other;
+    }
+
+    List<Leaf> within(Tile base) {
+        List<Leaf> known = remembered.get(base);
+        if (known != null) {
+            return known;
+        }
+        if (remembered.size() >= MOST_REMEMBERED) {
+            remembered.clear();
+        }
+        return remembered.computeIfAbsent(base, this::find);
+    }
+
+    private List<Leaf> find(Tile base) {
+        return map.leavesNowAndNext(base)
+                .filter(tile -> tile.isTimeless() || map.keeps(self, tile))
+                .map(tile -> new Leaf(tile, map.slotOf(tile), !tile.isTimeless() && !map.holds(self, tile)))
+                .toList();
+    }
+}

@@ -1,0 +1,148 @@
+"""What has expired is refused, never read as empty, and leaves the disks; but never from under a job."""
+
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from harness.cluster import REPOSITORY, Cluster, eventually
+from harness.files import write_grid
+from harness.mirror import Mirror
+from harness.weather import MAIN_JOB, Weather
+from trixel_reference import compare
+
+# A job is kept five seconds longer than it is promised.
+JOB_SECONDS = 1 + 5
+
+
+@pytest.fixture
+def federation(tmp_path):
+    with Cluster(tmp_path / "cluster", sites=2, nodes_per_site=2, keep_versions="1h") as cluster:
+        yield Mirror(cluster, tmp_path)
+
+
+@pytest.fixture
+def weather(federation, random):
+    weather = Weather(random, federation.folder)
+    federation.load("cloud", weather.cloud(day=0), weather.cloud(day=1))
+    return weather
+
+
+def disk_bytes(cluster):
+    """As the operating system counts them. A segment may go while it is being counted."""
+    total = 0
+    for node in cluster.nodes():
+        for segment in Path(node["dir"], "pieces", "segments").iterdir():
+            try:
+                total += segment.stat().st_size
+            except FileNotFoundError:
+                continue
+    return total
+
+
+def await_expiry(cluster, version):
+    eventually(lambda: cluster.json("retention")["oldest_version"] > version, f"version {version} has expired")
+
+
+def recompute(federation, submitted, job_file):
+    """Fetches a job after restarting every node, which loses the chunks that were computed ahead."""
+    cluster = federation.cluster
+    cluster.kill(*cluster.names())
+    cluster.start(*cluster.names())
+    output = job_file.with_suffix(".nc")
+    report = cluster.json("result", submitted["job"], "-o", output)
+    assert report["snapshot"] == submitted["snapshot"]
+    federation.verify(report | {"job_file": job_file, "output": output})
+
+
+def refusal(cluster, *command, **options):
+    outcome = cluster.call(*command, json=True, **options)
+    assert outcome.status == 2, outcome
+    return outcome.failed()
+
+
+def test_replaced_and_deleted_data_leaves_the_disks_once_no_job_can_read_it(federation, weather):
+    cluster = federation.cluster
+    cloud_alone = disk_bytes(cluster)
+    old = federation.load("rain", weather.rain(day=0))
+    job_file = federation.write(MAIN_JOB)
+    submitted = cluster.json("submit", job_file)
+    federation.ingest("rain", weather.rain(day=0))
+    federation.delete("rain", time=["2016-01-01", "2016-01-02"])
+
+    shown = cluster.json("retention", keep_versions="1s")
+    assert (shown["keep_versions"], shown["keep_jobs"]) == ("1s", "1d")
+    await_expiry(cluster, old)
+    assert "has expired" in refusal(cluster, "run", job_file, "-o", federation.folder / "no.nc", snapshot=old)
+    assert "has expired" in refusal(cluster, "explain", job_file, snapshot=old)
+    recompute(federation, submitted, job_file)
+
+    away = cluster.names()[-1]
+    cluster.kill(away)
+    cluster.json("retention", keep_jobs="1s")
+    fetch = ("result", submitted["job"], "-o", federation.folder / "late.nc")
+    eventually(lambda: cluster.call(*fetch).status == 2, "the job is forgotten")
+    cluster.start(away)
+    eventually(lambda: disk_bytes(cluster) == cloud_alone, "the space is back, on the node that was away too")
+    assert "no job" in refusal(cluster, *fetch)
+    assert federation.check(MAIN_JOB)["cells_scanned"] == 0
+    cluster.await_full_replication()
+
+
+def test_a_running_job_keeps_its_data_for_longer_than_jobs_are_kept(federation, weather):
+    cluster = federation.cluster
+    cloud_alone = disk_bytes(cluster)
+    old = federation.load("rain", weather.rain(day=0))
+    # Its result is too large for the buffers, so the nodes cannot finish while its client stands still.
+    job_file = federation.write(MAIN_JOB | {"group": {"degrees": 0.5, "time": "hour"}})
+    output = job_file.with_suffix(".nc")
+
+    command = [REPOSITORY / "trixel", "run", job_file, "-o", output]
+    with subprocess.Popen(command, env=os.environ | cluster.env()) as client:
+        try:
+            eventually(lambda: list(federation.folder.glob(f"*{output.name}*")), "the result begins", pause=0.002)
+            client.send_signal(signal.SIGSTOP)
+            assert not output.exists(), "the job was too quick for this test"
+            federation.delete("rain", time=["2016-01-01", "2016-01-02"])
+            with_rain = disk_bytes(cluster)
+            cluster.json("retention", keep_versions="1s", keep_jobs="1s")
+            await_expiry(cluster, old)
+            time.sleep(JOB_SECONDS + 3)
+            assert disk_bytes(cluster) == with_rain
+        finally:
+            client.send_signal(signal.SIGCONT)
+    assert client.returncode == 0
+    compare(output, federation.reference.run(job_file, old))
+    eventually(lambda: disk_bytes(cluster) == cloud_alone, "the space is back")
+
+
+def test_a_dropped_dataset_serves_its_confirmed_jobs_and_its_name_starts_afresh(federation, weather):
+    cluster = federation.cluster
+    cloud_alone = disk_bytes(cluster)
+    old = federation.load("rain", weather.rain(day=0))
+    job_file = federation.write(MAIN_JOB)
+    submitted = cluster.json("submit", job_file)
+
+    assert "--yes" in refusal(cluster, "dataset", "drop", "rain")
+    cluster.json("dataset", "drop", "rain", yes=True)
+    assert "rain" in refusal(cluster, "submit", job_file)
+    refusal(cluster, "ingest", "rain", weather.rain(day=1))
+    refusal(cluster, "dataset", "drop", "rain", yes=True)
+
+    other = write_grid(federation.folder / "other.nc", [0.0, 1], [0.0, 1], np.arange(3), {"mm": np.ones((3, 2, 2))})
+    cluster.call("dataset", "create", "rain", like=other).succeeded()
+    cluster.json("ingest", "rain", other)
+    count = {"from": "rain", "time": MAIN_JOB["time"], "compute": {"n": "count(rain.mm)"}}
+    assert federation.run(count)["cells_scanned"] == 12
+    assert "created again" in refusal(cluster, "submit", federation.write(count), snapshot=old)
+    recompute(federation, submitted, job_file)
+
+    cluster.json("dataset", "drop", "rain", yes=True)
+    cluster.json("retention", keep_jobs="1s")
+    eventually(lambda: disk_bytes(cluster) == cloud_alone, "the space is back")
+    assert [dataset["name"] for dataset in cluster.json("dataset", "list")["datasets"]] == ["cloud"]
+    cluster.await_full_replication()
