@@ -29,7 +29,9 @@ def test_configured_nodes_found_a_federation(tmp_path):
     hosts.write_text("".join(f"{site} {address}\n" for site, address in addresses.items()))
     with socket.create_server(("127.0.77.1", 0)) as free:
         port = free.getsockname()[1]
-    trixel("configure", hosts, "-o", tmp_path / "out", data="data", port=port, allow_small=True).succeeded()
+    trixel(
+        "configure", hosts, "-o", tmp_path / "out", data="data", port=port, allow_small=True, keep_versions="30d"
+    ).succeeded()
     env = dict(word.split("=", 1) for word in shlex.split((tmp_path / "out/lima.env").read_text()) if "=" in word)
 
     nodes = []
@@ -45,6 +47,7 @@ def test_configured_nodes_found_a_federation(tmp_path):
 
         eventually(whole, "the three nodes have founded their federation")
         assert trixel("status", json=True, env=env).json()["survives"] == "the loss of one whole site"
+        eventually(lambda: trixel("retention", json=True, env=env).json()["keep_versions"] == "30d", "it is set")
     finally:
         for node in nodes:
             node.kill()

@@ -1,7 +1,6 @@
 """What has expired is refused, never read as empty, and leaves the disks; but never from under a job."""
 
 import os
-import signal
 import subprocess
 import time
 from pathlib import Path
@@ -20,8 +19,9 @@ JOB_SECONDS = 1 + 5
 
 
 @pytest.fixture
-def federation(tmp_path):
-    with Cluster(tmp_path / "cluster", sites=2, nodes_per_site=2, keep_versions="1h") as cluster:
+def federation(request, tmp_path):
+    shape = getattr(request, "param", {"sites": 2, "nodes_per_site": 2})
+    with Cluster(tmp_path / "cluster", bucket="6h", keep_versions="1h", **shape) as cluster:
         yield Mirror(cluster, tmp_path)
 
 
@@ -93,29 +93,31 @@ def test_replaced_and_deleted_data_leaves_the_disks_once_no_job_can_read_it(fede
     cluster.await_full_replication()
 
 
+@pytest.mark.parametrize("federation", [{"sites": 3, "nodes_per_site": 5}], indirect=True, ids=["full-size"])
 def test_a_running_job_keeps_its_data_for_longer_than_jobs_are_kept(federation, weather):
     cluster = federation.cluster
     cloud_alone = disk_bytes(cluster)
     old = federation.load("rain", weather.rain(day=0))
-    # Its result is too large for the buffers, so the nodes cannot finish while its client stands still.
-    job_file = federation.write(MAIN_JOB | {"group": {"degrees": 0.5, "time": "hour"}})
+    job_file = federation.write(MAIN_JOB)
     output = job_file.with_suffix(".nc")
+    # The job cannot end while all holders of some tiles are down.
+    holders = [name for site in cluster.sites() for name in cluster.names(site)[:2]]
+    cluster.kill(*holders)
+    job = cluster.json("submit", job_file)["job"]
 
-    command = [REPOSITORY / "trixel", "run", job_file, "-o", output]
-    with subprocess.Popen(command, env=os.environ | cluster.env()) as client:
+    command = [REPOSITORY / "trixel", "result", job, "-o", output, "--timeout", "5m"]
+    with subprocess.Popen(command, env=os.environ | cluster.env(), stderr=subprocess.PIPE) as client:
         try:
-            eventually(lambda: list(federation.folder.glob(f"*{output.name}*")), "the result begins", pause=0.002)
-            client.send_signal(signal.SIGSTOP)
-            assert not output.exists(), "the job was too quick for this test"
+            assert b"Computing" in client.stderr.readline()
             federation.delete("rain", time=["2016-01-01", "2016-01-02"])
-            with_rain = disk_bytes(cluster)
             cluster.json("retention", keep_versions="1s", keep_jobs="1s")
             await_expiry(cluster, old)
             time.sleep(JOB_SECONDS + 3)
-            assert disk_bytes(cluster) == with_rain
+            assert client.poll() is None, client.stderr.read()
+            cluster.start(*holders)
+            assert client.wait() == 0, client.stderr.read()
         finally:
-            client.send_signal(signal.SIGCONT)
-    assert client.returncode == 0
+            client.kill()
     compare(output, federation.reference.run(job_file, old))
     eventually(lambda: disk_bytes(cluster) == cloud_alone, "the space is back")
 

@@ -39,7 +39,8 @@ final class Horizon {
             head.getExpiryBuilder()
                     .setVersionsMillis(retain.getVersionsMillis())
                     .setJobsMillis(retain.getJobsMillis())
-                    .setChanges(retain.getChangesSeen() + 1);
+                    .setChanges(retain.getChangesSeen() + 1)
+                    .setChangedMillis(head.getClockMillis());
         } else if (!wanted.equals(policy(head))) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT, "Someone else changed the retention meanwhile. Look at it, and try again.");

@@ -98,7 +98,11 @@ final class Jobs {
         RetentionPolicy policy = Horizon.policy(head);
         long keptFrom =
                 head.getClockMillis() - policy.jobs().plus(policy.jobSlack()).toMillis();
-        if (keptFrom <= head.getForgottenMillis()) {
+        // Running jobs need a moment to be renewed as often as a shorter retention asks.
+        boolean isJustChanged = head.getExpiry().getChanges() > 0
+                && head.getClockMillis() - head.getExpiry().getChangedMillis()
+                        < policy.jobSlack().toMillis();
+        if (isJustChanged || keptFrom <= head.getForgottenMillis()) {
             return false;
         }
         AtomicInteger met = new AtomicInteger();

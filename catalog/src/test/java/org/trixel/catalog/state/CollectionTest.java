@@ -137,6 +137,22 @@ class CollectionTest {
     }
 
     @Test
+    void aShorterRetentionLeavesRunningJobsTimeToBeRenewed() {
+        log.confirm("running", "idle");
+        pass(HOUR_LONG);
+
+        keep(HOUR_LONG, Duration.ofSeconds(1));
+        log.leaderMillis += 4000;
+        collectAll();
+        keeping.renew(List.of("running"), WAIT);
+        log.leaderMillis += 2000;
+        collectAll();
+
+        assertThat(log.view.job("running")).isPresent();
+        assertThat(log.view.job("idle")).isEmpty();
+    }
+
+    @Test
     void aNewLeaderWithAClockFarAheadExpiresNothing() {
         long first = log.commit(steps(log.view, 0));
         log.commit(steps(log.view, 0));
