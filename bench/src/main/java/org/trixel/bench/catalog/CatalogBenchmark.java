@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -39,14 +40,17 @@ public record CatalogBenchmark(Path folder, long ingests, boolean keepsState) {
             }
             stages.accept("Planning jobs");
             CatalogReport.State state;
-            List<CatalogReport.PlanTimes> planning;
+            SmallJobs jobs = new SmallJobs(feeds, new Random(2));
+            List<CatalogReport.PlanTimes> planning = new ArrayList<>();
             Stopwatch opening = new Stopwatch();
             try (LoneCatalog opened = new LoneCatalog(catalog, federation)) {
                 double seconds = opening.elapsed().toMillis() / 1e3;
                 long splits = opened.view().tileMap().splits().count();
                 state = new CatalogReport.State(opened.view().version(), splits, sizeOf(catalog), seconds);
-                planning = plan(new Planning(opened), new SmallJobs(feeds, new Random(2)));
+                planning.addAll(plan(new Planning(opened), jobs));
             }
+            stages.accept("Compacting one dataset");
+            planning.addAll(planCompacted(catalog, federation, jobs));
             stages.accept("Starting eight voters");
             cluster.startVoters(catalog);
             stages.accept("Starting a new node");
@@ -65,6 +69,7 @@ public record CatalogBenchmark(Path folder, long ingests, boolean keepsState) {
         try {
             try (History history = new History(unfinished, federation.members().getFirst(), feeds)) {
                 stages.accept("Committing ingests");
+                history.begin();
                 history.ingestAll();
                 stages.accept("Splitting tiles");
                 history.split((int) (SPLITS_AN_INGEST * ingests));
@@ -78,14 +83,35 @@ public record CatalogBenchmark(Path folder, long ingests, boolean keepsState) {
     }
 
     private static List<CatalogReport.PlanTimes> plan(Planning planning, SmallJobs jobs) {
-        // A node's compiler has long been warm. These jobs touch other batches than those that are timed.
-        planning.time(jobs, Kind.MAP, JOBS_OF_A_KIND / 4);
-        planning.time(jobs, Kind.SWATH, JOBS_OF_A_KIND / 4);
+        // A node's compiler has long been warm. These jobs mostly touch other batches than those that are timed.
+        planning.time("", jobs, Kind.MAP, JOBS_OF_A_KIND / 4);
+        planning.time("", jobs, Kind.SWATH, JOBS_OF_A_KIND / 4);
         return List.of(
-                planning.time(jobs, Kind.MAP, JOBS_OF_A_KIND),
-                planning.time(jobs, Kind.SWATH, JOBS_OF_A_KIND),
-                planning.time(jobs, Kind.YEAR_SERIES, JOBS_OF_A_KIND / 10),
-                planning.time(jobs, Kind.WHOLE_SERIES, 5));
+                planning.time("regional map", jobs, Kind.MAP, JOBS_OF_A_KIND),
+                planning.time("swath job", jobs, Kind.SWATH, JOBS_OF_A_KIND),
+                planning.time("a year's series", jobs, Kind.YEAR_SERIES, JOBS_OF_A_KIND / 20),
+                planning.time("whole series", jobs, Kind.WHOLE_SERIES, 1));
+    }
+
+    /** On a copy, so that the rest is measured with every ingest still a batch of its own. */
+    private List<CatalogReport.PlanTimes> planCompacted(Path catalog, Federation federation, SmallJobs jobs)
+            throws IOException {
+        Path copy = Files.createTempDirectory(folder, "compacted-");
+        try {
+            SeededCluster.copyState(catalog, copy);
+            try (History history = new History(copy, federation.members().getFirst(), jobs.feeds())) {
+                history.compact(jobs.grid());
+            }
+            try (LoneCatalog opened = new LoneCatalog(copy, federation)) {
+                Planning planning = new Planning(opened);
+                // First, since after this one all its batches are cached.
+                CatalogReport.PlanTimes whole = planning.time("whole series, compacted", jobs, Kind.WHOLE_SERIES, 1);
+                return List.of(
+                        whole, planning.time("the same, once cached", jobs, Kind.WHOLE_SERIES, JOBS_OF_A_KIND / 10));
+            }
+        } finally {
+            deleteIfThere(copy);
+        }
     }
 
     private static long sizeOf(Path catalog) throws IOException {

@@ -9,7 +9,8 @@ import org.trixel.bench.run.Percentiles;
 public record CatalogReport(State state, List<PlanTimes> planning, NewNode newNode) {
     public record State(long ingests, long splits, long diskBytes, double openSeconds) {}
 
-    public record PlanTimes(String kind, Percentiles cold, Percentiles warm) {}
+    /** @param coldOnCore the processor time alone, which other work on the machine does not add to */
+    public record PlanTimes(String kind, Percentiles cold, Percentiles coldOnCore, Percentiles warm) {}
 
     /**
      * @param followingSeconds from its launch until it has copied the state and applied an entry of its own
@@ -23,7 +24,7 @@ public record CatalogReport(State state, List<PlanTimes> planning, NewNode newNo
                 Locale.ROOT,
                 """
                 The catalog has %,d ingests and %,d splits. It takes %,d MiB of disk, and opens in %.1f s.
-                Planning, in ms  cold p50     p99  warm p50     p99
+                Planning, in ms            cold p50     p99  on core     p99  warm p50     p99
                 %s
                 A new node with a heap of 1 GiB followed the log after %.1f s.
                 After %.1f s it had found that it lacks %,d pieces, and used %,d MiB of its heap.\
@@ -42,10 +43,12 @@ public record CatalogReport(State state, List<PlanTimes> planning, NewNode newNo
     private static String row(PlanTimes times) {
         return String.format(
                 Locale.ROOT,
-                "  %-14s %8.1f %7.1f  %8.1f %7.1f",
-                times.kind().toLowerCase(Locale.ROOT).replace('_', ' '),
+                "  %-24s %8.1f %7.1f %8.1f %7.1f  %8.1f %7.1f",
+                times.kind(),
                 1e3 * times.cold().p50(),
                 1e3 * times.cold().p99(),
+                1e3 * times.coldOnCore().p50(),
+                1e3 * times.coldOnCore().p99(),
                 1e3 * times.warm().p50(),
                 1e3 * times.warm().p99());
     }

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.LongStream;
+import org.trixel.catalog.CatalogView;
+import org.trixel.catalog.StoredBatch;
 import org.trixel.catalog.placement.Split;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.state.Proposals;
@@ -32,6 +34,7 @@ import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.MergeSource;
 import org.trixel.protocol.v1.Proof;
 import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.TileSetProto;
@@ -55,6 +58,7 @@ final class History implements AutoCloseable {
     private final Random random = new Random(1);
     private long clockMillis;
 
+    /** Goes on from the state in the folder, if there is one. */
     History(Path folder, Member node, List<Feed> feeds) {
         this.catalog = new LoneCatalog(folder, new Federation(List.of(node), Feed.TILING));
         this.feeds = feeds;
@@ -62,8 +66,11 @@ final class History implements AutoCloseable {
                 .setNode(node.name())
                 .setDisk(catalog.disk())
                 .build();
+    }
+
+    void begin() {
         Registration.Builder start =
-                Registration.newBuilder().setNode(node.name()).setDisk(catalog.disk());
+                Registration.newBuilder().setNode(signature.getNode()).setDisk(catalog.disk());
         catalog.write(Command.newBuilder().setRegister(start.setStarts(1)).build(), NO_WAIT);
         feeds.forEach(feed -> catalog.create(UUID.randomUUID(), feed.dataset(), NO_WAIT));
     }
@@ -118,6 +125,29 @@ final class History implements AutoCloseable {
             }
             catalog.setClock(clockMillis += 1000 * JOBS_AT_ONCE / JOBS_A_SECOND);
             catalog.write(Command.newBuilder().setConfirm(confirm).build(), NO_WAIT);
+        }
+    }
+
+    /** Merges a dataset's batches into one for each bucket, as the compactor would have. */
+    void compact(Feed feed) {
+        CatalogView view = catalog.view();
+        for (TimeRange bucket : Feed.TILING.bucketsOver(new TimeRange(feed.start(), Feed.END))) {
+            List<StoredBatch> batches = view.batches(feed.dataset().id(), bucket, view.version());
+            List<MergeSource> sources = batches.stream()
+                    .map(batch -> MergeSource.newBuilder()
+                            .setSerial(batch.serial())
+                            .setId(ModelWire.encode(batch.id()))
+                            .addUnits(0)
+                            .build())
+                    .toList();
+            List<Tile> leaves = batches.stream()
+                    .flatMap(batch -> batch.footprint().stream())
+                    .distinct()
+                    .flatMap(tile -> view.tileMap().leaves(tile).stream())
+                    .toList();
+            Receipt receipt =
+                    signature.toBuilder().setTiles(TileSetWire.encode(leaves)).build();
+            catalog.compactions().commit(UUID.randomUUID(), sources, List.of(receipt), NO_WAIT);
         }
     }
 

@@ -2,6 +2,8 @@ package org.trixel.bench.catalog;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,7 @@ import org.trixel.protocol.v1.JobRecord;
  */
 final class Planning {
     private static final Duration NO_WAIT = Duration.ZERO;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final Catalog catalog;
     private final Plans plans;
@@ -32,19 +35,25 @@ final class Planning {
     }
 
     /** Each job is planned twice: when nothing of it is likely to be cached, and again at once. */
-    CatalogReport.PlanTimes time(SmallJobs jobs, SmallJobs.Kind kind, int count) {
+    CatalogReport.PlanTimes time(String name, SmallJobs jobs, SmallJobs.Kind kind, int count) {
         List<Double> cold = new ArrayList<>();
         List<Double> warm = new ArrayList<>();
+        List<Double> coldOnCore = new ArrayList<>();
         long holders = 0;
         for (String text : Stream.generate(() -> jobs.draw(kind)).limit(count).toList()) {
-            for (List<Double> seconds : List.of(cold, warm)) {
-                Stopwatch watch = new Stopwatch();
-                holders += plan(text);
-                seconds.add(watch.elapsed().toNanos() / 1e9);
-            }
+            Stopwatch watch = new Stopwatch();
+            long before = THREADS.getCurrentThreadCpuTime();
+            holders += plan(text);
+            coldOnCore.add((THREADS.getCurrentThreadCpuTime() - before) / 1e9);
+            cold.add(watch.elapsed().toNanos() / 1e9);
+
+            watch.restart();
+            holders += plan(text);
+            warm.add(watch.elapsed().toNanos() / 1e9);
         }
         checkState(holders > 0, "No job found a tile");
-        return new CatalogReport.PlanTimes(kind.name(), Percentiles.of(cold), Percentiles.of(warm));
+        return new CatalogReport.PlanTimes(
+                name, Percentiles.of(cold), Percentiles.of(coldOnCore), Percentiles.of(warm));
     }
 
     private long plan(String text) {

@@ -72,7 +72,8 @@ final class SeededCluster implements AutoCloseable {
         for (Member voter : running) {
             Identity identity = new Identity(catalogOf(voter), voter);
             identity.join(founding.build());
-            seed(catalogOf(voter), identity.seat(), catalog.resolve("state"), head);
+            copyState(catalog, catalogOf(voter));
+            checkpoint(catalogOf(voter), identity.seat(), head);
         }
         Crew.forEach(running, voter -> cluster.startNode(voter.name()));
         running.forEach(voter -> awaitReady(nodeOf(voter)));
@@ -105,16 +106,19 @@ final class SeededCluster implements AutoCloseable {
         MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
-    /** RocksDB never changes a table once it is written, so all voters can share those. */
-    private static void seed(Path catalog, Seat seat, Path state, Head head) throws IOException {
-        Path copy = Files.createDirectories(catalog.resolve("state"));
-        for (Path file : MoreFiles.listFiles(state)) {
+    /** RocksDB never changes a table once it is written, so copies can share those. */
+    static void copyState(Path from, Path to) throws IOException {
+        Path copy = Files.createDirectories(to.resolve("state"));
+        for (Path file : MoreFiles.listFiles(from.resolve("state"))) {
             if (file.toString().endsWith(".sst")) {
                 Files.createLink(copy.resolve(file.getFileName()), file);
             } else {
                 Files.copy(file, copy.resolve(file.getFileName()));
             }
         }
+    }
+
+    private static void checkpoint(Path catalog, Seat seat, Head head) throws IOException {
         Path log = Files.createDirectories(catalog.resolve("raft").resolve(seat.disk()));
         // Ratis takes a log that ends in term 0 for an empty one, and does not count its votes.
         new DurableFile(log.resolve("checkpoint"))

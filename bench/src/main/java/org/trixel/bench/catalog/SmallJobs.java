@@ -19,13 +19,18 @@ record SmallJobs(List<Feed> feeds, Random random) {
     }
 
     String draw(Kind kind) {
-        Feed grid = named("hourly1");
+        Feed grid = grid();
         return switch (kind) {
             case MAP -> text(grid, 10, logUniformHours(10, 960), "{degrees: 1}");
             case SWATH -> text(named("swath1"), 30, logUniformHours(1, 48), "{degrees: 1}");
             case YEAR_SERIES -> text(grid, 0.1, 365 * Calendar.DAY_MILLIS, "{time: day}");
             case WHOLE_SERIES -> text(grid, 0.1, Feed.END - grid.start(), "{time: day}");
         };
+    }
+
+    /** The dataset that drives all but the swath jobs. */
+    Feed grid() {
+        return named("hourly1");
     }
 
     private String text(Feed driver, double degrees, long millis, String group) {
