@@ -42,6 +42,7 @@ class SimulationTest {
         "split in space",
         "split in time",
         "nested split",
+        "job went on with the leaves of a tile",
         "split after a cancelled one",
         "split filled within a site",
         "commit of a tile that was split meanwhile",

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.model.federation.Member;
 import org.trixel.node.net.Routes;
 import org.trixel.node.net.ServedCall;
+import org.trixel.protocol.rpc.Waits;
 import org.trixel.simulation.world.Host;
 
 /** Both ends of one gRPC call. */
@@ -97,6 +98,9 @@ final class Call<Q, R> extends ClientCall<Q, R> {
     }
 
     private void serve(Q request) {
+        while (sockets.held.contains(method.getBareMethodName())) {
+            Waits.sleep(Duration.ofMillis(250));
+        }
         if (!serverIsDone) {
             Member caller = sockets.federation.members().stream()
                     .filter(member -> member.name().equals(client.name()))

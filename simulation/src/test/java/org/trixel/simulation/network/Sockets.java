@@ -31,6 +31,7 @@ public final class Sockets {
     final Federation federation;
     final Set<Call<?, ?>> open = new LinkedHashSet<>();
     final List<Tap> taps = new CopyOnWriteArrayList<>();
+    final Set<String> held = new HashSet<>();
 
     private final Map<String, Listener> listeners = new HashMap<>();
     private final Set<Host> vanished = new HashSet<>();
@@ -49,6 +50,12 @@ public final class Sockets {
     public Runnable tap(Tap tap) {
         taps.add(tap);
         return () -> taps.remove(tap);
+    }
+
+    /** Requests of one kind arrive, but are not served until what this returns is run. Pings are answered. */
+    public Runnable hold(String method) {
+        held.add(method);
+        return () -> held.remove(method);
     }
 
     /** @param silently as when the power fails: no socket is closed, so others must find out for themselves */

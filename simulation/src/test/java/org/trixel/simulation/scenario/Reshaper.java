@@ -47,6 +47,10 @@ final class Reshaper {
         onAnyNode(catalog -> split(catalog, drawLeaf(catalog)));
     }
 
+    void split(Tile leaf) {
+        onAnyNode(catalog -> split(catalog, leaf));
+    }
+
     void doAnything() {
         onAnyNode(catalog -> {
             Tile leaf = drawLeaf(catalog);

@@ -84,6 +84,10 @@ final class Scenario {
         world.note("HEALED");
         awaitOrder(growth.collects());
         DROPPED.forEach(users::createIfDropped);
+        if (growth.reshapes() && dice.chance(0.3)) {
+            new Overtaking(cluster, reshaper).during(() -> users.run(Question.draw(dice)));
+            awaitOrder(false);
+        }
         if (dice.chance(0.5)) {
             loseTheWorst();
         }

@@ -1,0 +1,49 @@
+package org.trixel.simulation.scenario;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.trixel.model.tile.Tile;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.ScanRequest;
+import org.trixel.simulation.machine.Cluster;
+
+/** Splits a tile that a merger has asked for, before its holder looks. By chance, jobs are over too soon for that. */
+record Overtaking(Cluster cluster, Reshaper reshaper) {
+    private static final Duration TO_ASK = Duration.ofSeconds(1);
+    private static final Duration TO_SWITCH_AND_SWEEP = Duration.ofSeconds(8);
+
+    void during(Runnable job) {
+        List<Tile> asked = new ArrayList<>();
+        Runnable untap = cluster.sockets().tap((_, _, _, message) -> {
+            if (message instanceof ScanRequest request) {
+                request.getTilesList().forEach(tile -> asked.add(ModelWire.decode(tile)));
+            }
+        });
+        Runnable release = cluster.sockets().hold("Scan");
+        try (Crew crew = new Crew(1)) {
+            crew.start(job);
+            Waits.sleep(TO_ASK);
+            List<Tile> chosen = cluster.world().dice().shuffled(asked).stream()
+                    .filter(tile -> !tile.isTimeless())
+                    .limit(1)
+                    .toList();
+            for (Tile tile : chosen) {
+                reshaper.split(tile);
+                Waits.sleep(TO_SWITCH_AND_SWEEP);
+            }
+            release.run();
+            crew.awaitAll();
+            if (chosen.stream().anyMatch(tile -> asked.stream().anyMatch(part -> isPartOf(tile, part)))) {
+                cluster.world().count("job went on with the leaves of a tile");
+            }
+        }
+        untap.run();
+    }
+
+    private static boolean isPartOf(Tile tile, Tile part) {
+        return tile.contains(part) && !tile.equals(part);
+    }
+}
