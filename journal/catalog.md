@@ -144,3 +144,11 @@ federation no later entry corrects them. So a lag shows only after 5 s, and only
 - Ratis votes only for candidates that the voter knows of. If the only newest logs that are up are on new seats, and their
   majority needs voters that missed the change, the catalog waits for one more voter to return.
 - No version is ever collected, and the swath summary reads the dataset's whole time index.
+
+## A full disk, to the last byte
+
+The test that fills disks to the last byte failed now and then, in two ways. A voter could stop a few milliseconds before the
+ballast was dropped for it; now it asks for the ballast first. And once in four runs, with two full voters, a write found no catalog
+for a minute. That run's logs were lost, so the cause is from reading: after one failed write, the state waited for 16 MiB before it
+would reopen, the ballast gives 4, and meanwhile the node called itself ready and could stand for election. It now needs only the size
+of its log and 1 MiB, and is neither ready nor a voter until then. The unchanged test then passed six runs of six, on a busy machine.

@@ -139,11 +139,16 @@ final class VoterKeeper implements AutoCloseable {
     }
 
     private boolean lacks(long bytes) {
-        if (freeBytes() >= bytes) {
+        if (hasRoom(bytes)) {
             return false;
         }
         makeRoom.run();
-        return freeBytes() < bytes;
+        return !hasRoom(bytes);
+    }
+
+    /** A node that cannot apply entries would serve nobody, and might even lead. */
+    private boolean hasRoom(long bytes) {
+        return freeBytes() >= bytes && !node.replica().isStalled();
     }
 
     private long freeBytes() {

@@ -200,6 +200,11 @@ public final class Replica implements AutoCloseable {
         return head;
     }
 
+    /** Whether a full disk keeps it from applying entries. */
+    public boolean isStalled() {
+        return store.isStalled();
+    }
+
     public boolean isRegistered(Registration start) {
         return Disks.of(store, start.getNode()).equals(Optional.of(start));
     }

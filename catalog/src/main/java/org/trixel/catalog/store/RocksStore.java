@@ -1,5 +1,6 @@
 package org.trixel.catalog.store;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +36,7 @@ import org.trixel.catalog.v1.StatePage;
 public final class RocksStore implements Store {
     private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
     private static final int WRITE_BUFFER_BYTES = 16 << 20;
+    private static final long SPARE_BYTES_TO_OPEN = 1 << 20;
 
     private interface Action<T> {
         T run() throws RocksDBException, IOException;
@@ -173,10 +175,21 @@ public final class RocksStore implements Store {
         });
     }
 
+    /** Opening it again turns its log into a table, which is no larger. */
+    @Override
+    public boolean isStalled() {
+        return wasFull && folder.toFile().getUsableSpace() < logBytes() + SPARE_BYTES_TO_OPEN;
+    }
+
+    private long logBytes() {
+        File[] logs = folder.toFile().listFiles((_, name) -> name.endsWith(".log"));
+        return logs == null ? 0 : Arrays.stream(logs).mapToLong(File::length).sum();
+    }
+
     /** After one failed write to its log, RocksDB refuses all others until it is opened again. */
     @Override
     public boolean resume(BooleanSupplier isWhole) {
-        if (!wasFull || folder.toFile().getUsableSpace() < WRITE_BUFFER_BYTES) {
+        if (!wasFull || isStalled()) {
             return false;
         }
         use.writeLock().lock();

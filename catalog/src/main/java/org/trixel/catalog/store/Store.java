@@ -51,6 +51,11 @@ public interface Store extends AutoCloseable {
     /** Makes these rows, which must be in order, the only ones: atomically and durably. No write may run meanwhile. */
     void replaceWith(Iterator<StatePage.Row> rows);
 
+    /** Whether a full disk has stopped it, and there is no room yet to {@link #resume}. Never blocks. */
+    default boolean isStalled() {
+        return false;
+    }
+
     /**
      * Makes a store that a full disk has stopped take writes again, if there is room by now. Returns whether it did; the
      * write that failed may then have happened after all.
