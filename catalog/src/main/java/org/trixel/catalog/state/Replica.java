@@ -3,7 +3,6 @@ package org.trixel.catalog.state;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +34,6 @@ import org.trixel.model.federation.Federation;
 public final class Replica implements AutoCloseable {
     private static final int ENTRY_BYTES_AT_ONCE = 1 << 20;
 
-    private final Path folder;
     private final Store store;
     private final StateView view;
     private final Rules rules;
@@ -51,11 +49,10 @@ public final class Replica implements AutoCloseable {
      * @param onChange called after all but jobs have changed; must not block
      */
     public Replica(Path folder, Federation founders, long entriesKept, Runnable onChange) {
-        this(folder, new RocksStore(folder.resolve("state")), founders, entriesKept, onChange);
+        this(new RocksStore(folder.resolve("state")), founders, entriesKept, onChange);
     }
 
-    public Replica(Path folder, Store store, Federation founders, long entriesKept, Runnable onChange) {
-        this.folder = folder;
+    public Replica(Store store, Federation founders, long entriesKept, Runnable onChange) {
         this.store = store;
         this.view = viewOf(store, founders);
         this.rules = new Rules(store);
@@ -180,15 +177,15 @@ public final class Replica implements AutoCloseable {
     }
 
     /** For one copy at a time. */
-    public StateCopy beginCopy() throws IOException {
-        return new StateCopy(folder.resolve("incoming"));
+    public StateCopy beginCopy() {
+        return new StateCopy(store);
     }
 
     /** Does nothing if this replica has come as far by itself. */
-    public synchronized void install(StateCopy copy) throws IOException {
+    public synchronized void install(StateCopy copy) {
         resumeAfterFullDisk();
         if (copy.index() > index()) {
-            copy.replace(store);
+            copy.install();
             announceLeap();
         }
     }

@@ -1,34 +1,22 @@
 package org.trixel.catalog.state;
 
-import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterators;
 import com.google.protobuf.UnsafeByteOperations;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Iterator;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.trixel.catalog.store.Store;
-import org.trixel.catalog.store.StoreFailure;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.StatePage;
 
-/** Another node's whole state, gathered in a file so that a transfer which breaks off changes nothing. */
+/** Another node's whole state, gathered beside the store so that a transfer which breaks off changes nothing. */
 public final class StateCopy implements AutoCloseable {
     private static final int PAGE_BYTES = 1 << 20;
 
-    private final Path file;
-    private final OutputStream output;
+    private final Store.Replacement replacement;
     private long index = -1;
 
-    StateCopy(Path file) throws IOException {
-        this.file = file;
-        this.output = new BufferedOutputStream(Files.newOutputStream(file));
+    StateCopy(Store store) {
+        this.replacement = store.beginReplacement();
     }
 
     static void export(Store store, Consumer<StatePage> pages) {
@@ -56,33 +44,21 @@ public final class StateCopy implements AutoCloseable {
             Format.check(head);
             index = head.getIndex();
         }
-        page.writeDelimitedTo(output);
+        page.getRowsList()
+                .forEach(row -> replacement.add(
+                        row.getKey().toByteArray(), row.getValue().toByteArray()));
     }
 
     long index() {
         return index;
     }
 
-    void replace(Store store) throws IOException {
-        output.close();
-        try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
-            store.replaceWith(Iterators.concat(new AbstractIterator<Iterator<StatePage.Row>>() {
-                @Override
-                protected Iterator<StatePage.Row> computeNext() {
-                    try {
-                        StatePage page = StatePage.parseDelimitedFrom(input);
-                        return page == null ? endOfData() : page.getRowsList().iterator();
-                    } catch (IOException e) {
-                        throw new StoreFailure(e);
-                    }
-                }
-            }));
-        }
+    void install() {
+        replacement.install();
     }
 
     @Override
-    public void close() throws IOException {
-        output.close();
-        Files.deleteIfExists(file);
+    public void close() {
+        replacement.close();
     }
 }

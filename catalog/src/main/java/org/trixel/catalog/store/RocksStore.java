@@ -4,18 +4,15 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
-import org.rocksdb.EnvOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
@@ -24,13 +21,11 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.trixel.catalog.v1.StatePage;
 
 /** A store in RocksDB. */
 public final class RocksStore implements Store {
@@ -143,33 +138,40 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public void replaceWith(Iterator<StatePage.Row> rows) {
+    public Replacement beginReplacement() {
+        TableFile rows = whileOpen(() -> new TableFile(folder.resolveSibling("replacement.sst"), options));
+        return new Replacement() {
+            @Override
+            public void add(byte[] key, byte[] value) {
+                rows.put(key, value);
+            }
+
+            @Override
+            public void install() {
+                replaceWith(rows);
+            }
+
+            @Override
+            public void close() {
+                rows.close();
+            }
+        };
+    }
+
+    /** RocksDB takes both tables in one step, and the later one wins where they share a key. */
+    private void replaceWith(TableFile rows) {
         whileOpen(() -> {
-            String table = folder.resolveSibling("replacement.sst").toString();
-            try (EnvOptions environment = new EnvOptions();
-                    SstFileWriter writer = new SstFileWriter(environment, options);
+            try (TableFile removals = new TableFile(folder.resolveSibling("removals.sst"), options);
                     RocksIterator old = database.newIterator();
                     IngestExternalFileOptions move = new IngestExternalFileOptions().setMoveFiles(true)) {
-                writer.open(table);
-                old.seekToFirst();
-                while (rows.hasNext()) {
-                    StatePage.Row row = rows.next();
-                    byte[] key = row.getKey().toByteArray();
-                    for (int order;
-                            old.isValid() && (order = Arrays.compareUnsigned(old.key(), key)) <= 0;
-                            old.next()) {
-                        if (order < 0) {
-                            writer.delete(old.key());
-                        }
-                    }
-                    writer.put(key, row.getValue().toByteArray());
-                }
-                for (; old.isValid(); old.next()) {
-                    writer.delete(old.key());
+                for (old.seekToFirst(); old.isValid(); old.next()) {
+                    removals.remove(old.key());
                 }
                 old.status();
-                writer.finish();
-                database.ingestExternalFile(List.of(table), move);
+                database.ingestExternalFile(
+                        Stream.concat(removals.finish().stream(), rows.finish().stream())
+                                .toList(),
+                        move);
             }
             return null;
         });

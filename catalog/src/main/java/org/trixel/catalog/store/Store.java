@@ -3,10 +3,8 @@ package org.trixel.catalog.store;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import java.util.Iterator;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import org.trixel.catalog.v1.StatePage;
 
 /**
  * Sorted keys and values. Thread-safe. Writes are not synced until {@link #sync()}: a crash may lose the latest, but
@@ -17,6 +15,18 @@ public interface Store extends AutoCloseable {
     interface Visitor {
         /** Returns whether to go on. */
         boolean visit(Key key, byte[] value);
+    }
+
+    /** Rows that are gathered beside the store, which goes on working meanwhile. For one thread. */
+    interface Replacement extends AutoCloseable {
+        /** In order of their keys. */
+        void add(byte[] key, byte[] value);
+
+        /** Makes them the store's only rows: atomically and durably. No write may run meanwhile. */
+        void install();
+
+        @Override
+        void close();
     }
 
     static <T> T parse(byte[] value, Parser<T> parser) {
@@ -48,8 +58,8 @@ public interface Store extends AutoCloseable {
 
     void sync();
 
-    /** Makes these rows, which must be in order, the only ones: atomically and durably. No write may run meanwhile. */
-    void replaceWith(Iterator<StatePage.Row> rows);
+    /** For one at a time. */
+    Replacement beginReplacement();
 
     /** Whether a full disk has stopped it, and there is no room yet to {@link #resume}. Never blocks. */
     default boolean isStalled() {

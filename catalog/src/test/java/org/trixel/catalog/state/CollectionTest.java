@@ -281,7 +281,7 @@ class CollectionTest {
             keep(HOUR_LONG, HOUR_LONG);
             long first = log.commit(steps(log.view, 0));
             log.delete(deleteHours(0, 1));
-            Replica replica = new Replica(folder, store, log.federation, 100, () -> {});
+            Replica replica = new Replica(store, log.federation, 100, () -> {});
             log.entries.forEach(replica::apply);
             StateView behind = new StateView(store, log.federation);
 

@@ -1,6 +1,5 @@
 package org.trixel.simulation.machine;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,7 +52,7 @@ public final class CatalogLog {
         this.dice = director.world().dice();
         this.links = links;
         majority = Voters.of(federation).size() / 2 + 1;
-        truth = new Replica(Path.of(""), new MemoryStore(), federation, 1, () -> {});
+        truth = new Replica(new MemoryStore(), federation, 1, () -> {});
     }
 
     public CatalogView view() {

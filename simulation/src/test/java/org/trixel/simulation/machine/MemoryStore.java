@@ -3,7 +3,6 @@ package org.trixel.simulation.machine;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -12,7 +11,6 @@ import java.util.TreeMap;
 import org.trixel.catalog.store.Changes;
 import org.trixel.catalog.store.Key;
 import org.trixel.catalog.store.Store;
-import org.trixel.catalog.v1.StatePage;
 import org.trixel.simulation.world.Dice;
 
 /** Stands in for RocksDB under a replica of the catalog. */
@@ -65,7 +63,7 @@ final class MemoryStore implements Store {
     }
 
     @Override
-    public void replaceWith(Iterator<StatePage.Row> replacement) {
+    public Replacement beginReplacement() {
         throw new UnsupportedOperationException("The simulated log keeps every entry, so no state is ever copied");
     }
 

@@ -1,7 +1,6 @@
 package org.trixel.simulation.machine;
 
 import io.grpc.BindableService;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,7 +40,7 @@ final class SimulatedCatalog extends LoggedCatalog {
         this.machine = machine;
         this.host = host;
         this.log = log;
-        replica = new Replica(Path.of(""), store, federation, 1, () -> listeners.forEach(Runnable::run));
+        replica = new Replica(store, federation, 1, () -> listeners.forEach(Runnable::run));
         Semaphore news = log.join(host);
         host.start(() -> follow(news));
         host.start(this::register);
