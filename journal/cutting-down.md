@@ -40,3 +40,7 @@ finely than its level. They count as partial bytes.
 A merger could list the chunk's tiles again and start over, but a hot region may be split again before it ends. Instead
 `Scatter` puts a tile's leaves in its place whenever it is about to ask for it. It does so only while no call for that
 tile is running, so an answer for the whole and answers for its parts can never both count.
+
+We took it that jobs run during random splits would exercise this. They did not: a job is over too soon. A merger that
+lost one leaf on purpose passed 300 simulated schedules, and a probe never fired in the end-to-end test. The simulation now
+holds a scan back while its tile is split (`scenario/Overtaking`), and that merger fails 4 of the first 150.
