@@ -23,6 +23,7 @@ public final class Archive {
     private final GridProduct rain;
     private final GridProduct cloud;
     private final GridProduct temperature;
+    private final GridProduct dense;
     private final SwathProduct imager;
     private final SwathProduct sounder;
 
@@ -36,6 +37,7 @@ public final class Archive {
         rain = grid("rain", "rate", "mm/h", fine, Field.Rain::new);
         cloud = grid("cloud", "mask", "", coarse, Field.Cloud::new);
         temperature = grid("temperature", "air", "K", coarse, Field.Temperature::new);
+        dense = grid("dense", "air", "K", fine, Field.Temperature::new);
         imager = swath("imager", spec.swathKilometres(), Duration.ZERO, 0);
         sounder = swath("sounder", sounderKilometres(), SOUNDER_LAG, sounderKilometres());
     }
@@ -58,6 +60,11 @@ public final class Archive {
 
     public GridProduct temperature() {
         return temperature;
+    }
+
+    /** Temperature on the rain's grid, to compare a dense scan with a sparse one. The mix does not load it. */
+    public GridProduct dense() {
+        return dense;
     }
 
     public SwathProduct imager() {

@@ -61,6 +61,11 @@ public final class GridProduct implements Product {
         return steps(hours.intersection(times)).length * grid.cellsIn(region);
     }
 
+    /** One whole step, by row and column. */
+    public float[] valuesAt(long time) {
+        return block(field.get(), time, 0, grid.rows(), 0, grid.columns());
+    }
+
     @Override
     public List<CellSource> files(TimeRange hours) {
         return List.of(new Steps(field.get(), steps(hours)));

@@ -44,7 +44,8 @@ import picocli.CommandLine.Parameters;
         subcommands = {SkewCommand.class, CatalogCommand.class},
         description = {
             "Loads synthetic data, times the main job and the mix, and checks the answers.",
-            "It uses the federation in TRIXEL_URL, or else starts and stops a local one."
+            "It uses the federation in TRIXEL_URL, or else starts and stops a local one.",
+            "`bench peers` compares Trixel with xarray, Dask, DuckDB and Spark; it has its own --help."
         })
 public final class BenchCommand extends StagedCommand {
     private static final List<String> STEPS = List.of("load", "main", "mix");

@@ -1,0 +1,1 @@
+"""Times Trixel and its peers on the same data and cores."""

@@ -1,0 +1,63 @@
+"""The hand-written kernel. It sums in plain doubles, in any order, so it is exact only if the data is kind."""
+
+import numba
+import numpy as np
+
+from ..data import COARSE_COLUMN, COARSE_ROW, FINE
+
+SIDE = 10
+ROWS, COLUMNS = FINE.shape
+GROUP_ROWS, GROUP_COLUMNS = ROWS // SIDE, COLUMNS // SIDE
+MASK_COLUMN = COARSE_COLUMN.astype("u4")
+
+
+def coarse_rows(first, count):
+    """The mask's rows that some fine rows need, and each fine row's index among them."""
+    rows = COARSE_ROW[first : first + count]
+    return slice(rows[0], rows[-1] + 1), rows - rows[0]
+
+
+def finish(totals):
+    """From sums and counts, stacked, to means and counts."""
+    with np.errstate(invalid="ignore"):
+        return totals[0] / totals[1], totals[1]
+
+
+@numba.njit(nogil=True, fastmath={"reassoc", "nsz"})
+def reduce_block(values, first_row, mask, mask_rows, totals):
+    """Adds rows of `values` from `first_row` on to the sums and counts in `totals`, a degree at a time.
+
+    Columns are summed on their own and folded last, and a mask row is expanded once for all the rows that share it,
+    so that the inner loop is all vector instructions.
+    """
+    sums = np.empty(COLUMNS, np.float64)
+    counts = np.empty(COLUMNS, np.int32)
+    clear = np.empty(COLUMNS, np.int8)
+    for group in range(len(mask_rows) // SIDE):
+        sums[:] = 0
+        counts[:] = 0
+        for hour in range(values.shape[0]):
+            expanded = -1
+            for row in range(group * SIDE, (group + 1) * SIDE):
+                if mask_rows[row] != expanded:
+                    expanded = mask_rows[row]
+                    _expand(mask[hour, expanded], clear)
+                _add_row(values[hour, first_row + row], clear, sums, counts)
+        for column in range(COLUMNS):
+            totals[0, group, column // SIDE] += sums[column]
+            totals[1, group, column // SIDE] += counts[column]
+
+
+@numba.njit(nogil=True)
+def _expand(mask, clear):
+    for column in range(COLUMNS):
+        clear[column] = mask[MASK_COLUMN[column]]
+
+
+@numba.njit(nogil=True)
+def _add_row(values, clear, sums, counts):
+    for column in range(COLUMNS):
+        value = values[column]
+        keep = (clear[column] == 0) & (value == value)
+        sums[column] += value if keep else np.float32(0)
+        counts[column] += keep

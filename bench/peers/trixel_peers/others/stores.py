@@ -1,0 +1,40 @@
+"""The data as Zarr, in the chunks and codecs that were fastest (journal/peers.md)."""
+
+import numcodecs
+import numpy as np
+import xarray as xr
+
+from ..data import CLOUD, DENSE, HOURS, RAIN, in_parallel
+
+LZ4 = numcodecs.Blosc("lz4", 5, numcodecs.Blosc.NOSHUFFLE)
+# Without a shuffle, lz4 cannot shrink a dense field at all.
+SHUFFLED_LZ4 = numcodecs.Blosc("lz4", 5, numcodecs.Blosc.SHUFFLE)
+CODECS = {RAIN: LZ4, DENSE: SHUFFLED_LZ4, CLOUD: LZ4}
+ZSTD_ROWS = 180
+
+
+def zarr_store(data, field, hours, rows, codec):
+    """Whole rows, since a group's cells then lie in few runs."""
+
+    def make(path):
+        days = [xr.open_dataset(file, chunks={}, mask_and_scale=False) for file in data.files(field)]
+        whole = xr.concat(days, "time").chunk(time=hours, lat=rows, lon=-1).drop_encoding()
+        whole.to_zarr(path, zarr_format=2, encoding={field.variable: {"compressors": [codec]}})
+
+    codec_name = "-".join(str(value) for value in codec.get_config().values())
+    return data.prepared(f"{field.name}-{data.days}d-{hours}x{rows}-{codec_name}.zarr", make)
+
+
+def zstd_bytes(data, field):
+    """The size of the chunks of a Zarr store with zstd at its default level, shuffled or not, whichever is less."""
+
+    def sizes(day):
+        starts = range(0, day.shape[1], ZSTD_ROWS)
+        chunks = (np.ascontiguousarray(day[hour, row : row + ZSTD_ROWS]) for hour in range(HOURS) for row in starts)
+        codecs = numcodecs.Zstd(3), numcodecs.Blosc("zstd", 3, numcodecs.Blosc.SHUFFLE)
+        return np.sum([[len(codec.encode(chunk)) for codec in codecs] for chunk in chunks], axis=0)
+
+    def make(path):
+        path.write_text(str(np.sum(in_parallel(sizes, data.mapped(field)), axis=0).min()))
+
+    return int(data.prepared(f"{field.name}-{data.days}d-zstd-bytes.txt", make).read_text())

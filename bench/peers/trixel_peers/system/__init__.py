@@ -1,0 +1,1 @@
+"""Trixel itself, on local federations."""

@@ -1,0 +1,44 @@
+"""Ingests the input files by the command line, and times the jobs."""
+
+import os
+from functools import partial
+
+from .. import exact
+from ..data import HOURS, say
+from ..others.stores import zstd_bytes
+from ..timing import processor_time
+
+
+def measure(federation, data, jobs, fields):
+    ingests = {field.name: _ingest(federation, data, field) for field in fields}
+    # The disk's own writing would otherwise go on beside the first jobs.
+    os.sync()
+    with federation.client() as client:
+        for field in fields:
+            sizes = {"bytes": client.ask(describe=field.name)["bytes"], "zarr_zstd_bytes": zstd_bytes(data, field)}
+            ingests[field.name] |= sizes
+        return {"ingest": ingests, "jobs": {job.name: _time(federation, client, data, job) for job in jobs}}
+
+
+def _ingest(federation, data, field):
+    say(f"Ingesting {field.name}")
+    files = data.files(field)
+    federation.command("dataset", "create", field.name, "--like", files[0])
+    nodes_before = processor_time(federation.processes())
+    seconds, cpu_seconds = federation.command("ingest", field.name, *files)
+    cells = data.days * HOURS * field.grid.shape[0] * field.grid.shape[1]
+    return {
+        "cells": cells,
+        "seconds": seconds,
+        "client_cpu_seconds": cpu_seconds,
+        "node_cpu_seconds": processor_time(federation.processes()) - nodes_before,
+        "cells_per_second_per_client_core": cells / cpu_seconds,
+    }
+
+
+def _time(federation, client, data, job):
+    say(f"Timing Trixel: {job.name}")
+    text = job.text(data.days)
+    (federation.folder / f"{job.name}.yaml").write_text(text)
+    processes = [client.process, *federation.processes()]
+    return federation.method.measure(partial(client.run, text), processes, data.cells, exact.answer(data, job))

@@ -1,0 +1,66 @@
+"""One way of timing for everyone: on the same cores, warmed up, and every timed answer checked."""
+
+import os
+import statistics
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+
+from . import exact
+
+LEAST_WARM_UPS = 2
+
+
+@dataclass(frozen=True)
+class Method:
+    cpus: tuple[int, ...]
+    repeats: int
+    warm_up_seconds: float
+
+    def pinned(self, command):
+        return ["taskset", "--cpu-list", ",".join(map(str, self.cpus)), *command]
+
+    def measure(self, run, processes, cells, expected):
+        """`run()` gives its seconds, and a function that gives its answer. `expected` is None if it has none."""
+        warm_ups, start = 0, time.perf_counter()
+        while warm_ups < LEAST_WARM_UPS or time.perf_counter() - start < self.warm_up_seconds:
+            run()
+            warm_ups += 1
+        seconds, checks, cpu_seconds = [], [], 0
+        for _ in range(self.repeats):
+            before = processor_time(processes)
+            elapsed, fetch = run()
+            cpu_seconds += processor_time(processes) - before
+            seconds.append(elapsed)
+            if expected is not None:
+                checks.append(exact.compare(fetch(), expected))
+        median = statistics.median(seconds)
+        return {
+            "cells": cells,
+            "seconds": seconds,
+            "median_seconds": median,
+            "cells_per_second_per_core": cells / median / len(self.cpus),
+            "cpu_seconds": cpu_seconds / self.repeats,
+            **max(checks, key=lambda check: (check["max_error"], not check["bit_exact"]), default={}),
+        }
+
+
+def processor_time(processes):
+    return sum(sum(process.cpu_times()[:2]) for process in processes)
+
+
+def idlest_cpus(count):
+    """Each on a core of its own where the machine says which share one, and as far as there are enough."""
+    busy = psutil.cpu_percent(0.5, percpu=True)
+    order = sorted(os.sched_getaffinity(0), key=lambda cpu: (not _is_first_thread(cpu), busy[cpu] // 25, cpu))
+    return tuple(sorted(order[:count]))
+
+
+def _is_first_thread(cpu):
+    with suppress(OSError):
+        siblings = Path(f"/sys/devices/system/cpu/cpu{cpu}/topology/thread_siblings_list").read_text()
+        return int(siblings.replace("-", ",").split(",")[0]) == cpu
+    return True

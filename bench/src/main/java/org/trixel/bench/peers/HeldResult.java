@@ -1,0 +1,53 @@
+package org.trixel.bench.peers;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.trixel.model.result.Axis;
+import org.trixel.model.result.ResultBlock;
+import org.trixel.model.result.ResultLayout;
+import org.trixel.model.result.ResultSink;
+
+/** A whole result by time, latitude and longitude, put together in memory as the peers' are. */
+final class HeldResult implements ResultSink {
+    private double[][] entries = {};
+
+    @Override
+    public void begin(ResultLayout layout) {
+        int groups = layout.axes().stream().mapToInt(HeldResult::length).reduce(1, Math::multiplyExact);
+        entries = new double[layout.entries().size()][groups];
+    }
+
+    @Override
+    public void accept(ResultBlock block) {
+        int first = Math.toIntExact(((ResultBlock.Dense) block).firstGroup());
+        for (int entry = 0; entry < entries.length; entry++) {
+            double[] values = block.values()[entry];
+            System.arraycopy(values, 0, entries[entry], first, values.length);
+        }
+    }
+
+    @Override
+    public void finish() {}
+
+    /** As little-endian doubles, one entry after another. */
+    void save(Path file) throws IOException {
+        double[] all = Arrays.stream(entries).flatMapToDouble(Arrays::stream).toArray();
+        ByteBuffer bytes = ByteBuffer.allocate(Double.BYTES * all.length).order(ByteOrder.LITTLE_ENDIAN);
+        bytes.asDoubleBuffer().put(all);
+        Files.write(file, bytes.array());
+    }
+
+    private static int length(Axis axis) {
+        return switch (axis) {
+            case Axis.Time time -> time.starts().length;
+            case Axis.Latitude latitude -> latitude.degrees().length;
+            case Axis.Longitude longitude -> longitude.degrees().length;
+            case Axis.Cycle _, Axis.Regions _, Axis.Trixels _ ->
+                throw new IllegalArgumentException("No job of this benchmark groups by " + axis);
+        };
+    }
+}
