@@ -1,0 +1,132 @@
+package org.trixel.catalog.rebalance;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.model.federation.Member;
+
+/** A slot table that is being changed, with the counts by which changes are chosen. */
+final class Draft {
+    /**
+     * About {@code SLOTS} over the golden ratio. A period's trixels have consecutive slots; taking slots at this stride
+     * gives a node an even part of every period.
+     */
+    private static final int STRIDE = 2531;
+
+    private static final int INVERSE_STRIDE = BigInteger.valueOf(STRIDE)
+            .modInverse(BigInteger.valueOf(TileMap.SLOTS))
+            .intValue();
+
+    private record Twins(Member one, Member other) {}
+
+    private final List<List<Member>> table = new ArrayList<>(Collections.nCopies(TileMap.SLOTS, List.of()));
+    private final Map<Member, BitSet> turnsByNode = new HashMap<>();
+    private final Multiset<Member> slotsByNode = HashMultiset.create();
+    private final Multiset<String> slotsBySite = HashMultiset.create();
+    private final Multiset<Member> firsts = HashMultiset.create();
+    private final Multiset<Twins> twins = HashMultiset.create();
+
+    /** As the map will be after its pending moves. */
+    Draft(TileMap map) {
+        slots().forEach(slot -> set(slot, map.moves().getOrDefault(slot, map.holdersOfSlot(slot))));
+    }
+
+    /** All, well scattered. */
+    static IntStream slots() {
+        return IntStream.range(0, TileMap.SLOTS).map(Draft::slotAt);
+    }
+
+    /** In the same order. */
+    IntStream slotsOf(Member node) {
+        return turnsByNode.getOrDefault(node, new BitSet()).stream().map(Draft::slotAt);
+    }
+
+    List<Member> holders(int slot) {
+        return table.get(slot);
+    }
+
+    List<Member> holdersAt(int slot, String site) {
+        return holders(slot).stream()
+                .filter(holder -> holder.site().equals(site))
+                .toList();
+    }
+
+    List<String> sitesOf(int slot) {
+        return holders(slot).stream().map(Member::site).distinct().toList();
+    }
+
+    /** Those that hold a slot. */
+    SortedSet<String> sites() {
+        return new TreeSet<>(slotsBySite.elementSet());
+    }
+
+    /** Those that hold a slot, draining ones too. */
+    List<Member> nodesAt(String site) {
+        return slotsByNode.elementSet().stream()
+                .filter(node -> node.site().equals(site))
+                .sorted(Comparator.comparing(Member::name))
+                .toList();
+    }
+
+    int load(Member node) {
+        return slotsByNode.count(node);
+    }
+
+    int load(String site) {
+        return slotsBySite.count(site);
+    }
+
+    /** In how many slots it is its site's first holder, which jobs ask first. */
+    int firsts(Member node) {
+        return firsts.count(node);
+    }
+
+    /** How many slots a node has in common with each of some others at its site, added up. */
+    int inCommon(Member node, List<Member> others) {
+        return others.stream()
+                .mapToInt(other -> twins.count(new Twins(node, other)))
+                .sum();
+    }
+
+    void set(int slot, List<Member> holders) {
+        count(slot, -1);
+        table.set(slot, holders);
+        count(slot, 1);
+    }
+
+    private void count(int slot, int step) {
+        for (String site : sitesOf(slot)) {
+            List<Member> here = holdersAt(slot, site);
+            add(slotsBySite, site, step);
+            add(firsts, here.getFirst(), step);
+            for (Member node : here) {
+                add(slotsByNode, node, step);
+                turnsByNode
+                        .computeIfAbsent(node, _ -> new BitSet())
+                        .set(slot * INVERSE_STRIDE % TileMap.SLOTS, step > 0);
+                here.stream()
+                        .filter(other -> !other.equals(node))
+                        .forEach(other -> add(twins, new Twins(node, other), step));
+            }
+        }
+    }
+
+    private static <T> void add(Multiset<T> counts, T key, int step) {
+        counts.setCount(key, counts.count(key) + step);
+    }
+
+    private static int slotAt(int turn) {
+        return turn * STRIDE % TileMap.SLOTS;
+    }
+}

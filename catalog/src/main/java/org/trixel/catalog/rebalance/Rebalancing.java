@@ -1,0 +1,219 @@
+package org.trixel.catalog.rebalance;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.trixel.catalog.placement.CopyRule;
+import org.trixel.catalog.placement.SeatPlan;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.model.federation.Member;
+
+/**
+ * Finds the slot moves that bring a tile map closer to its members' weights. A slot goes only from a node or a site
+ * that has too many to one that has too few, so little more than the minimum moves, and the rounds come to an end.
+ * It is a pure function, with no memory of earlier rounds.
+ */
+public final class Rebalancing {
+    /** A move between sites crosses a link, so sites may be further from their shares than nodes. */
+    private static final double SITE_SLACK = 0.05;
+
+    private static final double NODE_SLACK = 0.01;
+    private static final double LEAST_SLACK_SLOTS = 1.5;
+
+    /**
+     * @param seats the plan in force
+     * @param isAble whether a node is up and has room
+     * @param mostArriving how many slots may be on their way to one node, those of pending moves included
+     */
+    public record Terms(SeatPlan seats, Predicate<Member> isAble, int mostArriving) {}
+
+    private final SeatPlan nextSeats;
+    private final Shares shares;
+    private final Draft draft;
+    private final Chooser chooser;
+    private final Round round;
+
+    private Rebalancing(TileMap map, Terms terms) {
+        nextSeats = terms.seats().next(map.federation());
+        shares = new Shares(map.federation());
+        draft = new Draft(map);
+        chooser = new Chooser(shares, draft, terms.isAble());
+        round = new Round(map, draft, terms, nextSeats.copyRule());
+    }
+
+    /** Each slot that should begin to move now, with its next holders. */
+    public static SortedMap<Integer, List<Member>> nextRound(TileMap map, Terms terms) {
+        Rebalancing rebalancing = new Rebalancing(map, terms);
+        // Sharing a site's slots out among its nodes is wasted on those that are about to leave the site.
+        if (!rebalancing.balanceSites()) {
+            Draft.slots().forEach(rebalancing::mend);
+            rebalancing.shares.sites().forEach(rebalancing::balanceNodes);
+        }
+        return rebalancing.round.moves();
+    }
+
+    /** How many copies of slots have yet to be made, if all nodes take part. */
+    public static int copiesToMake(TileMap map, SeatPlan seats) {
+        int copies = 0;
+        TileMap later = map;
+        Map<Integer, List<Member>> moves = map.moves();
+        do {
+            for (Map.Entry<Integer, List<Member>> move : moves.entrySet()) {
+                copies += Round.absentFrom(later.holdersOfSlot(move.getKey()), move.getValue())
+                        .size();
+            }
+            later = later.withHolders(moves).withMoves(Map.of(), moves.keySet());
+            moves = nextRound(later, new Terms(seats, _ -> true, TileMap.SLOTS));
+        } while (!moves.isEmpty());
+        return copies;
+    }
+
+    /** Returns whether there was, or soon will be, a move between sites. */
+    private boolean balanceSites() {
+        Round.Verdict last;
+        do {
+            last = moveOneBetweenSites();
+        } while (last == Round.Verdict.TAKEN);
+        return last == Round.Verdict.LATER || !round.moves().isEmpty();
+    }
+
+    private Round.Verdict moveOneBetweenSites() {
+        Round.Verdict verdict = Round.Verdict.UNFIT;
+        List<String> fullest = draft.sites().stream()
+                .sorted(Comparator.comparingDouble(site -> -chooser.excess(site)))
+                .toList();
+        for (String taker : chooser.emptiestSites()) {
+            for (String giver : fullest) {
+                if (isWorthwhile(
+                        draft.load(giver),
+                        chooser.target(giver),
+                        draft.load(taker),
+                        chooser.target(taker),
+                        SITE_SLACK)) {
+                    Round.Verdict own = moveOne(giver, taker);
+                    if (own == Round.Verdict.TAKEN) {
+                        return own;
+                    }
+                    verdict = own == Round.Verdict.LATER ? own : verdict;
+                }
+            }
+        }
+        return verdict;
+    }
+
+    /** It takes a slot from the two nodes that can best spare it. */
+    private Round.Verdict moveOne(String giver, String taker) {
+        for (Member fullest : fullestFirst(draft.nodesAt(giver))) {
+            IntStream slots = draft.slotsOf(fullest)
+                    .filter(slot -> draft.holdersAt(slot, taker).isEmpty());
+            Round.Verdict verdict = offerBest(
+                    slots,
+                    slot -> -draft.holdersAt(slot, giver).stream()
+                            .mapToDouble(chooser::excess)
+                            .sum(),
+                    slot -> chooser.place(
+                            slot,
+                            draft.sitesOf(slot).stream()
+                                    .map(site -> site.equals(giver) ? taker : site)
+                                    .toList()));
+            if (verdict != Round.Verdict.UNFIT) {
+                return verdict;
+            }
+        }
+        return Round.Verdict.UNFIT;
+    }
+
+    /** Replaces draining holders, and adds the copies that a grown federation has room for. */
+    private void mend(int slot) {
+        CopyRule rule = nextSeats.copyRule();
+        if (!chooser.isInShape(slot) || !rule.isMet(draft.holders(slot))) {
+            chooser.place(slot, draft.sitesOf(slot))
+                    // Sites of a single node cannot always make up the rule. The voters' sites can.
+                    .flatMap(next -> rule.isMet(next)
+                            ? Optional.of(next)
+                            : chooser.place(
+                                    slot, List.copyOf(nextSeats.seatsBySite().keySet())))
+                    .ifPresent(next -> round.offer(slot, next));
+        }
+    }
+
+    private void balanceNodes(String site) {
+        List<Member> takers = new ArrayList<>(shares.nodesAt(site));
+        takers.removeIf(chooser.isAble().negate());
+        while (!takers.isEmpty()) {
+            Member taker = Collections.min(takers, Comparator.comparingDouble(chooser::excess));
+            if (chooser.excess(taker) >= 0) {
+                return;
+            }
+            if (!round.hasRoom(taker) || !moveOneTo(taker)) {
+                takers.remove(taker);
+            }
+        }
+    }
+
+    /** Of the giver's slots, it takes one whose twin it shares little with, so that a whole site shares any refill. */
+    private boolean moveOneTo(Member taker) {
+        List<Member> givers = shares.nodesAt(taker.site()).stream()
+                .filter(giver -> isWorthwhile(
+                        draft.load(giver), chooser.target(giver), draft.load(taker), chooser.target(taker), NODE_SLACK))
+                .toList();
+        for (Member giver : fullestFirst(givers)) {
+            IntStream slots =
+                    draft.slotsOf(giver).filter(slot -> !draft.holders(slot).contains(taker));
+            IntToDoubleFunction crowding = slot -> {
+                List<Member> twins = Round.absentFrom(List.of(giver), draft.holdersAt(slot, giver.site()));
+                return draft.inCommon(taker, twins) - draft.inCommon(giver, twins);
+            };
+            if (offerBest(slots, crowding, slot -> Optional.of(chooser.replace(slot, giver, taker)))
+                    == Round.Verdict.TAKEN) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Offers slots, the cheapest first, until one is fit. */
+    private Round.Verdict offerBest(
+            IntStream slots, IntToDoubleFunction cost, IntFunction<Optional<List<Member>>> holders) {
+        record Priced(int slot, double cost) {}
+        List<Priced> cheapest = slots.mapToObj(slot -> new Priced(slot, cost.applyAsDouble(slot)))
+                .sorted(Comparator.comparingDouble(Priced::cost))
+                .toList();
+        for (Priced priced : cheapest) {
+            Round.Verdict verdict = holders.apply(priced.slot())
+                    .map(next -> round.offer(priced.slot(), next))
+                    .orElse(Round.Verdict.UNFIT);
+            if (verdict != Round.Verdict.UNFIT) {
+                return verdict;
+            }
+        }
+        return Round.Verdict.UNFIT;
+    }
+
+    private List<Member> fullestFirst(List<Member> nodes) {
+        return nodes.stream()
+                .sorted(Comparator.comparingDouble(node -> -chooser.excess(node)))
+                .toList();
+    }
+
+    /** Whether moving a slot brings both nearer to their targets, and one of them is too far from it. */
+    private static boolean isWorthwhile(
+            int giverLoad, double giverTarget, int takerLoad, double takerTarget, double slack) {
+        double surplus = giverLoad - giverTarget;
+        double lack = takerTarget - takerLoad;
+        // The margin over one slot keeps rounding from sending a slot to and fro.
+        return surplus > 0
+                && lack > 0
+                && surplus + lack > 1.01
+                && (surplus > Math.max(LEAST_SLACK_SLOTS, slack * giverTarget)
+                        || lack > Math.max(LEAST_SLACK_SLOTS, slack * takerTarget));
+    }
+}

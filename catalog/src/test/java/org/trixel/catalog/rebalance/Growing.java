@@ -1,0 +1,123 @@
+package org.trixel.catalog.rebalance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.trixel.catalog.Samples;
+import org.trixel.catalog.placement.SeatPlan;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.placement.Voters;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.federation.Standing;
+
+/** A tile map whose members change, and whose moves are switched as soon as they are planned. */
+final class Growing {
+    private static final int MOST_ROUNDS = 400;
+
+    TileMap map;
+    SeatPlan seats;
+    Predicate<Member> isAble = _ -> true;
+    int mostArriving = 128;
+
+    /** Of the last {@link #settle}. */
+    int copies;
+
+    int copiesAcrossSites;
+    int rounds;
+
+    Growing(int... nodesBySite) {
+        Federation founders = Samples.federation(nodesBySite);
+        map = TileMap.of(founders);
+        seats = SeatPlan.of(Voters.of(founders));
+    }
+
+    Federation federation() {
+        return map.federation();
+    }
+
+    Growing join(String site, int count, double weight) {
+        for (int added = 0; added < count; added++) {
+            String name = site + (federation().membersAt(site).size() + 1);
+            map = map.withFederation(
+                    federation().with(new Member(name, site, name, 1, 2), new Standing(weight, false)));
+        }
+        return this;
+    }
+
+    Growing restand(String name, double weight, boolean draining) {
+        map = map.withFederation(federation().with(federation().member(name), new Standing(weight, draining)));
+        return this;
+    }
+
+    Growing drain(String... names) {
+        Stream.of(names).forEach(name -> restand(name, 1, true));
+        return this;
+    }
+
+    /** Checks on the way that no move breaks the copy rule, needs a node that is not able, or crowds one. */
+    Growing settle() {
+        copies = 0;
+        copiesAcrossSites = 0;
+        rounds = 0;
+        for (var moves = nextRound(); !moves.isEmpty(); moves = nextRound()) {
+            assertThat(++rounds).isLessThan(MOST_ROUNDS);
+            Map<Member, Integer> arriving = new HashMap<>();
+            moves.forEach((slot, next) -> count(map.holdersOfSlot(slot), next, arriving));
+            assertThat(arriving.keySet()).allMatch(isAble);
+            assertThat(arriving.values()).allMatch(count -> count <= mostArriving);
+            map = map.withHolders(moves);
+        }
+        SeatPlan next = seats.next(federation());
+        if (table().allMatch(next.copyRule()::isMet)) {
+            seats = next;
+        }
+        return this;
+    }
+
+    Map<Integer, List<Member>> nextRound() {
+        return Rebalancing.nextRound(map, new Rebalancing.Terms(seats, isAble, mostArriving));
+    }
+
+    Stream<List<Member>> table() {
+        return IntStream.range(0, TileMap.SLOTS).mapToObj(map::holdersOfSlot);
+    }
+
+    /** By name, for the active nodes. */
+    Map<String, Integer> loads() {
+        Map<String, Integer> loads = new TreeMap<>();
+        federation().active().forEach(node -> loads.put(node.name(), 0));
+        table().flatMap(List::stream).forEach(node -> loads.merge(node.name(), 1, Integer::sum));
+        return loads;
+    }
+
+    /** How many slots a node shares with each of its twins. */
+    Collection<Long> twinsOf(String name) {
+        Member node = federation().member(name);
+        return table().filter(holders -> holders.contains(node))
+                .flatMap(List::stream)
+                .filter(other -> other.site().equals(node.site()) && !other.equals(node))
+                .collect(Collectors.groupingBy(other -> other, Collectors.counting()))
+                .values();
+    }
+
+    private void count(List<Member> before, List<Member> next, Map<Member, Integer> arriving) {
+        assertThat(Set.copyOf(next)).hasSameSizeAs(next);
+        assertThat(seats.copyRule().isMet(next.stream().filter(isAble).toList()))
+                .isTrue();
+        for (Member node : Round.absentFrom(before, next)) {
+            arriving.merge(node, 1, Integer::sum);
+            copies++;
+            copiesAcrossSites += before.stream().anyMatch(old -> old.site().equals(node.site())) ? 0 : 1;
+        }
+    }
+}
