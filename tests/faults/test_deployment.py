@@ -1,5 +1,6 @@
 """Nodes started as on real machines: from `configure`, each in the foreground at an address of its own."""
 
+import re
 import shlex
 import socket
 import subprocess
@@ -23,7 +24,7 @@ def test_a_small_federation_starts_only_when_told_to(tmp_path):
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs several loopback addresses")
-def test_configured_nodes_found_a_federation(tmp_path):
+def test_configured_nodes_found_a_federation_and_another_joins(tmp_path):
     addresses = {site: f"127.0.77.{number}" for number, site in enumerate(("oslo", "lima", "perth"), 1)}
     hosts = tmp_path / "hosts"
     hosts.write_text("".join(f"{site} {address}\n" for site, address in addresses.items()))
@@ -35,11 +36,15 @@ def test_configured_nodes_found_a_federation(tmp_path):
     env = dict(word.split("=", 1) for word in shlex.split((tmp_path / "out/lima.env").read_text()) if "=" in word)
 
     nodes = []
+
+    def start(name, address):
+        config = tmp_path / "out" / name / "node.yaml"
+        config.write_text(re.sub("listen: .*", f"listen: {address}", config.read_text()))
+        nodes.append(subprocess.Popen([REPOSITORY / "trixel", "node", "--config", config]))
+
     try:
         for site, address in addresses.items():
-            config = tmp_path / f"out/{site}-1/node.yaml"
-            config.write_text(config.read_text().replace("0.0.0.0", address))
-            nodes.append(subprocess.Popen([REPOSITORY / "trixel", "node", "--config", config]))
+            start(f"{site}-1", address)
 
         def whole():
             assert all(node.poll() is None for node in nodes), "a node has stopped"
@@ -48,6 +53,17 @@ def test_configured_nodes_found_a_federation(tmp_path):
         eventually(whole, "the three nodes have founded their federation")
         assert trixel("status", json=True, env=env).json()["survives"] == "the loss of one whole site"
         eventually(lambda: trixel("retention", json=True, env=env).json()["keep_versions"] == "30d", "it is set")
+
+        assert "trixel configure" in trixel("member", "join", "oslo", "127.0.77.4", folder=tmp_path).failed()
+        trixel("member", "join", "oslo", "127.0.77.4", folder=tmp_path / "out", weight=3).succeeded()
+        assert "127.0.77.4" in (tmp_path / "out/lima.env").read_text()
+        start("oslo-2", "127.0.77.4")
+
+        def has_joined():
+            last = trixel("status", json=True, env=env).json()["nodes"][-1]
+            return whole() and (last["name"], last["weight"]) == ("oslo-2", 3) and last["slots"] > 0
+
+        eventually(has_joined, "the new node has joined")
     finally:
         for node in nodes:
             node.kill()

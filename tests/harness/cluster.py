@@ -172,6 +172,12 @@ class Cluster:
         """All at once, since none may be able to serve before a majority is back."""
         concurrently(lambda name: trixel("cluster", "start-node", name, dir=self.folder).succeeded(), names, len(names))
 
+    def add(self, site, **options):
+        """Returns the new nodes' names. Options are those of `cluster add-node`."""
+        added = trixel("cluster", "add-node", dir=self.folder, site=site, json=True, **options).json()["nodes"]
+        self._environments.clear()
+        return [node["name"] for node in added]
+
     def _signal(self, names, number):
         for pid in [self.node(name)["pid"] for name in names if self.is_running(name)]:
             try:

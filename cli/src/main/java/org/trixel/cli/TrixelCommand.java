@@ -18,6 +18,7 @@ import org.trixel.cli.dataset.InspectCommand;
 import org.trixel.cli.federation.ClusterCommand;
 import org.trixel.cli.federation.CompactionCommand;
 import org.trixel.cli.federation.ConfigureCommand;
+import org.trixel.cli.federation.MemberCommand;
 import org.trixel.cli.federation.NodeCommand;
 import org.trixel.cli.federation.RetentionCommand;
 import org.trixel.cli.federation.StatusCommand;
@@ -65,6 +66,7 @@ final class TrixelCommand implements Context {
             ClusterCommand.class,
             ConfigureCommand.class,
             NodeCommand.class,
+            MemberCommand.class,
             StatusCommand.class,
             RetentionCommand.class,
             CompactionCommand.class,

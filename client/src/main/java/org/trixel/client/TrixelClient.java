@@ -116,6 +116,10 @@ public final class TrixelClient implements AutoCloseable {
         return new TileMapClient(nodes, timeout);
     }
 
+    public Members members() {
+        return new Members(nodes, timeout);
+    }
+
     public void createDataset(Dataset dataset) {
         CreateRequest.Builder request =
                 CreateRequest.newBuilder().setId(newId()).setDataset(DatasetWire.encode(dataset));

@@ -32,6 +32,7 @@ record ClusterFolder(Path root) {
     /** A file lock keeps out other processes, but not other threads. */
     private static final ReentrantLock THREADS = new ReentrantLock();
 
+    /** @param federation with every node that it ever had, so that sites keep their numbers and names are not reused */
     record Settings(ClusterSpec spec, Federation federation) {}
 
     interface Change<T> {
@@ -139,8 +140,12 @@ record ClusterFolder(Path root) {
 
     /** A reader sees the old content or the new, never a part. */
     static void replace(Path file, Object content) throws IOException {
+        replaceText(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n");
+    }
+
+    static void replaceText(Path file, String text) throws IOException {
         Path draft = file.resolveSibling("." + file.getFileName() + ".new");
-        Files.writeString(draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n");
+        Files.writeString(draft, text);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

@@ -17,7 +17,7 @@ import org.trixel.node.job.Limits;
 import org.trixel.node.sweep.Sweeping;
 
 /**
- * The shape of a federation on one machine.
+ * The shape in which a federation on one machine is founded.
  *
  * @param heap each node's, as for {@code -Xmx}
  * @param processors that each node may use; 0 to let each site's nodes together fill the machine
@@ -92,11 +92,24 @@ public record ClusterSpec(
         List<Member> members = new ArrayList<>();
         for (int index = 0; index < sites; index++) {
             String site = index < SITE_NAMES.size() ? SITE_NAMES.get(index) : "site" + (index + 1);
-            String host = wan.needsEmulator() ? Routes.hostOf(site) : Routes.LOOPBACK;
             for (int number = 1; number <= nodesPerSite; number++) {
-                members.add(new Member(site + "-" + number, site, host, ports.next(), ports.next()));
+                members.add(new Member(site + "-" + number, site, hostOf(site), ports.next(), ports.next()));
             }
         }
         return new Federation(members, tiling);
+    }
+
+    /** @param others how many nodes there are already */
+    Member newMember(String name, String site, int others) throws IOException {
+        if (others >= MOST_NODES) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "A cluster on one machine has at most %d nodes.", MOST_NODES);
+        }
+        List<Integer> ports = Ports.take(2);
+        return new Member(name, site, hostOf(site), ports.getFirst(), ports.getLast());
+    }
+
+    private String hostOf(String site) {
+        return wan.needsEmulator() ? Routes.hostOf(site) : Routes.LOOPBACK;
     }
 }

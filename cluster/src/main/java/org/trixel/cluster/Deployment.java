@@ -1,5 +1,6 @@
 package org.trixel.cluster;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,12 +9,14 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import org.trixel.catalog.peer.Configured;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.federation.Standing;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.node.NodeConfig;
 import org.trixel.node.job.Limits;
@@ -24,11 +27,12 @@ import org.trixel.protocol.security.Token;
 
 /**
  * Writes what a federation on real machines needs: a folder for each node, to be copied to its machine, and the
- * clients' environment. The authority's key is never saved.
+ * clients' environment. The authority's key stays in the folder, for nodes that {@link #join} later.
  *
  * @param data where each node is to keep its data, on its own machine
  */
 public record Deployment(Federation federation, Path data, RetentionPolicy retention, boolean allowSmall) {
+    private static final String CONFIG = "node.yaml";
 
     /** Reads lines of a site and a host. Nodes are named after their site, and numbered in order. */
     public static List<Member> members(List<String> lines, int port) {
@@ -75,42 +79,97 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
             Files.createDirectories(
                     folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             Authority authority = new Authority();
+            authority.saveTo(folder);
             Token token = authority.newToken();
             for (Member member : federation.members()) {
                 writeNode(member, authority, token, folder.resolve(member.name()));
             }
-            for (String site : federation.sites()) {
-                Files.writeString(folder.resolve(site + ".env"), environment(site, token));
-            }
+            writeEnvironments(folder, federation.members(), token);
         } catch (IOException e) {
             throw new TrixelException(ErrorCode.IO_FAILURE, "Cannot write to %s: %s", folder, e).causedBy(e);
         }
     }
 
-    private void writeNode(Member member, Authority authority, Token token, Path folder) throws IOException {
+    /**
+     * Adds a node's folder to those that were written before, with the settings of its site's newest node. The node
+     * enrols itself when it is started.
+     */
+    public static Member join(Path folder, String site, String host, OptionalInt port, double weight) {
+        if (!host.matches("[\\w.:-]+") || port.stream().anyMatch(number -> number < 1 || number >= 0xffff)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "Give the new node a host's name or address, and a port from 1 to 65534.");
+        }
+        Standing standing = new Standing(weight, false);
+        try {
+            Authority authority = Authority.loadFrom(folder);
+            List<Path> configs = MoreFiles.listFiles(folder).stream()
+                    .map(node -> node.resolve(CONFIG))
+                    .filter(Files::exists)
+                    .toList();
+            NodeConfig model = configs.stream()
+                    .map(Newcomers::read)
+                    .max(Comparator.comparing((NodeConfig config) ->
+                                    config.members().joined().size())
+                            .thenComparing(config -> config.self().site().equals(site))
+                            .thenComparing(config -> config.members().all().indexOf(config.self())))
+                    .orElseThrow(() -> new IOException("it has no node's folder"));
+            Token token = readToken(folder.resolve(model.self().site() + ".env"));
+            int first = port.orElse(model.self().port());
+            Member newcomer = new Member(Newcomers.nameAt(site, model.members().all()), site, host, first, first + 1);
+            Path own = folder.resolve(newcomer.name());
+            NodeConfig config =
+                    model.forNewcomer(newcomer, standing.weight(), model.dir(), issue(newcomer, authority, own));
+            config.write(own.resolve(CONFIG));
+            Newcomers.tell(configs, config.members().joined());
+            writeEnvironments(folder, config.members().all(), token);
+            return newcomer;
+        } catch (IOException e) {
+            throw new TrixelException(
+                            ErrorCode.BAD_ARGUMENT,
+                            "Cannot add a node to %s, which must be the folder that 'trixel configure' wrote: %s",
+                            folder,
+                            e)
+                    .causedBy(e);
+        }
+    }
+
+    private static Credentials issue(Member member, Authority authority, Path folder) throws IOException {
         Credentials issued = authority.issue(member.name(), List.of(member.host()), folder);
-        Credentials beside = new Credentials(
+        return new Credentials(
                 issued.authority().getFileName(),
                 issued.certificate().getFileName(),
                 issued.key().getFileName());
+    }
+
+    private static Token readToken(Path environment) throws IOException {
+        return Token.parse(Files.readString(environment).replaceFirst("(?s).*TRIXEL_TOKEN=(\\S*).*", "$1"));
+    }
+
+    private static void writeEnvironments(Path folder, List<Member> members, Token token) throws IOException {
+        for (String site : members.stream().map(Member::site).distinct().toList()) {
+            Files.writeString(folder.resolve(site + ".env"), environment(members, site, token));
+        }
+    }
+
+    private void writeNode(Member member, Authority authority, Token token, Path folder) throws IOException {
         new NodeConfig(
                         member.name(),
                         data,
                         "0.0.0.0",
                         Configured.of(federation),
-                        beside,
+                        issue(member, authority, folder),
                         token.sha256(),
                         Limits.DEFAULT,
                         NodeConfig.DEFAULT_REPAIR_MBIT,
                         Sweeping.DEFAULT_PATIENCE,
                         retention,
                         allowSmall)
-                .write(folder.resolve("node.yaml"));
+                .write(folder.resolve(CONFIG));
     }
 
     /** Lists a site's own nodes first. The others are for when it is lost. */
-    private String environment(String site, Token token) {
-        String urls = federation.members().stream()
+    private static String environment(List<Member> members, String site, Token token) {
+        String urls = members.stream()
                 .sorted(Comparator.comparing(member -> !member.site().equals(site)))
                 .map(member -> "https://" + HostAndPort.fromParts(member.host(), member.port()))
                 .collect(Collectors.joining(","));

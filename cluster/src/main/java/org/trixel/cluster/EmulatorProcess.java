@@ -67,11 +67,12 @@ final class EmulatorProcess {
     static void main(String[] arguments) throws IOException, InterruptedException {
         var folder = new ClusterFolder(Path.of(arguments[0]));
         ClusterFolder.Settings settings = folder.settings();
-        try (var emulator =
-                new LinkEmulator(settings.federation(), settings.spec().wan())) {
+        try (var emulator = new LinkEmulator(
+                settings.federation(), settings.spec().wan(), settings.spec().sites())) {
             while (true) {
                 Set<Cut> cuts =
                         ClusterFolder.read(folder.cutsFile(), Cuts.class).cuts();
+                emulator.cover(folder.settings().federation());
                 emulator.apply(cuts);
                 ClusterFolder.replace(folder.trafficFile(), new Report(emulator.traffic(), cuts));
                 Thread.sleep(REPORT_INTERVAL);

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,7 +19,7 @@ import org.trixel.cluster.link.Traffic;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
-import org.trixel.model.federation.Member;
+import org.trixel.model.federation.Standing;
 
 /**
  * A federation on this machine: one process a node, each with its own folder and sockets. All that is known of it is
@@ -34,13 +35,13 @@ import org.trixel.model.federation.Member;
  * }
  */
 public final class LocalCluster {
+    private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(30);
+
     private final ClusterFolder folder;
-    private final ClusterFolder.Settings settings;
     private final Processes processes;
 
     private LocalCluster(ClusterFolder folder) {
         this.folder = folder;
-        this.settings = folder.settings();
         this.processes = new Processes(folder);
     }
 
@@ -95,7 +96,7 @@ public final class LocalCluster {
     public void start(LongConsumer readyCount) {
         Map<String, Process> started = processes.start(names());
         try {
-            new Startup(this, folder, started).awaitAllReady(readyCount);
+            new Startup(this, folder, started).awaitAllReady(nodes(), readyCount);
         } catch (RuntimeException e) {
             // Cancellation must not cancel the cleaning up.
             Thread.interrupted();
@@ -120,6 +121,45 @@ public final class LocalCluster {
         }
     }
 
+    /**
+     * Starts new nodes, and returns when they have joined and serve. They get their share of the data afterwards.
+     *
+     * @param sites one for each node: a site's name or number, or a new name
+     */
+    public List<LocalNode> addNodes(List<String> sites, double weight) {
+        Standing standing = new Standing(weight, false);
+        List<String> named = sites.stream()
+                .map(site -> site.matches("\\d+") ? nodesAt(site).getFirst().site() : site)
+                .toList();
+        checkCatalogAvailable();
+        List<String> names = folder.locked(() -> {
+            List<String> added = new ArrayList<>();
+            for (String site : named) {
+                added.add(Setup.add(folder, site, standing));
+            }
+            return added;
+        });
+        Map<String, Process> started = processes.start(names);
+        List<LocalNode> added = names.stream().map(folder.roster()::node).toList();
+        new Startup(this, folder, started).awaitAllReady(added, _ -> {});
+        return added;
+    }
+
+    /** Stops nodes that have left the federation, and drops them from {@code cluster.json}. Their folders stay. */
+    public void forget(List<String> names) {
+        processes.stop(names().stream().filter(names::contains).toList());
+        folder.locked(() -> {
+            ClusterFolder.replace(folder.rosterFile(), folder.roster().without(names));
+            return names;
+        });
+    }
+
+    private void checkCatalogAvailable() {
+        try (TrixelClient client = client(nodes(), CATALOG_PATIENCE)) {
+            client.datasets();
+        }
+    }
+
     /** Ends every process, frozen ones too, and keeps the data. Returns how many nodes were running. */
     public int down() {
         return processes.stop(names());
@@ -141,11 +181,18 @@ public final class LocalCluster {
     }
 
     public ClusterSpec spec() {
-        return settings.spec();
+        return folder.settings().spec();
     }
 
+    /** The nodes of {@code cluster.json}. Only the catalog knows their weights and states. */
     public Federation federation() {
-        return settings.federation();
+        List<String> names = names();
+        Federation all = folder.settings().federation();
+        return new Federation(
+                all.members().stream()
+                        .filter(member -> names.contains(member.name()))
+                        .toList(),
+                all.tiling());
     }
 
     /** As they are now: a node's pid changes when it is started again. */
@@ -201,7 +248,7 @@ public final class LocalCluster {
     }
 
     private List<String> names() {
-        return federation().members().stream().map(Member::name).toList();
+        return nodes().stream().map(LocalNode::name).toList();
     }
 
     private static List<String> urls(List<LocalNode> nodes) {

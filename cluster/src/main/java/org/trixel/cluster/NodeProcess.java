@@ -36,7 +36,11 @@ public final class NodeProcess {
         try {
             run(Path.of(arguments[0]));
         } catch (RuntimeException | Error e) {
-            e.printStackTrace();
+            if (e instanceof TrixelException refusal && refusal.code().isRefusal()) {
+                System.err.println(refusal.getMessage());
+            } else {
+                e.printStackTrace();
+            }
             // Threads that a failed start left behind would keep the process alive, and seemingly well.
             System.exit(1);
         }

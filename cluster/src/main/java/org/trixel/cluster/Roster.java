@@ -2,8 +2,10 @@ package org.trixel.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
@@ -23,6 +25,15 @@ record Roster(
                         "The cluster has no node '%s'. Its nodes are %s.",
                         name,
                         nodes.stream().map(LocalNode::name).collect(Collectors.joining(", "))));
+    }
+
+    Roster plus(LocalNode added) {
+        return new Roster(Stream.concat(nodes.stream(), Stream.of(added)).toList(), emulatorPid);
+    }
+
+    Roster without(Collection<String> names) {
+        return new Roster(
+                nodes.stream().filter(node -> !names.contains(node.name())).toList(), emulatorPid);
     }
 
     Roster with(LocalNode changed) {

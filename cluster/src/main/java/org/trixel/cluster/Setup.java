@@ -14,13 +14,14 @@ import org.trixel.catalog.placement.CopyRule;
 import org.trixel.cluster.link.Routes;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.federation.Standing;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.node.NodeConfig;
 import org.trixel.protocol.security.Authority;
 import org.trixel.protocol.security.Credentials;
 import org.trixel.protocol.security.Token;
 
-/** Writes everything that a new cluster's nodes need. The authority's key is never saved. */
+/** Writes everything that a cluster's nodes need. */
 final class Setup {
     private Setup() {}
 
@@ -32,6 +33,7 @@ final class Setup {
         Files.setPosixFilePermissions(folder.secrets(), PosixFilePermissions.fromString("rwx------"));
 
         var authority = new Authority();
+        authority.saveTo(folder.secrets());
         Token token = authority.newToken();
         Files.writeString(folder.tokenFile(), token.text());
         Files.setPosixFilePermissions(folder.tokenFile(), PosixFilePermissions.fromString("rw-------"));
@@ -44,8 +46,7 @@ final class Setup {
         for (Member member : federation.members()) {
             String name = member.name();
             Path data = Files.createDirectories(folder.data(name));
-            Credentials credentials =
-                    authority.issue(name, List.of(member.host(), Routes.LOOPBACK, "localhost"), folder.secrets());
+            Credentials credentials = issue(folder, authority, member);
             new NodeConfig(
                             name,
                             data,
@@ -59,16 +60,61 @@ final class Setup {
                             RetentionPolicy.DEFAULT,
                             allowSmall)
                     .write(folder.config(name));
-            String url = "https://" + Routes.LOOPBACK + ":" + member.port();
-            nodes.add(new LocalNode(name, member.site(), 0, url, data.toString()));
+            nodes.add(listing(folder, member));
         }
-        if (spec.wan().needsEmulator()) {
-            for (String site : federation.sites()) {
-                Files.writeString(folder.hosts(site), Routes.hostsFile(federation.sites(), site, machineName()));
+        publish(folder, new ClusterFolder.Settings(spec, federation), new Roster(nodes, 0));
+    }
+
+    /** The new node enrols itself when it is started. The folder must be locked. */
+    static String add(ClusterFolder folder, String site, Standing standing) throws IOException {
+        ClusterFolder.Settings settings = folder.settings();
+        Roster roster = folder.roster();
+        Member newcomer = settings.spec()
+                .newMember(
+                        Newcomers.nameAt(site, settings.federation().members()),
+                        site,
+                        roster.nodes().size());
+        List<Path> configs =
+                roster.nodes().stream().map(node -> folder.config(node.name())).toList();
+        NodeConfig config = Newcomers.read(configs.getFirst())
+                .forNewcomer(
+                        newcomer,
+                        standing.weight(),
+                        folder.data(newcomer.name()),
+                        issue(folder, Authority.loadFrom(folder.secrets()), newcomer));
+        config.write(folder.config(newcomer.name()));
+        Newcomers.tell(configs, config.members().joined());
+        publish(
+                folder,
+                new ClusterFolder.Settings(
+                        settings.spec(), settings.federation().with(newcomer, Standing.DEFAULT)),
+                roster.plus(listing(folder, newcomer)));
+        return newcomer.name();
+    }
+
+    private static Credentials issue(ClusterFolder folder, Authority authority, Member member) throws IOException {
+        return authority.issue(member.name(), List.of(member.host(), Routes.LOOPBACK, "localhost"), folder.secrets());
+    }
+
+    private static LocalNode listing(ClusterFolder folder, Member member) {
+        return new LocalNode(
+                member.name(),
+                member.site(),
+                0,
+                "https://" + Routes.LOOPBACK + ":" + member.port(),
+                folder.data(member.name()).toString());
+    }
+
+    private static void publish(ClusterFolder folder, ClusterFolder.Settings settings, Roster roster)
+            throws IOException {
+        List<String> sites = settings.federation().sites();
+        if (settings.spec().wan().needsEmulator()) {
+            for (String site : sites) {
+                ClusterFolder.replaceText(folder.hosts(site), Routes.hostsFile(sites, site, machineName()));
             }
         }
-        ClusterFolder.replace(folder.settingsFile(), new ClusterFolder.Settings(spec, federation));
-        ClusterFolder.replace(folder.rosterFile(), new Roster(nodes, 0));
+        ClusterFolder.replace(folder.settingsFile(), settings);
+        ClusterFolder.replace(folder.rosterFile(), roster);
     }
 
     private static String machineName() {

@@ -38,9 +38,9 @@ final class Startup {
         this.started = started;
     }
 
-    void awaitAllReady(LongConsumer readyCount) {
+    void awaitAllReady(List<LocalNode> nodes, LongConsumer readyCount) {
         AtomicLong ready = new AtomicLong();
-        Concurrently.map(cluster.nodes(), node -> {
+        Concurrently.map(nodes, node -> {
             awaitAnswer(node);
             if (!await(node, PATIENCE, TrixelClient::isReady)) {
                 throw failure(ErrorCode.CATALOG_UNAVAILABLE, node, "has not joined the catalog");

@@ -146,6 +146,7 @@ public record NodeConfig(
                 limits,
                 repairMbit,
                 sweepAfter,
+                retention,
                 firstRetention,
                 allowSmall);
     }

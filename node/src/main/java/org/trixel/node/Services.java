@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import org.trixel.catalog.Catalog;
+import org.trixel.node.balance.MembersDesk;
 import org.trixel.node.balance.Prover;
+import org.trixel.node.balance.Rebalancer;
 import org.trixel.node.balance.Steward;
 import org.trixel.node.balance.Switchover;
 import org.trixel.node.balance.Witness;
@@ -97,6 +99,7 @@ public final class Services implements AutoCloseable {
                 List.of(
                         new Switchover(catalog, new Prover(network, catalog)),
                         new Splitter(network, catalog),
+                        new Rebalancer(catalog, new Prover(network, catalog)),
                         new Collector(catalog.keeping())::plan));
         runningJobs = new RunningJobs(catalog.keeping());
         new RetentionDesk(catalog).route(routes);
@@ -120,6 +123,9 @@ public final class Services implements AutoCloseable {
                         .setSite(network.self().site())
                         .build());
         routes.unary(ClientsGrpc.getStatusMethod(), _ -> census.status());
+        routes.unary(
+                ClientsGrpc.getChangeMembersMethod(),
+                new MembersDesk(network, catalog, new Prover(network, catalog))::change);
         routes.unary(PeersGrpc.getHealthMethod(), census::health);
         routes.stream(PeersGrpc.getCopyMethod(), refill::serve);
         routes.unary(PeersGrpc.getProveMethod(), new Witness(network.self(), catalog, caretaker, pieces)::prove);

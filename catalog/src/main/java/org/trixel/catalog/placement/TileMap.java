@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.model.federation.Federation;
@@ -133,6 +134,16 @@ public final class TileMap {
 
     public List<Member> holdersOfSlot(int slot) {
         return holdersBySlot.get(slot);
+    }
+
+    /** How many slots each node holds, or will when the pending moves are switched. Nodes without any are left out. */
+    public Map<Member, Long> slotsKept() {
+        return IntStream.range(0, SLOTS)
+                .boxed()
+                .flatMap(slot -> Stream.concat(
+                                holdersOfSlot(slot).stream(), moves.getOrDefault(slot, List.of()).stream())
+                        .distinct())
+                .collect(Collectors.groupingBy(node -> node, Collectors.counting()));
     }
 
     /** Whether a node is one of a leaf's holders. */

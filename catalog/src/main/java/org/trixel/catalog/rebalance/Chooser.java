@@ -38,14 +38,6 @@ record Chooser(Shares shares, Draft draft, Predicate<Member> isAble) {
                 .toList();
     }
 
-    /** Whether a slot has as many sites as it should, and at each as many holders, all of them active. */
-    boolean isInShape(int slot) {
-        List<String> sites = draft.sitesOf(slot);
-        return sites.size() == shares.sitesOfASlot()
-                && draft.holders(slot).stream().allMatch(holder -> shares.of(holder) > 0)
-                && sites.stream().allMatch(site -> draft.holdersAt(slot, site).size() == shares.copiesAt(site));
-    }
-
     /** Holders at these sites, and at more if they are too few. The present ones stay where they can. Empty if too few are able. */
     Optional<List<Member>> place(int slot, List<String> preferred) {
         List<String> sites = new ArrayList<>(preferred);

@@ -1,6 +1,7 @@
 package org.trixel.catalog.rebalance;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -18,15 +19,17 @@ import org.trixel.model.federation.Member;
 
 /** A slot table that is being changed, with the counts by which changes are chosen. */
 final class Draft {
-    /**
-     * About {@code SLOTS} over the golden ratio. A period's trixels have consecutive slots; taking slots at this stride
-     * gives a node an even part of every period.
-     */
+    /** A period's trixels have consecutive slots, and each node should have an even part of every period. */
+    private static final int STRETCH = 64;
+
+    /** About {@code SLOTS} over the golden ratio, which scatters slots best. */
     private static final int STRIDE = 2531;
 
     private static final int INVERSE_STRIDE = BigInteger.valueOf(STRIDE)
             .modInverse(BigInteger.valueOf(TileMap.SLOTS))
             .intValue();
+
+    private record Stretch(Member node, int number) {}
 
     private record Twins(Member one, Member other) {}
 
@@ -35,6 +38,7 @@ final class Draft {
     private final Multiset<Member> slotsByNode = HashMultiset.create();
     private final Multiset<String> slotsBySite = HashMultiset.create();
     private final Multiset<Member> firsts = HashMultiset.create();
+    private final Multiset<Stretch> stretches = HashMultiset.create();
     private final Multiset<Twins> twins = HashMultiset.create();
 
     /** As the map will be after its pending moves. */
@@ -60,6 +64,10 @@ final class Draft {
         return holders(slot).stream()
                 .filter(holder -> holder.site().equals(site))
                 .toList();
+    }
+
+    boolean isAt(int slot, String site) {
+        return Iterables.any(holders(slot), holder -> holder.site().equals(site));
     }
 
     List<String> sitesOf(int slot) {
@@ -99,6 +107,11 @@ final class Draft {
                 .sum();
     }
 
+    /** How many slots a node has in the stretch around one. */
+    int near(Member node, int slot) {
+        return stretches.count(new Stretch(node, slot / STRETCH));
+    }
+
     void set(int slot, List<Member> holders) {
         count(slot, -1);
         table.set(slot, holders);
@@ -112,6 +125,7 @@ final class Draft {
             add(firsts, here.getFirst(), step);
             for (Member node : here) {
                 add(slotsByNode, node, step);
+                add(stretches, new Stretch(node, slot / STRETCH), step);
                 turnsByNode
                         .computeIfAbsent(node, _ -> new BitSet())
                         .set(slot * INVERSE_STRIDE % TileMap.SLOTS, step > 0);

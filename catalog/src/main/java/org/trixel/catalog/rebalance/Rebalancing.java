@@ -1,5 +1,8 @@
 package org.trixel.catalog.rebalance;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -7,9 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.trixel.catalog.placement.CopyRule;
 import org.trixel.catalog.placement.SeatPlan;
@@ -27,6 +32,7 @@ public final class Rebalancing {
 
     private static final double NODE_SLACK = 0.01;
     private static final double LEAST_SLACK_SLOTS = 1.5;
+    private static final int SAMPLE = 64;
 
     /**
      * @param seats the plan in force
@@ -51,6 +57,9 @@ public final class Rebalancing {
 
     /** Each slot that should begin to move now, with its next holders. */
     public static SortedMap<Integer, List<Member>> nextRound(TileMap map, Terms terms) {
+        if (isAtRest(map, terms.seats())) {
+            return new TreeMap<>();
+        }
         Rebalancing rebalancing = new Rebalancing(map, terms);
         // Sharing a site's slots out among its nodes is wasted on those that are about to leave the site.
         if (!rebalancing.balanceSites()) {
@@ -74,6 +83,27 @@ public final class Rebalancing {
             moves = nextRound(later, new Terms(seats, _ -> true, TileMap.SLOTS));
         } while (!moves.isEmpty());
         return copies;
+    }
+
+    /** The usual case, which is told far more quickly than a round is prepared. */
+    private static boolean isAtRest(TileMap map, SeatPlan seats) {
+        Multiset<List<Member>> table = HashMultiset.create();
+        IntStream.range(0, TileMap.SLOTS)
+                .forEach(slot -> table.add(map.moves().getOrDefault(slot, map.holdersOfSlot(slot))));
+        Multiset<Member> nodes = HashMultiset.create();
+        Multiset<String> sites = HashMultiset.create();
+        table.forEachEntry((holders, count) -> {
+            holders.forEach(node -> nodes.add(node, count));
+            holders.stream().map(Member::site).distinct().forEach(site -> sites.add(site, count));
+        });
+        Shares shares = new Shares(map.federation());
+        CopyRule rule = seats.next(map.federation()).copyRule();
+        return table.elementSet().stream().allMatch(holders -> shares.isInShape(holders) && rule.isMet(holders))
+                && shares.sites().stream()
+                        .noneMatch(site -> isFar(sites.count(site), shares.of(site) * TileMap.SLOTS, SITE_SLACK))
+                && map.federation().active().stream()
+                        .noneMatch(node ->
+                                isFar(nodes.count(node), shares.of(node) * sites.count(node.site()), NODE_SLACK));
     }
 
     /** Returns whether there was, or soon will be, a move between sites. */
@@ -112,8 +142,7 @@ public final class Rebalancing {
     /** It takes a slot from the two nodes that can best spare it. */
     private Round.Verdict moveOne(String giver, String taker) {
         for (Member fullest : fullestFirst(draft.nodesAt(giver))) {
-            IntStream slots = draft.slotsOf(fullest)
-                    .filter(slot -> draft.holdersAt(slot, taker).isEmpty());
+            IntStream slots = draft.slotsOf(fullest).filter(slot -> !draft.isAt(slot, taker));
             Round.Verdict verdict = offerBest(
                     slots,
                     slot -> -draft.holdersAt(slot, giver).stream()
@@ -134,7 +163,7 @@ public final class Rebalancing {
     /** Replaces draining holders, and adds the copies that a grown federation has room for. */
     private void mend(int slot) {
         CopyRule rule = nextSeats.copyRule();
-        if (!chooser.isInShape(slot) || !rule.isMet(draft.holders(slot))) {
+        if (!shares.isInShape(draft.holders(slot)) || !rule.isMet(draft.holders(slot))) {
             chooser.place(slot, draft.sitesOf(slot))
                     // Sites of a single node cannot always make up the rule. The voters' sites can.
                     .flatMap(next -> rule.isMet(next)
@@ -159,7 +188,7 @@ public final class Rebalancing {
         }
     }
 
-    /** Of the giver's slots, it takes one whose twin it shares little with, so that a whole site shares any refill. */
+    /** It takes a slot whose twin it shares little with, so that a whole site shares any refill, and of whose period it has little. */
     private boolean moveOneTo(Member taker) {
         List<Member> givers = shares.nodesAt(taker.site()).stream()
                 .filter(giver -> isWorthwhile(
@@ -170,7 +199,10 @@ public final class Rebalancing {
                     draft.slotsOf(giver).filter(slot -> !draft.holders(slot).contains(taker));
             IntToDoubleFunction crowding = slot -> {
                 List<Member> twins = Round.absentFrom(List.of(giver), draft.holdersAt(slot, giver.site()));
-                return draft.inCommon(taker, twins) - draft.inCommon(giver, twins);
+                return draft.inCommon(taker, twins)
+                        - draft.inCommon(giver, twins)
+                        + draft.near(taker, slot)
+                        - draft.near(giver, slot);
             };
             if (offerBest(slots, crowding, slot -> Optional.of(chooser.replace(slot, giver, taker)))
                     == Round.Verdict.TAKEN) {
@@ -180,19 +212,23 @@ public final class Rebalancing {
         return false;
     }
 
-    /** Offers slots, the cheapest first, until one is fit. */
+    /** Offers slots until one is fit: a sample at a time, which is as good as all and far quicker, and the cheapest first. */
     private Round.Verdict offerBest(
             IntStream slots, IntToDoubleFunction cost, IntFunction<Optional<List<Member>>> holders) {
         record Priced(int slot, double cost) {}
-        List<Priced> cheapest = slots.mapToObj(slot -> new Priced(slot, cost.applyAsDouble(slot)))
-                .sorted(Comparator.comparingDouble(Priced::cost))
-                .toList();
-        for (Priced priced : cheapest) {
-            Round.Verdict verdict = holders.apply(priced.slot())
-                    .map(next -> round.offer(priced.slot(), next))
-                    .orElse(Round.Verdict.UNFIT);
-            if (verdict != Round.Verdict.UNFIT) {
-                return verdict;
+        List<Integer> all = slots.boxed().collect(Collectors.toCollection(ArrayList::new));
+        Collections.rotate(all, SAMPLE * round.moves().size());
+        for (List<Integer> sample : Lists.partition(all, SAMPLE)) {
+            for (Priced priced : sample.stream()
+                    .map(slot -> new Priced(slot, cost.applyAsDouble(slot)))
+                    .sorted(Comparator.comparingDouble(Priced::cost))
+                    .toList()) {
+                Round.Verdict verdict = holders.apply(priced.slot())
+                        .map(next -> round.offer(priced.slot(), next))
+                        .orElse(Round.Verdict.UNFIT);
+                if (verdict != Round.Verdict.UNFIT) {
+                    return verdict;
+                }
             }
         }
         return Round.Verdict.UNFIT;
@@ -213,7 +249,10 @@ public final class Rebalancing {
         return surplus > 0
                 && lack > 0
                 && surplus + lack > 1.01
-                && (surplus > Math.max(LEAST_SLACK_SLOTS, slack * giverTarget)
-                        || lack > Math.max(LEAST_SLACK_SLOTS, slack * takerTarget));
+                && (isFar(giverLoad, giverTarget, slack) || isFar(takerLoad, takerTarget, slack));
+    }
+
+    private static boolean isFar(int load, double target, double slack) {
+        return Math.abs(load - target) > Math.max(LEAST_SLACK_SLOTS, slack * target);
     }
 }

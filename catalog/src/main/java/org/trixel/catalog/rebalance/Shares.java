@@ -1,6 +1,9 @@
 package org.trixel.catalog.rebalance;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -46,6 +49,14 @@ final class Shares {
     /** Of a slot that lives there. */
     int copiesAt(String site) {
         return Math.min(sites().size() == 1 ? 3 : 2, nodesAt(site).size());
+    }
+
+    /** Whether a slot has as many sites as it should, and at each as many holders, all of them active. */
+    boolean isInShape(List<Member> holders) {
+        Multiset<String> sites = HashMultiset.create(Lists.transform(holders, Member::site));
+        return sites.elementSet().size() == sitesOfASlot()
+                && holders.stream().allMatch(nodeShares::containsKey)
+                && sites.entrySet().stream().allMatch(site -> site.getCount() == copiesAt(site.getElement()));
     }
 
     double of(String site) {

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.ProofSet;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.Standing;
 
@@ -36,6 +37,17 @@ public final class Enrolment {
                         Roll.encode(member, change.apply(seen.federation().standing(member))));
             }
         } while (log.write(Command.newBuilder().setRestand(restand).build(), timeout) == RollRules.OUTDATED);
+    }
+
+    /**
+     * Removes all of them or none. Refuses unless they are drained ({@code BAD_ARGUMENT}), and the proofs show that every
+     * slot meets the copy rule ({@code TOO_FEW_COPIES}).
+     */
+    public void leave(Collection<Member> members, ProofSet proofs, Duration timeout) {
+        Command.Leave.Builder leave = Command.Leave.newBuilder()
+                .addAllNodes(members.stream().map(Member::name).toList())
+                .setProofs(proofs);
+        log.write(Command.newBuilder().setLeave(leave).build(), timeout);
     }
 
     /** Puts the {@link SeatPlan#next} plan in force, if it is met. */

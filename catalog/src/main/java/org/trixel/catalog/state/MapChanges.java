@@ -103,7 +103,7 @@ record MapChanges(Transition transition) {
         }
     }
 
-    private List<BatchRecord> batchesAfter(long serial) {
+    List<BatchRecord> batchesAfter(long serial) {
         List<BatchRecord> batches = new ArrayList<>();
         transition.store().scan(Table.BATCHES.key.and(serial + 1), Table.BATCHES.key.end(), (_, value) -> {
             batches.add(Store.parse(value, BatchRecord.parser()));
@@ -124,6 +124,9 @@ record MapChanges(Transition transition) {
     private List<Member> checked(SlotRecord move) {
         TileMap map = transition.map();
         List<Member> holders = StoredMap.holdersOf(move, map.federation());
+        if (holders.stream().anyMatch(map.federation()::hasLeft)) {
+            throw new TrixelException(ErrorCode.STALE_MAP, "One of the nodes %s has left meanwhile.", holders);
+        }
         checkArgument(move.getSlot() >= 0 && move.getSlot() < TileMap.SLOTS, "there is no slot %s", move.getSlot());
         checkArgument(!map.moves().containsKey(move.getSlot()), "slot %s is moving already", move.getSlot());
         checkArgument(

@@ -118,7 +118,7 @@ public final class Replica implements AutoCloseable {
             store.sync();
         }
         switch (outcome.kind()) {
-            case CREATE, BEGIN_WIDENING, FINISH_WIDENING, DROP, COLLECT, JOIN, RESTAND, SETTLE ->
+            case CREATE, BEGIN_WIDENING, FINISH_WIDENING, DROP, COLLECT, JOIN, RESTAND, LEAVE, SETTLE ->
                 view.publishFromStore();
             default -> view.publish(outcome.head(), outcome.map());
         }

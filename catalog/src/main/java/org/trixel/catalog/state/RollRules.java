@@ -3,12 +3,15 @@ package org.trixel.catalog.state;
 import com.google.errorprone.annotations.FormatMethod;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.MemberRecord;
+import org.trixel.catalog.v1.ProofSet;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -16,7 +19,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.federation.Standing;
 
 /** The commands that change the {@link Roll}. None of them moves data, and none ever weakens the copy rule. */
-record RollRules(Transition transition, Roll roll, TileMap map) {
+record RollRules(Transition transition, Roll roll) {
     /** What a command returns that was made for an older roll. */
     static final long OUTDATED = -1;
 
@@ -49,10 +52,11 @@ record RollRules(Transition transition, Roll roll, TileMap map) {
         Federation federation = roll.federation();
         for (MemberRecord record : restand.getMembersList()) {
             Member member = federation.member(record.getName());
-            if (federation.hasLeft(member)) {
+            if (!federation.hasLeft(member)) {
+                federation = federation.with(member, Roll.standingOf(record));
+            } else if (!record.getDraining()) {
                 throw refusal("Node %s has left the federation. Its machine can join again, as a new node.", member);
             }
-            federation = federation.with(member, Roll.standingOf(record));
         }
         if (!roll.seats().canBeKeptBy(federation)) {
             throw refusal(
@@ -65,9 +69,57 @@ record RollRules(Transition transition, Roll roll, TileMap map) {
         return save(federation);
     }
 
+    /** A node's loans go with it: the proofs show that their holders have those pieces. */
+    long leave(Command.Leave leave) {
+        Federation federation = roll.federation();
+        List<Member> leaving = leave.getNodesList().stream()
+                .distinct()
+                .map(federation::member)
+                .filter(node -> !roll.federation().hasLeft(node))
+                .toList();
+        if (leaving.isEmpty()) {
+            return 0;
+        }
+        leaving.forEach(this::checkDrained);
+        checkProven(leave.getProofs(), leaving);
+        for (Member node : leaving) {
+            new StandIns(transition).writeOff(node.name());
+            federation = federation.without(node);
+        }
+        return save(federation);
+    }
+
+    private void checkDrained(Member node) {
+        if (roll.federation().isActive(node)
+                || transition.map().slotsKept().containsKey(node)
+                || voters().contains(node)) {
+            throw refusal(
+                    "Node %s has not been drained. Run 'trixel member drain %s' first, and let it finish.", node, node);
+        }
+    }
+
+    private void checkProven(ProofSet set, List<Member> leaving) {
+        Proofs proofs = Proofs.stillValid(transition, set);
+        long unsafe = IntStream.range(0, TileMap.SLOTS)
+                .filter(slot -> !proofs.isSafe(slot, transition.map().holdersOfSlot(slot)))
+                .count();
+        Set<String> names = leaving.stream().map(Member::name).collect(Collectors.toSet());
+        // The proofs say nothing of later batches.
+        boolean holdsNewer = new MapChanges(transition)
+                .batchesAfter(set.getLogIndex()).stream()
+                        .flatMap(batch -> batch.getStandInsList().stream())
+                        .anyMatch(standIn -> names.contains(standIn.getNode()));
+        if (unsafe > 0 || holdsNewer) {
+            throw new TrixelException(
+                    ErrorCode.TOO_FEW_COPIES,
+                    "Not all data is proven to have its copies without %s, so nothing was removed. See 'trixel status', bring nodes back or let them catch up, and try again.",
+                    leaving);
+        }
+    }
+
     long settle() {
         SeatPlan next = roll.seats().next(roll.federation());
-        if (next.isMetBy(voters(), map)) {
+        if (next.isMetBy(voters(), transition.map())) {
             Roll.save(transition, roll.federation(), next);
         }
         return 0;

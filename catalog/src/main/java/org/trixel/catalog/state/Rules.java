@@ -80,7 +80,7 @@ final class Rules {
     private long run(Command command, StateView before, Transition transition) {
         Datasets datasets = new Datasets(transition, before.datasetsByName());
         Federation federation = before.federation();
-        RollRules members = new RollRules(transition, before.roll(), before.tileMap());
+        RollRules members = new RollRules(transition, before.roll());
         return switch (command.getKindCase()) {
             case CREATE -> datasets.create(command.getCreate());
             case BEGIN_WIDENING -> datasets.beginWidening(command.getBeginWidening());
@@ -107,6 +107,7 @@ final class Rules {
             case CONFIGURE_COMPACTION -> Merging.configure(transition, command.getConfigureCompaction());
             case JOIN -> members.join(command.getJoin());
             case RESTAND -> members.restand(command.getRestand());
+            case LEAVE -> members.leave(command.getLeave());
             case SETTLE -> members.settle();
             case LAGGING ->
                 transition

@@ -73,6 +73,15 @@ record StandIns(Transition transition) {
         return transition.head().getVersion();
     }
 
+    /** Ends all of a node's loans. The caller must know that they are not needed. */
+    void writeOff(String node) {
+        Key loans = Table.STAND_INS.key.and(node);
+        transition.store().scan(loans, loans.end(), (key, _) -> {
+            transition.changes().remove(key);
+            return true;
+        });
+    }
+
     private Map<String, TileSetProto> currentCopies(List<Receipt> receipts) {
         Map<String, TileSetProto> copies = new HashMap<>();
         for (Receipt receipt : receipts) {

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.trixel.catalog.placement.CopyRule;
 import org.trixel.cli.command.AnsweringCommand;
 import org.trixel.cli.terminal.Human;
 import org.trixel.cli.terminal.ProgressLine;
@@ -32,6 +31,8 @@ import picocli.CommandLine.Parameters;
             ClusterCommand.Up.class,
             ClusterCommand.Env.class,
             ClusterCommand.StartNode.class,
+            ClusterGrowth.AddNode.class,
+            ClusterGrowth.RemoveNode.class,
             ClusterCommand.Partition.class,
             ClusterCommand.Heal.class,
             ClusterCommand.Down.class
@@ -95,7 +96,10 @@ public final class ClusterCommand {
                 }
             }
             setCompaction(cluster);
-            String survives = CopyRule.of(cluster.federation()).description();
+            String survives;
+            try (TrixelClient client = cluster.client(cluster.nodes(), CATALOG_WAIT)) {
+                survives = client.status().getSurvives();
+            }
             terminal().answer(new Started(cluster.nodes(), survives), () -> """
                     The cluster serves, with %s at %s.
                     Its data survives %s.

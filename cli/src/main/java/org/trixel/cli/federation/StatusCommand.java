@@ -1,9 +1,11 @@
 package org.trixel.cli.federation;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.trixel.cli.command.ClientCommand;
 import org.trixel.cli.terminal.Human;
+import org.trixel.client.Members;
 import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.Risk;
@@ -33,10 +35,23 @@ public final class StatusCommand extends ClientCommand {
         }
     }
 
+    /** In copies of the tile map's slots. */
+    record Rebalancing(int copiesToMake, int copies) {
+        String describe() {
+            return copiesToMake == 0
+                    ? "nothing to move"
+                    : "%,d slots to copy, or %.1f%% of what is stored"
+                            .formatted(copiesToMake, 100.0 * copiesToMake / copies);
+        }
+    }
+
     record NodeRow(
             String name,
             String site,
             boolean voter,
+            double weight,
+            String state,
+            int slots,
             boolean up,
             boolean caughtUp,
             long missingPieces,
@@ -48,6 +63,9 @@ public final class StatusCommand extends ClientCommand {
                     node.getName(),
                     node.getSite(),
                     node.getVoter(),
+                    node.getWeight(),
+                    stateOf(node),
+                    node.getSlots(),
                     node.getUp(),
                     node.getCaughtUp(),
                     node.getMissingPieces(),
@@ -62,11 +80,20 @@ public final class StatusCommand extends ClientCommand {
                     name,
                     site,
                     voter ? "yes" : "",
-                    state() + (diskFull ? ", DISK FULL" : ""),
+                    BigDecimal.valueOf(weight).stripTrailingZeros().toPlainString(),
+                    Integer.toString(slots),
+                    health() + (state.equals("active") ? "" : ", " + state) + (diskFull ? ", DISK FULL" : ""),
                     up ? Human.bytes(bytesStored) : "");
         }
 
-        private String state() {
+        private static String stateOf(NodeStatus node) {
+            if (!node.getDraining()) {
+                return "active";
+            }
+            return Members.holdsNothing(node) ? "drained" : "draining";
+        }
+
+        private String health() {
             if (!up) {
                 return "DOWN";
             }
@@ -87,6 +114,7 @@ public final class StatusCommand extends ClientCommand {
             boolean catalogAvailable,
             String survives,
             AtRisk atRisk,
+            Rebalancing rebalancing,
             List<NodeRow> nodes) {
         static Status of(FederationStatus status) {
             List<NodeRow> nodes =
@@ -101,6 +129,7 @@ public final class StatusCommand extends ClientCommand {
                     status.getCatalogAvailable(),
                     status.getSurvives(),
                     AtRisk.of(status.getRisk()),
+                    new Rebalancing(status.getCopiesToMake(), status.getCopies()),
                     nodes);
         }
 
@@ -110,7 +139,8 @@ public final class StatusCommand extends ClientCommand {
         }
 
         String describe() {
-            List<List<String>> rows = new ArrayList<>(List.of(List.of("NODE", "SITE", "VOTER", "STATE", "STORED")));
+            List<List<String>> rows =
+                    new ArrayList<>(List.of(List.of("NODE", "SITE", "VOTER", "WEIGHT", "SLOTS", "STATE", "STORED")));
             nodes.forEach(node -> rows.add(node.cells()));
             return Human.table(rows) + "\n\n"
                     + Human.table(List.of(
@@ -120,7 +150,8 @@ public final class StatusCommand extends ClientCommand {
                             List.of("nodes", describeNodes()),
                             List.of("fully replicated", fullyReplicated ? "yes" : "no"),
                             List.of("data survives", survives),
-                            List.of("at risk", atRisk.describe())));
+                            List.of("at risk", atRisk.describe()),
+                            List.of("rebalancing", rebalancing.describe())));
         }
     }
 

@@ -7,11 +7,14 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.BiConsumer;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 
@@ -19,51 +22,65 @@ import org.trixel.model.federation.Member;
 public final class LinkEmulator implements AutoCloseable {
     private static final int BACKLOG = 512;
 
-    private final List<String> sites;
-    private final Link[][] links;
+    private final Wan wan;
+    private final int firstSites;
+    private final Map<Cut, Link> links = new LinkedHashMap<>();
+    private final Map<Member, Set<String>> reachedFrom = new HashMap<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final List<ServerSocket> listeners = new ArrayList<>();
 
-    public LinkEmulator(Federation federation, Wan wan) throws IOException {
-        sites = federation.sites();
-        links = new Link[sites.size()][sites.size()];
-        forEachPair((from, to) -> links[from][to] = new Link(
-                wan.oneWayDelay(from, to, sites.size()),
-                wan.megabitsPerSecond(),
-                Duration.ofMillis(wan.queueMillis())));
+    /** @param firstSites how many sites the round trips were given for */
+    public LinkEmulator(Federation federation, Wan wan, int firstSites) throws IOException {
+        this.wan = wan;
+        this.firstSites = firstSites;
+        cover(federation);
+    }
+
+    /** Begins to relay for the nodes and sites that are new. */
+    public void cover(Federation federation) throws IOException {
+        List<String> sites = federation.sites();
+        for (String from : sites) {
+            for (String to : sites) {
+                if (!from.equals(to)) {
+                    links.computeIfAbsent(
+                            new Cut(from, to),
+                            _ -> new Link(
+                                    wan.oneWayDelay(sites.indexOf(from), sites.indexOf(to), firstSites),
+                                    wan.megabitsPerSecond(),
+                                    Duration.ofMillis(wan.queueMillis())));
+                }
+            }
+        }
         for (Member member : federation.members()) {
-            int to = sites.indexOf(member.site());
-            for (int from = 0; from < sites.size(); from++) {
-                if (from != to) {
-                    listen(from, to, member.port());
-                    listen(from, to, member.raftPort());
+            for (String from : sites) {
+                if (!from.equals(member.site())
+                        && reachedFrom
+                                .computeIfAbsent(member, _ -> new HashSet<>())
+                                .add(from)) {
+                    Link out = links.get(new Cut(from, member.site()));
+                    Link back = links.get(new Cut(member.site(), from));
+                    listen(sites.indexOf(from), member.port(), out, back);
+                    listen(sites.indexOf(from), member.raftPort(), out, back);
                 }
             }
         }
     }
 
     public List<Traffic> traffic() {
-        List<Traffic> traffic = new ArrayList<>();
-        forEachPair((from, to) -> traffic.add(new Traffic(sites.get(from), sites.get(to), links[from][to].bytes())));
-        return traffic;
+        return links.entrySet().stream()
+                .map(link -> new Traffic(
+                        link.getKey().from(),
+                        link.getKey().to(),
+                        link.getValue().bytes()))
+                .toList();
     }
 
     /** Cuts these links, and heals all others. */
     public void apply(Set<Cut> cuts) {
-        forEachPair((from, to) -> links[from][to].setCut(cuts.contains(new Cut(sites.get(from), sites.get(to)))));
+        links.forEach((ends, link) -> link.setCut(cuts.contains(ends)));
     }
 
-    private void forEachPair(BiConsumer<Integer, Integer> action) {
-        for (int from = 0; from < sites.size(); from++) {
-            for (int to = 0; to < sites.size(); to++) {
-                if (from != to) {
-                    action.accept(from, to);
-                }
-            }
-        }
-    }
-
-    private void listen(int from, int to, int port) throws IOException {
+    private void listen(int from, int port, Link out, Link back) throws IOException {
         var listener = new ServerSocket();
         listeners.add(listener);
         try {
@@ -74,7 +91,7 @@ public final class LinkEmulator implements AutoCloseable {
                             .formatted(Routes.gatewayOf(from), port),
                     e);
         }
-        threads.execute(() -> accept(listener, links[from][to], links[to][from]));
+        threads.execute(() -> accept(listener, out, back));
     }
 
     private void accept(ServerSocket listener, Link out, Link back) {

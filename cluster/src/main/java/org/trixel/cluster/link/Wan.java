@@ -1,6 +1,7 @@
 package org.trixel.cluster.link;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -51,10 +52,13 @@ public record Wan(List<Double> roundTripMillis, double megabitsPerSecond, int qu
         }
     }
 
-    /** Sites are counted from 0. */
+    /** Sites are counted from 0. One that joined the first {@code sites} later is as far away as the farthest of those. */
     Duration oneWayDelay(int from, int to, int sites) {
         if (roundTripMillis.isEmpty()) {
             return Duration.ZERO;
+        }
+        if (Math.max(from, to) >= sites) {
+            return Duration.ofNanos(Math.round(Collections.max(roundTripMillis) * 1e6 / 2));
         }
         int first = Math.min(from, to);
         int pair = first * (2 * sites - first - 1) / 2 + Math.abs(to - from) - 1;

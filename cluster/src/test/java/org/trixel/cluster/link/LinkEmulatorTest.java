@@ -43,7 +43,7 @@ class LinkEmulatorTest {
     void bytesArriveIntactLateAndCountedUnderOneCap() throws IOException {
         byte[] sent = new byte[500_000];
         new Random(1).nextBytes(sent);
-        try (var emulator = new LinkEmulator(federation, new Wan(List.of(100.0), 16));
+        try (var emulator = new LinkEmulator(federation, new Wan(List.of(100.0), 16), 2);
                 var server = new ServerSocket(port, 8, InetAddress.getLoopbackAddress())) {
             Thread.startVirtualThread(() -> Concurrently.map(List.of(1, 2), _ -> echoAtEnd(server)));
             long start = System.nanoTime();
@@ -57,7 +57,7 @@ class LinkEmulatorTest {
 
     @Test
     void aCallToAStoppedNodeIsClosed() throws IOException {
-        try (var _ = new LinkEmulator(federation, new Wan(List.of(1.0), 0));
+        try (var _ = new LinkEmulator(federation, new Wan(List.of(1.0), 0), 2);
                 var socket = new Socket(Routes.gatewayOf(0), port)) {
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
         }

@@ -1,5 +1,8 @@
 package org.trixel.node.repair;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.BitSet;
@@ -7,10 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.rebalance.Rebalancing;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.node.balance.Burdens;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.net.Network;
 import org.trixel.protocol.rpc.Crew;
@@ -29,6 +36,7 @@ public final class Census {
     private final Caretaker caretaker;
     private final Refill refill;
     private final LocalPieces pieces;
+    private final LoadingCache<TileMap, Integer> copiesToMake;
 
     public Census(Network network, Catalog catalog, Caretaker caretaker, Refill refill, LocalPieces pieces) {
         this.network = network;
@@ -36,6 +44,10 @@ public final class Census {
         this.caretaker = caretaker;
         this.refill = refill;
         this.pieces = pieces;
+        copiesToMake = CacheBuilder.newBuilder()
+                .maximumSize(1)
+                .build(CacheLoader.from(
+                        map -> Rebalancing.copiesToMake(map, catalog.view().seatPlan())));
     }
 
     public FederationStatus status() {
@@ -45,20 +57,24 @@ public final class Census {
         Map<Member, NodeStatus> nodes = new ConcurrentHashMap<>();
         Federation federation = catalog.view().federation();
         Crew.forEach(federation.members(), member -> nodes.put(member, ask(member, request)));
-        boolean allWhole = nodes.values().stream().allMatch(node -> node.getCaughtUp() && node.getMissingPieces() == 0);
-        List<Member> voters = catalog.view().voters();
+        Burdens burdens = new Burdens(catalog);
+        List<NodeStatus> rows = federation.members().stream()
+                .map(node -> burdens.describe(node, nodes.get(node).toBuilder().clearIncompleteSlots()))
+                .toList();
+        boolean allWhole =
+                rows.stream().allMatch(node -> isDrained(node) || (node.getCaughtUp() && node.getMissingPieces() == 0));
+        TileMap map = catalog.view().tileMap();
         return FederationStatus.newBuilder()
                 .setVersion(request.getVersion())
                 .setCatalogAvailable(current)
                 .setFullyReplicated(current && allWhole && catalog.votersHealthy())
                 .setSurvives(catalog.view().copyRule().description())
                 .setRisk(Exposure.of(catalog.view(), nodes))
-                .addAllNodes(federation.members().stream()
-                        .map(node -> nodes.get(node).toBuilder()
-                                .clearIncompleteSlots()
-                                .setVoter(voters.contains(node))
-                                .build())
-                        .toList())
+                .addAllNodes(rows)
+                .setCopiesToMake(copiesToMake.getUnchecked(map))
+                .setCopies(IntStream.range(0, TileMap.SLOTS)
+                        .map(slot -> map.holdersOfSlot(slot).size())
+                        .sum())
                 .build();
     }
 
@@ -74,6 +90,10 @@ public final class Census {
                 .setBytesStored(pieces.bytesStored())
                 .setDiskFull(!pieces.hasRoom())
                 .build();
+    }
+
+    private static boolean isDrained(NodeStatus node) {
+        return node.getDraining() && node.getSlots() == 0 && !node.getVoter();
     }
 
     private boolean catchUp() {

@@ -2,6 +2,7 @@ package org.trixel.node.repair;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
@@ -12,8 +13,13 @@ record Sources(TileMap map) implements Replicas<Duties.Duty> {
     @Override
     public List<Member> holders(Duties.Duty duty) {
         Tile tile = duty.key().tile();
-        return map.holders(
-                map.isLeaf(tile) ? tile : map.lineage(tile).stream().findFirst().orElse(tile));
+        Tile whole =
+                map.isLeaf(tile) ? tile : map.lineage(tile).stream().findFirst().orElse(tile);
+        // When a slot moves to another site, the second holder there copies from the first.
+        return Stream.concat(
+                        map.holders(whole).stream(), map.moves().getOrDefault(map.slotOf(tile), List.of()).stream())
+                .distinct()
+                .toList();
     }
 
     @Override

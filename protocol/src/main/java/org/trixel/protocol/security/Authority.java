@@ -8,11 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -30,21 +33,55 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
 
-/** A federation's own certificate authority. Its key lives only in this object: nodes never see it. */
+/** A federation's own certificate authority. Its key stays with the operator, who admits nodes with it: they never see it. */
 public final class Authority {
     private static final X500Name NAME = commonName("Trixel federation");
+    private static final String KEY_FILE = "authority.key";
     private static final Duration VALIDITY = Duration.ofDays(3650);
     /** Certificates start this far back, so that a node whose clock is behind accepts them. */
     private static final Duration CLOCK_SLACK = Duration.ofDays(365);
 
-    private final KeyPair keys = newKeys();
-    private final byte[] certificate = sign(
-            NAME,
-            keys.getPublic(),
-            builder -> builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
+    private final PrivateKey key;
+    private final byte[] certificate;
+
+    public Authority() {
+        KeyPair keys = newKeys();
+        key = keys.getPrivate();
+        certificate = sign(
+                NAME,
+                keys.getPublic(),
+                builder -> builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
+    }
+
+    private Authority(PrivateKey key, byte[] certificate) {
+        this.key = key;
+        this.certificate = certificate;
+    }
+
+    /** Reads what {@link #saveTo} wrote. */
+    public static Authority loadFrom(Path folder) throws IOException {
+        try (PemReader reader = new PemReader(Files.newBufferedReader(folder.resolve(KEY_FILE)))) {
+            PemObject key = reader.readPemObject();
+            PemObject certificate = reader.readPemObject();
+            if (key == null || certificate == null) {
+                throw new IOException(KEY_FILE + " must hold a key and a certificate");
+            }
+            return new Authority(
+                    KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key.getContent())),
+                    certificate.getContent());
+        } catch (GeneralSecurityException e) {
+            throw new IOException(KEY_FILE + " holds no usable key", e);
+        }
+    }
+
+    public void saveTo(Path folder) throws IOException {
+        writePrivately(
+                folder.resolve(KEY_FILE), pem("PRIVATE KEY", key.getEncoded()) + pem("CERTIFICATE", certificate));
+    }
 
     public Token newToken() {
         return Token.random(PinnedTrust.fingerprint(certificate));
@@ -73,18 +110,21 @@ public final class Authority {
         Files.createDirectories(folder);
         Files.writeString(files.authority(), pem("CERTIFICATE", certificate));
         Files.writeString(files.certificate(), pem("CERTIFICATE", nodeCertificate) + pem("CERTIFICATE", certificate));
-        Files.deleteIfExists(files.key());
-        Files.createFile(
-                files.key(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(files.key(), pem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()));
+        writePrivately(files.key(), pem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()));
         return files;
+    }
+
+    private static void writePrivately(Path file, String text) throws IOException {
+        Files.deleteIfExists(file);
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(file, text);
     }
 
     private interface Extensions {
         void addTo(X509v3CertificateBuilder builder) throws IOException;
     }
 
-    private byte[] sign(X500Name subject, PublicKey key, Extensions extensions) {
+    private byte[] sign(X500Name subject, PublicKey subjectKey, Extensions extensions) {
         Instant now = Instant.now();
         X509v3CertificateBuilder builder = new JcaX509v3CertificateBuilder(
                 NAME,
@@ -92,10 +132,10 @@ public final class Authority {
                 Date.from(now.minus(CLOCK_SLACK)),
                 Date.from(now.plus(VALIDITY)),
                 subject,
-                key);
+                subjectKey);
         try {
             extensions.addTo(builder);
-            return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()))
+            return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key))
                     .getEncoded();
         } catch (IOException | OperatorCreationException e) {
             throw new IllegalStateException("Cannot sign a certificate for " + subject, e);

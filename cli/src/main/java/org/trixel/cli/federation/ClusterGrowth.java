@@ -1,0 +1,92 @@
+package org.trixel.cli.federation;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.ProgressLine;
+import org.trixel.client.TrixelClient;
+import org.trixel.cluster.LocalCluster;
+import org.trixel.cluster.LocalNode;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Standing;
+import org.trixel.protocol.v1.NodeStatus;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that change a local cluster's nodes, and keep its {@code cluster.json} current. */
+final class ClusterGrowth {
+    private ClusterGrowth() {}
+
+    @Command(
+            name = "add-node",
+            description = "Starts a new node, and returns when it serves. Its share of the data follows.")
+    static final class AddNode extends ClusterCommand.InFolder {
+        private static final int MOST_AT_ONCE = 50;
+
+        @Option(
+                names = "--site",
+                paramLabel = "S",
+                required = true,
+                description = "A name or a number from 1, or the name of a new site.")
+        String site;
+
+        @Option(names = "--weight", paramLabel = "W", description = "Its capacity, relative to others' (default: 1).")
+        double weight = Standing.DEFAULT.weight();
+
+        @Option(names = "--count", paramLabel = "N", description = "How many to add (default: 1).")
+        int count = 1;
+
+        @Override
+        public void run() {
+            if (count < 1 || count > MOST_AT_ONCE) {
+                throw new TrixelException(
+                        ErrorCode.BAD_ARGUMENT, "--count must be from 1 to %d, not %d.", MOST_AT_ONCE, count);
+            }
+            List<LocalNode> added;
+            try (var _ = new ProgressLine(terminal(), "Starting " + Human.count(count, "node"))) {
+                added = LocalCluster.open(dir).addNodes(Collections.nCopies(count, site), weight);
+            }
+            terminal()
+                    .answer(
+                            Map.of("nodes", added),
+                            () -> "%s joined. 'trixel status' shows how far rebalancing has come."
+                                    .formatted(
+                                            added.stream().map(LocalNode::name).collect(Collectors.joining(", "))));
+        }
+    }
+
+    @Command(
+            name = "remove-node",
+            description = "Drains nodes, removes them from the federation, and stops them. Their folders stay.")
+    static final class RemoveNode extends ClusterCommand.InFolder {
+        @Parameters(paramLabel = "NAME", arity = "1..*", description = MemberCommand.NAMES)
+        List<String> names;
+
+        @Option(
+                names = "--timeout",
+                paramLabel = "T",
+                description = "How long to wait without progress (default: 60s).")
+        Duration timeout = Duration.ofSeconds(60);
+
+        @Override
+        public void run() {
+            LocalCluster cluster = LocalCluster.open(dir);
+            List<String> removed;
+            try (TrixelClient client = cluster.client(cluster.nodes(), timeout);
+                    var line = new ProgressLine(terminal(), "Draining")) {
+                client.members().drain(names, fraction -> line.show("Draining: " + (int) (100 * fraction) + "%"));
+                line.show("Removing");
+                removed = client.members().remove(names).stream()
+                        .map(NodeStatus::getName)
+                        .toList();
+            }
+            cluster.forget(removed);
+            terminal().answer(Map.of("nodes", removed), () -> String.join(", ", removed) + ": removed.");
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package org.trixel.cli.federation;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.trixel.cli.command.AnsweringCommand;
+import org.trixel.cli.command.ClientCommand;
+import org.trixel.cluster.Deployment;
+import org.trixel.model.federation.Member;
+import org.trixel.model.federation.Standing;
+import org.trixel.protocol.v1.NodeStatus;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "member",
+        description = "Adds, drains, removes and weighs a federation's nodes, while it runs.",
+        subcommands = {
+            MemberCommand.Join.class,
+            MemberCommand.Weight.class,
+            MemberCommand.Drain.class,
+            MemberCommand.Resume.class,
+            MemberCommand.Remove.class
+        })
+public final class MemberCommand {
+    static final String NAMES = "A node, or a site for all its nodes.";
+
+    abstract static class Changing extends ClientCommand {
+        final void answer(List<NodeStatus> nodes, String outcome) {
+            List<String> names = nodes.stream().map(NodeStatus::getName).toList();
+            terminal().answer(Map.of("nodes", names), () -> String.join(", ", names) + ": " + outcome);
+        }
+    }
+
+    @Command(
+            name = "join",
+            description = {
+                "Writes the certificate and configuration of a new node on a real machine.",
+                "It joins, and gets its share of the data, as soon as it is started."
+            })
+    static final class Join extends AnsweringCommand {
+        @Parameters(index = "0", paramLabel = "SITE", description = "One of the federation's, or a new one.")
+        String site;
+
+        @Parameters(index = "1", paramLabel = "HOST", description = "The machine's name or address.")
+        String host;
+
+        @Option(names = "--folder", paramLabel = "F", required = true, description = "What `configure` wrote.")
+        Path folder;
+
+        @Option(names = "--weight", paramLabel = "W", description = "Its capacity, relative to others' (default: 1).")
+        double weight = Standing.DEFAULT.weight();
+
+        @Option(
+                names = "--port",
+                paramLabel = "N",
+                description = "It listens on this and the next (default: as the others).")
+        Optional<Integer> port = Optional.empty();
+
+        @Override
+        public void run() {
+            Member node = Deployment.join(
+                    folder, site, host, port.map(OptionalInt::of).orElseGet(OptionalInt::empty), weight);
+            terminal().answer(Map.of("nodes", List.of(node)), () ->
+                    """
+                    Wrote %s. Copy it to %s, and run there:
+                      ./trixel node --config %s/node.yaml
+                    Each node.yaml and SITE.env now names the new node. Copy those too; no restart is needed.\
+                    """.formatted(folder.resolve(node.name()), host, node.name()));
+        }
+    }
+
+    @Command(name = "weight", description = "Sets a node's capacity. Data follows in the background.")
+    static final class Weight extends Changing {
+        @Parameters(index = "0", paramLabel = "NAME", description = NAMES)
+        String name;
+
+        @Parameters(index = "1", paramLabel = "W", description = "From 0.01 to 100. An ordinary node has 1.")
+        double weight;
+
+        @Override
+        public void run() {
+            answer(
+                    request(
+                            "Setting the weight",
+                            (client, _) -> client.members().weigh(List.of(name), weight)),
+                    "weight %s. 'trixel status' shows how far rebalancing has come.".formatted(weight));
+        }
+    }
+
+    @Command(
+            name = "drain",
+            description = {
+                "Moves all data and seats off nodes, dead or alive, and returns when they hold nothing.",
+                "The drain goes on if this command is stopped. `resume` cancels it."
+            })
+    static final class Drain extends Changing {
+        @Parameters(paramLabel = "NAME", arity = "1..*", description = NAMES)
+        List<String> names;
+
+        @Option(names = "--no-wait", description = "Returns once the drain has begun.")
+        boolean returnsAtOnce;
+
+        @Override
+        public void run() {
+            if (returnsAtOnce) {
+                answer(request("Draining", (client, _) -> client.members().beginDrain(names)), "draining.");
+            } else {
+                answer(
+                        request(
+                                "Draining",
+                                (client, progress) -> client.members().drain(names, progress)),
+                        "drained. 'trixel member remove' makes that final.");
+            }
+        }
+    }
+
+    @Command(name = "resume", description = "Cancels a drain. The nodes get their share again.")
+    static final class Resume extends Changing {
+        @Parameters(paramLabel = "NAME", arity = "1..*", description = NAMES)
+        List<String> names;
+
+        @Override
+        public void run() {
+            answer(request("Resuming", (client, _) -> client.members().resume(names)), "active.");
+        }
+    }
+
+    @Command(
+            name = "remove",
+            description = {
+                "Removes drained nodes for good, once all data is proven safe without them.",
+                "They stop, and their disks may be erased."
+            })
+    static final class Remove extends Changing {
+        @Parameters(paramLabel = "NAME", arity = "1..*", description = NAMES)
+        List<String> names;
+
+        @Override
+        public void run() {
+            answer(request("Removing", (client, _) -> client.members().remove(names)), "removed.");
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package org.trixel.client;
+
+import java.time.Duration;
+import java.util.List;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.MembersRequest;
+import org.trixel.protocol.v1.NodeStatus;
+
+/** The operator's requests. Each name is a node's, or a site's for all its nodes. Each changes all that it names, or none. */
+public final class Members {
+    private static final Duration POLL = Duration.ofMillis(500);
+
+    private final Nodes nodes;
+    private final Duration timeout;
+
+    Members(Nodes nodes, Duration timeout) {
+        this.nodes = nodes;
+        this.timeout = timeout;
+    }
+
+    /** Returns at once. Data follows in the background. */
+    public List<NodeStatus> weigh(List<String> names, double weight) {
+        return call(names, MembersRequest.newBuilder().setWeight(weight));
+    }
+
+    /** Returns at once. Refused if the other nodes could not keep the copy rule. */
+    public List<NodeStatus> beginDrain(List<String> names) {
+        return call(names, MembersRequest.newBuilder().setDraining(true));
+    }
+
+    /** Cancels a drain, finished or not. The nodes get their share again. */
+    public List<NodeStatus> resume(List<String> names) {
+        return call(names, MembersRequest.newBuilder().setDraining(false));
+    }
+
+    /** Returns when nothing depends on the nodes. If this fails or is interrupted, the drain goes on. */
+    public List<NodeStatus> drain(List<String> names, ProgressListener progress) {
+        List<NodeStatus> now = beginDrain(names);
+        long atFirst = Math.max(1, slotsOf(now));
+        Patience patience = new Patience(timeout);
+        long copied = piecesCopied();
+        while (!now.stream().allMatch(Members::holdsNothing)) {
+            Waits.sleep(POLL);
+            List<NodeStatus> before = now;
+            now = call(names, MembersRequest.newBuilder());
+            checkStillDraining(now);
+            progress.reached(Math.max(0, 1 - (double) slotsOf(now) / atFirst));
+            if (slotsOf(now) < slotsOf(before)) {
+                patience.progressed();
+            } else if (patience.isOver()) {
+                // One slot of a large archive takes longer than any timeout.
+                copied = checkCopiedMoreThan(copied, now);
+                patience.progressed();
+            }
+        }
+        return now;
+    }
+
+    /** For good. Refused unless they are drained; waits until all data is proven to have its copies without them. */
+    public List<NodeStatus> remove(List<String> names) {
+        return call(names, MembersRequest.newBuilder().setLeave(Empty.getDefaultInstance()));
+    }
+
+    /** A dead node cannot hand its loans back. They end when it is removed. */
+    public static boolean holdsNothing(NodeStatus node) {
+        return node.getSlots() == 0 && !node.getVoter() && !(node.getHasLoans() && node.getUp());
+    }
+
+    private static long slotsOf(List<NodeStatus> nodes) {
+        return nodes.stream().mapToLong(NodeStatus::getSlots).sum();
+    }
+
+    private static void checkStillDraining(List<NodeStatus> nodes) {
+        for (NodeStatus node : nodes) {
+            if (!node.getDraining()) {
+                throw new TrixelException(ErrorCode.CANCELLED, "The drain of %s was cancelled.", node.getName());
+            }
+        }
+    }
+
+    private long checkCopiedMoreThan(long before, List<NodeStatus> draining) {
+        long copied = piecesCopied();
+        if (copied == before) {
+            throw new TrixelException(
+                    ErrorCode.TOO_FEW_COPIES,
+                    "The drain is stuck, with %d slots and %d seats left: nodes that it needs are down or full. It goes on when they are back; see 'trixel status'. 'trixel member resume' cancels it.",
+                    slotsOf(draining),
+                    draining.stream().filter(NodeStatus::getVoter).count());
+        }
+        return copied;
+    }
+
+    private long piecesCopied() {
+        return nodes
+                .call(ClientsGrpc.getStatusMethod(), _ -> Empty.getDefaultInstance(), timeout)
+                .getNodesList()
+                .stream()
+                .mapToLong(NodeStatus::getRepairedPieces)
+                .sum();
+    }
+
+    private List<NodeStatus> call(List<String> names, MembersRequest.Builder request) {
+        request.addAllNames(names);
+        return nodes.call(
+                        ClientsGrpc.getChangeMembersMethod(),
+                        millis -> request.setTimeoutMillis(millis).build(),
+                        timeout)
+                .getNodesList();
+    }
+}

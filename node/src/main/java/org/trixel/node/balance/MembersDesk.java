@@ -1,0 +1,74 @@
+package org.trixel.node.balance;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.state.Enrolment;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.federation.Standing;
+import org.trixel.node.net.Network;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.MemberList;
+import org.trixel.protocol.v1.MembersRequest;
+import org.trixel.protocol.v1.NodeStatus;
+
+/** Takes the operator's requests about members. They only change the catalog; the {@link Rebalancer} does the rest. */
+public record MembersDesk(Network network, Catalog catalog, Prover prover) {
+    public MemberList change(MembersRequest request) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        catalog.sync(timeout);
+        List<Member> nodes = request.getNamesList().stream()
+                .flatMap(name -> named(name).stream())
+                .distinct()
+                .toList();
+        Enrolment enrolment = catalog.enrolment();
+        switch (request.getChangeCase()) {
+            case WEIGHT -> enrolment.restand(nodes, old -> new Standing(request.getWeight(), old.draining()), timeout);
+            case DRAINING ->
+                enrolment.restand(nodes, old -> new Standing(old.weight(), request.getDraining()), timeout);
+            case LEAVE ->
+                enrolment.leave(
+                        nodes, prover.ask(catalog.view().federation().active()).set(), timeout);
+            case CHANGE_NOT_SET -> {}
+        }
+        Burdens burdens = new Burdens(catalog);
+        return MemberList.newBuilder()
+                .addAllNodes(nodes.stream()
+                        .map(node ->
+                                burdens.describe(node, NodeStatus.newBuilder().setUp(isUp(node))))
+                        .toList())
+                .build();
+    }
+
+    /** A site whose nodes have all left still names them, so that a removal can be repeated. */
+    private List<Member> named(String name) {
+        Federation federation = catalog.view().federation();
+        return Stream.of(
+                        federation.find(name).stream().toList(),
+                        federation.membersAt(name),
+                        federation.gone().stream()
+                                .filter(node -> node.site().equals(name))
+                                .toList())
+                .filter(nodes -> !nodes.isEmpty())
+                .findFirst()
+                .orElseThrow(() -> new TrixelException(
+                        ErrorCode.BAD_ARGUMENT,
+                        "The federation has no node or site '%s'. 'trixel status' lists them.",
+                        name));
+    }
+
+    private boolean isUp(Member node) {
+        try {
+            return !network.isSuspect(node)
+                    && network.call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance())
+                            .getReady();
+        } catch (TrixelException _) {
+            return false;
+        }
+    }
+}
