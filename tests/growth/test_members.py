@@ -157,7 +157,8 @@ def test_five_sites_keep_each_tile_at_three(tmp_path, seed):
         nodes = settled(cluster)
         assert sum(node["slots"] for node in nodes.values()) == 6 * SLOTS
         copy = sum(dataset["bytes"] for dataset in cluster.json("dataset", "list")["datasets"])
-        assert 5.5 * copy < sum(node["bytes_stored"] for node in nodes.values()) < 6.5 * copy
+        # Pieces as small as these take an eighth more on disk, for their keys.
+        assert 6 * copy < sum(node["bytes_stored"] for node in nodes.values()) < 7 * copy
 
         cluster.wipe(*cluster.names(cluster.sites()[1]))
         mirror.ingest("rain", weather.rain(day=1))

@@ -146,7 +146,6 @@ public record NodeConfig(
                 limits,
                 repairMbit,
                 sweepAfter,
-                retention,
                 firstRetention,
                 allowSmall);
     }
