@@ -18,6 +18,10 @@
     </dependency>
     <dependency>
       <groupId>org.trixel</groupId>
+      <artifactId>trixel-compute</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
       <artifactId>trixel-formats</artifactId>
     </dependency>
     <dependency>
