@@ -70,7 +70,9 @@ public final class ScanBenchmark {
             .put("whole", new Task("rain", CLEAR, "time: year", MEAN))
             .put("trixels", new Task("rain", CLEAR, "trixel: 6, time: day", MEAN))
             .put("dense masked", new Task("temperature", CLEAR, DAILY, WARMTH))
-            .put("dense thresholds", new Task("temperature", "cloud.mask <= 1 and temperature.air < 300", DAILY, WARMTH))
+            .put(
+                    "dense thresholds",
+                    new Task("temperature", "cloud.mask <= 1 and temperature.air < 300", DAILY, WARMTH))
             .put("dense", new Task("temperature", "1", DAILY, WARMTH))
             .put("dense std", new Task("temperature", "1", DAILY, "std(temperature.air)"))
             .put("finer partner", new Task("temperature", "rain.rate > 0", DAILY, "mean(rain.rate)"))
@@ -140,7 +142,7 @@ public final class ScanBenchmark {
                 speeds[speeds.length / 2],
                 speeds[0],
                 speeds[speeds.length - 1],
- runs.getFirst().cellsPerSecond() / 1e6,
+                runs.getFirst().cellsPerSecond() / 1e6,
                 runs.getLast().passes(),
                 runs.getLast().partialBytes());
     }

@@ -31,17 +31,28 @@ public final class PartnerGrid {
     /** For each kind of work that is kept, shared among the joins. */
     private static final long CACHE_BYTES = 16 << 20;
 
-    private static final long TESTED_BYTES = 640;
+    private static final long TESTED_BYTES = 320;
     private static final int NEARBY = 64;
+    private static final int NEARBY_LAYERS = 16;
 
-    /** One step of one patch, and the next that lies in the same block at the same time. */
+    private static final long[] NO_CELLS = new long[GridPatch.ROWS];
+
+    private record Source(int number, GridPatch patch, long[] rows) {}
+
+    /**
+     * One step of one patch, and the next that lies in the same block at the same time.
+     *
+     * @param present the cells of this part and all the next
+     */
     private record Part(
-            GridPatch patch,
-            long[] rows,
+            Source source,
             int step,
+            long[] present,
             @Nullable Part next) {}
 
-    private record LayerKey(GridPatch patch, int layer) {}
+    private record LayerKey(int source, int layer, int bytes) {}
+
+    private record OpenLayer(int source, int layer, Layer values) {}
 
     private record BlockKey(int block, int step, int layer) {}
 
@@ -66,34 +77,57 @@ public final class PartnerGrid {
     private final BlockKey[] nearbyKeys = new BlockKey[NEARBY];
 
     private final TestedBlock[] nearbyTests = new TestedBlock[NEARBY];
+    private final OpenLayer[] nearbyLayers = new OpenLayer[NEARBY_LAYERS];
     private final double[][] nearbyValues = new double[NEARBY][];
+    private final long[] missing = new long[GridPatch.ROWS];
+    private final long[] nonZero = new long[GridPatch.ROWS];
     private final long[] passed = new long[GridPatch.ROWS];
     private final double[] decoded = new double[Patch.MAX_CELLS];
 
     public PartnerGrid(Job job, Join join, TileInput input) {
         long share = CACHE_BYTES / Math.max(2, job.joins().size());
-        layers = new RecentValues<>(
-                share, (key, _) -> 256 + (long) Float.BYTES * key.patch.cellCount() * key.patch.stepCount());
+        layers = new RecentValues<>(share, (key, _) -> key.bytes);
         values = new RecentValues<>(share, (_, block) -> (long) Double.BYTES * block.length);
         tests = new RecentValues<>(share / 2, (_, block) -> TESTED_BYTES * block.byStep.length);
         this.join = join;
         this.tile = input.tile();
         List<Patch> patches = input.partners().getOrDefault(join.alias(), List.of());
         steps = new PartnerSteps(join.eligibility(), patches);
-        patches.forEach(patch -> index((GridPatch) patch));
+        for (int number = 0; number < patches.size(); number++) {
+            GridPatch patch = (GridPatch) patches.get(number);
+            index(new Source(number, patch, new Footprint(patch).rows()));
+        }
     }
 
-    private void index(GridPatch patch) {
+    private void index(Source source) {
+        GridPatch patch = source.patch;
         int number = blocks.add(blockOf(gridOf(join), patch.firstRow(), patch.firstColumn()));
         if (number == parts.size()) {
             parts.add(new Part[steps.count()]);
         }
         Part[] byStep = parts.get(number);
-        long[] rows = new Footprint(patch).rows();
-        for (int step = 0; step < patch.stepCount(); step++) {
-            int at = steps.numberOf(patch.unit(step));
-            byStep[at] = new Part(patch, rows, step, byStep[at]);
+        // Steps share the very same bitmap where they can, so that a halo is checked once for them all.
+        long[] others = NO_CELLS;
+        long[] present = source.rows;
+        for (int step = 0, at = -1; step < patch.stepCount(); step++) {
+            at = steps.numberOf(patch.unit(step), at + 1);
+            Part next = byStep[at];
+            if (others != cellsOf(next)) {
+                others = cellsOf(next);
+                present = union(others, source.rows);
+            }
+            byStep[at] = new Part(source, step, present, next);
         }
+    }
+
+    private static long[] cellsOf(@Nullable Part part) {
+        return part == null ? NO_CELLS : part.present;
+    }
+
+    private static long[] union(long[] left, long[] right) {
+        long[] either = new long[GridPatch.ROWS];
+        Arrays.setAll(either, row -> left[row] | right[row]);
+        return either;
     }
 
     static RectilinearGrid gridOf(Join join) {
@@ -125,6 +159,11 @@ public final class PartnerGrid {
         return nearbyValues[place];
     }
 
+    /** The row bitmap of the block's cells that the tile has. */
+    long[] cellsPresent(int block, int step) {
+        return cellsOf(firstPart(block, step));
+    }
+
     double present(double value) {
         if (value == ABSENT) {
             throw haloIsIncomplete();
@@ -147,12 +186,14 @@ public final class PartnerGrid {
     }
 
     private Tested test(int block, int step, LayerTest test) {
-        Tested tested = new Tested(new long[GridPatch.ROWS], new long[GridPatch.ROWS]);
-        for (Part part = firstPart(block, step); part != null; part = part.next) {
-            System.arraycopy(part.rows, 0, passed, 0, passed.length);
-            test.narrow(layerOf(part, test.layer()), part.step, passed);
+        Part first = firstPart(block, step);
+        Tested tested = new Tested(cellsOf(first), new long[GridPatch.ROWS]);
+        for (Part part = first; part != null; part = part.next) {
+            System.arraycopy(part.source.rows, 0, passed, 0, passed.length);
+            Layer layer = layerOf(part, test.layer());
+            layer.bitmaps(part.step, missing, nonZero);
+            test.narrow(layer, part.step, missing, nonZero, passed);
             for (int row = 0; row < GridPatch.ROWS; row++) {
-                tested.present[row] |= part.rows[row];
                 tested.passed[row] |= passed[row];
             }
         }
@@ -162,14 +203,14 @@ public final class PartnerGrid {
     private double[] decode(BlockKey key) {
         double[] block = new double[Patch.MAX_CELLS];
         Part first = firstPart(key.block, key.step);
-        if (first != null && first.patch.cellCount() == Patch.MAX_CELLS) {
+        if (first != null && first.source.patch.cellCount() == Patch.MAX_CELLS) {
             layerOf(first, key.layer).decode(first.step, block);
             return block;
         }
         Arrays.fill(block, ABSENT);
         for (Part part = first; part != null; part = part.next) {
             layerOf(part, key.layer).decode(part.step, decoded);
-            spread(part.rows, block);
+            spread(part.source.rows, block);
         }
         return block;
     }
@@ -191,7 +232,15 @@ public final class PartnerGrid {
     }
 
     private Layer layerOf(Part part, int layer) {
-        return layers.get(new LayerKey(part.patch, layer), key -> key.patch.layer(key.layer));
+        Source source = part.source;
+        int place = source.number + 7 * layer & NEARBY_LAYERS - 1;
+        OpenLayer open = nearbyLayers[place];
+        if (open == null || open.source != source.number || open.layer != layer) {
+            int bytes = 1024 + Float.BYTES * source.patch.cellCount() * source.patch.stepCount();
+            Layer values = layers.get(new LayerKey(source.number, layer, bytes), _ -> source.patch.layer(layer));
+            open = nearbyLayers[place] = new OpenLayer(source.number, layer, values);
+        }
+        return open.values;
     }
 
     /** A step covers its whole grid, so a hole is a fault in what the tile was given, and never a missing partner. */

@@ -40,8 +40,9 @@ final class PartnerSteps {
         return times.length;
     }
 
-    int numberOf(Unit unit) {
-        return Arrays.binarySearch(times, ((Unit.Step) unit).time());
+    int numberOf(Unit unit, int guess) {
+        long time = ((Unit.Step) unit).time();
+        return guess < times.length && times[guess] == time ? guess : Arrays.binarySearch(times, time);
     }
 
     /** The closest eligible step, the earlier of two, or {@link #NONE}. */

@@ -1,9 +1,8 @@
 package org.trixel.compute.cell;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.LayerTest;
 import org.trixel.job.join.Join;
 import org.trixel.model.dataset.GridExtents;
@@ -35,20 +34,41 @@ public final class RowMap {
         }
     }
 
-    /** For each driving row, the partner's block in its first column of blocks, or {@link #OUTSIDE}. */
-    private final int[] blockRows = new int[GridPatch.ROWS];
+    /** The driving cells of a segment, in some rows, that all look into one block or are all outside the grid. */
+    private static final class Link {
+        final Segment segment;
+        final int block;
+        int firstRow;
+        int endRow;
+        /** The block's cells that were last found to hold the partners of all these. */
+        long @Nullable [] checked;
 
+        Link(Segment segment, int block, int firstRow) {
+            this.segment = segment;
+            this.block = block;
+            this.firstRow = firstRow;
+        }
+    }
+
+    private final long[] driving;
     private final int[] rowsInBlock = new int[GridPatch.ROWS];
     private final int[] columnsInBlock = new int[GridPatch.COLUMNS];
-    private final List<Segment> segments = new ArrayList<>();
+    private final Link[] links;
+    private final int blocksDown;
+    private final int blocksAcross;
 
-    public RowMap(Join join, int[] latitudes, int[] longitudes) {
+    /** @param driving the row bitmap of all the cells that it will be asked about */
+    public RowMap(Join join, int[] latitudes, int[] longitudes, long[] driving) {
+        this.driving = driving;
         RectilinearGrid grid = PartnerGrid.gridOf(join);
         GridExtents extents = GridExtents.of(grid);
+        int[] blockRows = new int[GridPatch.ROWS];
+        int changes = 0;
         for (int row = 0; row < GridPatch.ROWS; row++) {
             int partnerRow = extents.rowOf(latitudes[row]);
             blockRows[row] = partnerRow < 0 ? OUTSIDE : PartnerGrid.blockOf(grid, partnerRow, 0);
             rowsInBlock[row] = partnerRow % GridPatch.ROWS;
+            changes += row == 0 || blockRows[row] != blockRows[row - 1] ? 1 : 0;
         }
         int[] blockColumns = new int[GridPatch.COLUMNS];
         for (int column = 0; column < GridPatch.COLUMNS; column++) {
@@ -56,8 +76,30 @@ public final class RowMap {
             blockColumns[column] = partnerColumn < 0 ? OUTSIDE : PartnerGrid.blockOf(grid, 0, partnerColumn);
             columnsInBlock[column] = Math.max(0, partnerColumn) % GridPatch.COLUMNS;
         }
-        for (int first = 0; first < GridPatch.COLUMNS; first += Long.bitCount(segments.getLast().columns)) {
-            segments.add(segmentFrom(first, blockColumns));
+        List<Link> found = new ArrayList<>();
+        int segments = 0;
+        for (int first = 0; first < GridPatch.COLUMNS; segments++) {
+            Segment segment = segmentFrom(first, blockColumns);
+            link(segment, blockRows, found);
+            first += Long.bitCount(segment.columns);
+        }
+        links = found.toArray(new Link[0]);
+        blocksDown = changes;
+        blocksAcross = segments;
+    }
+
+    private void link(Segment segment, int[] blockRows, List<Link> found) {
+        Link link = null;
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            boolean isOutside = blockRows[row] == OUTSIDE || segment.blockColumn == OUTSIDE;
+            int block = isOutside ? OUTSIDE : blockRows[row] + segment.blockColumn;
+            if ((driving[row] & segment.columns) != 0) {
+                if (link == null || link.block != block) {
+                    link = new Link(segment, block, row);
+                    found.add(link);
+                }
+                link.endRow = row + 1;
+            }
         }
     }
 
@@ -80,78 +122,88 @@ public final class RowMap {
 
     /** How many rows of the partner's blocks the rectangle meets. */
     public int blocksDown() {
-        return (int) IntStream.range(0, GridPatch.ROWS)
-                .filter(row -> row == 0 || blockRows[row] != blockRows[row - 1])
-                .count();
+        return blocksDown;
     }
 
     public int blocksAcross() {
-        return segments.size();
+        return blocksAcross;
     }
 
     /** How many cells of a row bitmap lie outside the partner's grid. */
     public int countOutside(long[] cells) {
         int count = 0;
-        for (Segment segment : segments) {
-            for (int row = 0; row < GridPatch.ROWS; row++) {
-                count += blockOf(row, segment, 0) == OUTSIDE ? Long.bitCount(cells[row] & segment.columns) : 0;
+        for (Link link : links) {
+            for (int row = link.firstRow; link.block == OUTSIDE && row < link.endRow; row++) {
+                count += Long.bitCount(cells[row] & link.segment.columns);
             }
         }
         return count;
     }
 
-    private int blockOf(int row, Segment segment, int step) {
-        boolean isOutside = blockRows[row] == OUTSIDE || segment.blockColumn == OUTSIDE || step == PartnerGrid.NO_STEP;
-        return isOutside ? OUTSIDE : blockRows[row] + segment.blockColumn;
-    }
-
     /** Clears the cells of a row bitmap whose partners, at one of the partner's steps, fail a test. */
     public void narrow(PartnerGrid partner, int step, LayerTest test, long[] cells) {
-        long whenUnmatched = test.holdsForMissing() ? -1 : 0;
-        for (Segment segment : segments) {
-            int lastBlock = OUTSIDE;
-            PartnerGrid.Tested tested = null;
-            for (int row = 0; row < GridPatch.ROWS; row++) {
-                long asked = cells[row] & segment.columns;
-                if (asked == 0) {
-                    continue;
+        for (Link link : links) {
+            if (link.block == OUTSIDE || step == PartnerGrid.NO_STEP) {
+                for (int row = link.firstRow; !test.holdsForMissing() && row < link.endRow; row++) {
+                    cells[row] &= ~link.segment.columns;
                 }
-                int block = blockOf(row, segment, step);
-                if (block != OUTSIDE && block != lastBlock) {
-                    tested = partner.tested(block, step, test);
-                    lastBlock = block;
-                }
-                long passed = block == OUTSIDE ? whenUnmatched : passed(partner, tested, segment, row, asked);
-                cells[row] &= passed | ~asked;
+            } else if (hasAny(link, cells)) {
+                PartnerGrid.Tested tested = partner.tested(link.block, step, test);
+                checkHalo(link, partner, tested.present());
+                narrow(link, tested.passed(), cells);
             }
         }
     }
 
-    private long passed(PartnerGrid partner, PartnerGrid.Tested tested, Segment segment, int row, long asked) {
-        long absent = ~tested.present()[rowsInBlock[row]];
-        if ((absent & segment.used) != 0 && (segment.expand(absent) & asked) != 0) {
-            throw partner.haloIsIncomplete();
+    private void narrow(Link link, long[] passed, long[] cells) {
+        Segment segment = link.segment;
+        for (int row = link.firstRow, end = link.endRow; row < end; row++) {
+            cells[row] &= segment.expand(passed[rowsInBlock[row]]) | ~segment.columns;
         }
-        return segment.expand(tested.passed()[rowsInBlock[row]]);
     }
 
-    /** Writes the partners' values for the cells of a row bitmap, in order and from index 0 on. */
-    public void gather(PartnerGrid partner, int step, int layer, long[] cells, double[] values) {
-        for (Segment segment : segments) {
-            long before = Long.lowestOneBit(segment.columns) - 1;
-            for (int row = 0, rowStart = 0; row < GridPatch.ROWS; rowStart += Long.bitCount(cells[row++])) {
-                long asked = cells[row] & segment.columns;
-                int at = rowStart + Long.bitCount(cells[row] & before);
-                int block = blockOf(row, segment, step);
-                if (block == OUTSIDE) {
-                    Arrays.fill(values, at, at + Long.bitCount(asked), Double.NaN);
-                } else if (asked != 0) {
-                    double[] source = partner.values(block, step, layer);
-                    for (int start = rowsInBlock[row] * GridPatch.COLUMNS; asked != 0; asked &= asked - 1) {
-                        values[at++] =
-                                partner.present(source[start + columnsInBlock[Long.numberOfTrailingZeros(asked)]]);
-                    }
+    private static boolean hasAny(Link link, long[] cells) {
+        for (int row = link.firstRow; row < link.endRow; row++) {
+            if ((cells[row] & link.segment.columns) != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void checkHalo(Link link, PartnerGrid partner, long[] present) {
+        for (int row = link.firstRow; present != link.checked && row < link.endRow; row++) {
+            if ((link.segment.expand(~present[rowsInBlock[row]]) & driving[row]) != 0) {
+                throw partner.haloIsIncomplete();
+            }
+        }
+        if (present != link.checked) {
+            link.checked = present;
+        }
+    }
+
+    /** Writes the partners' values for the cells of a row bitmap, in order and from index {@code at} on. */
+    public void gather(PartnerGrid partner, int step, int layer, long[] cells, double[] values, int at) {
+        for (Link link : links) {
+            if (hasAny(link, cells)) {
+                boolean isMatched = link.block != OUTSIDE && step != PartnerGrid.NO_STEP;
+                if (isMatched) {
+                    checkHalo(link, partner, partner.cellsPresent(link.block, step));
                 }
+                gather(link, isMatched ? partner.values(link.block, step, layer) : null, cells, values, at);
+            }
+        }
+    }
+
+    private void gather(Link link, double @Nullable [] block, long[] cells, double[] values, int rowStart) {
+        long columns = link.segment.columns;
+        long before = Long.lowestOneBit(columns) - 1;
+        for (int row = 0; row < link.endRow; rowStart += Long.bitCount(cells[row++])) {
+            long asked = row < link.firstRow ? 0 : cells[row] & columns;
+            int at = rowStart + Long.bitCount(cells[row] & before);
+            for (int start = rowsInBlock[row] * GridPatch.COLUMNS; asked != 0; asked &= asked - 1) {
+                values[at++] =
+                        block == null ? Double.NaN : block[start + columnsInBlock[Long.numberOfTrailingZeros(asked)]];
             }
         }
     }

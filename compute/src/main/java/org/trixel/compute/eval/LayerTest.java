@@ -1,36 +1,53 @@
 package org.trixel.compute.eval;
 
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.UnaryOperator;
+import org.trixel.storage.codec.Bits;
 import org.trixel.storage.piece.Layer;
 
 /**
- * A condition on one stored layer and nothing else, tested on the layer's sparse form: once for all zeros, once for all
- * missing cells, and one by one only for the rest. Not thread-safe.
+ * A condition on one stored layer and nothing else, tested on the layer's sparse form: once for all zeros, and once for
+ * all missing cells. The other values are decoded only if neither their bounds nor their palette settles it. Not
+ * thread-safe.
  */
 public final class LayerTest {
     private static final long INFINITY_BITS = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
 
     private final int layer;
     private final Program program;
+    private final double[] values;
+    private final @Nullable Threshold threshold;
     private final long whenZero;
     private final long whenMissing;
     private final long whenOne;
     /** Whether the condition asks only if the value is zero or missing, so that no value need be decoded. */
     private final boolean ignoresSize;
 
-    private final long[] missing = new long[Layer.WORDS];
-    private final long[] nonZero = new long[Layer.WORDS];
+    private final long[] asked = new long[Layer.WORDS];
+    private final long[] passed = new long[Layer.WORDS];
+    private final long[] stream = new long[Layer.WORDS];
+    private final int[] ranks = new int[RowBitmaps.LIST_LENGTH];
+    private final double[] bounds = new double[2];
+    private final double[] palette = new double[Layer.LARGEST_PALETTE];
+    /** The palette that was last tested, which the next frame mostly has too, and the places in it that passed. */
+    private final double[] knownPalette = new double[Layer.LARGEST_PALETTE];
+
+    private int knownPassing;
 
     public LayerTest(Expression condition, Expression.Value value) {
         layer = value.layer();
         program = Program.of(List.of(condition));
+        values = program.inputs().getFirst().values();
+        threshold = Threshold.of(condition).orElse(null);
         whenZero = wordFor(condition, 0);
         whenMissing = wordFor(condition, Double.NaN);
         whenOne = wordFor(condition, 1);
         ignoresSize = ignoresSize(condition);
+        knownPassing = (int) whenZero;
     }
 
     private static long wordFor(Expression condition, double value) {
@@ -53,7 +70,7 @@ public final class LayerTest {
     }
 
     /** 1 if a value is neither zero nor missing, and otherwise 0. It has no branch to mispredict. */
-    public static long truthOf(double value) {
+    private static long truthOf(double value) {
         long magnitude = Double.doubleToRawLongBits(value) & Long.MAX_VALUE;
         return (-magnitude & magnitude - INFINITY_BITS) >>> 63;
     }
@@ -66,33 +83,103 @@ public final class LayerTest {
         return whenMissing != 0;
     }
 
-    /** Clears the cells of a bitmap, laid out as the layer's are, for which the condition is not true. */
-    public void narrow(Layer values, int step, long[] cells) {
-        values.bitmaps(step, missing, nonZero);
-        boolean needsValues = !ignoresSize || values.mayHideZeros(step);
-        long whenNonZero = needsValues ? -1 : whenOne;
+    /** Clears the cells of a bitmap for which the condition is not true. It is laid out as the step's own two are. */
+    public void narrow(Layer stored, int step, long[] missing, long[] nonZero, long[] cells) {
+        if (ignoresSize && (whenZero == whenOne || !stored.mayHideZeros(step))) {
+            keep(missing, nonZero, whenOne, cells);
+            return;
+        }
+        if (threshold != null) {
+            stored.bound(step, bounds);
+            if (threshold.decides(bounds[0], bounds[1])) {
+                keep(missing, nonZero, threshold.holds(bounds[0]) ? -1 : 0, cells);
+                return;
+            }
+        }
+        keep(missing, nonZero, -1, cells);
+        int size = stored.palette(step, palette);
+        if (size > 0) {
+            narrowByPalette(stored, step, size, nonZero, cells);
+        } else {
+            narrowByValue(stored, step, nonZero, cells);
+        }
+    }
+
+    private void keep(long[] missing, long[] nonZero, long whenNonZero, long[] cells) {
         for (int word = 0; word < Layer.WORDS; word++) {
             long zero = ~(missing[word] | nonZero[word]);
             cells[word] &= zero & whenZero | missing[word] & whenMissing | nonZero[word] & whenNonZero;
         }
-        if (needsValues) {
-            program.run(values.nonZeros(step, program.inputs().getFirst().values()));
-            keepTrue(program.output(0), nonZero, cells);
+    }
+
+    private void narrowByPalette(Layer stored, int step, int size, long[] nonZero, long[] cells) {
+        if (!Arrays.equals(palette, 0, size, knownPalette, 0, size)) {
+            System.arraycopy(palette, 0, knownPalette, 0, size);
+            for (int i = 0; i < knownPalette.length; i++) {
+                values[i] = Double.isFinite(knownPalette[i]) ? knownPalette[i] : Double.NaN;
+            }
+            program.run(knownPalette.length);
+            knownPassing = (int) truths(program.output(0), 0, knownPalette.length);
+        }
+        int all = (1 << size) - 1;
+        int passing = knownPassing & all;
+        if (passing == 0) {
+            for (int word = 0; word < Layer.WORDS; word++) {
+                cells[word] &= ~nonZero[word];
+            }
+        } else if (passing != all) {
+            stored.match(step, passing, stream);
+            retain(nonZero, cells);
         }
     }
 
-    /** Takes a truth for each cell of {@code tested}, in order, and clears from {@code cells} those that are not true. */
-    public static void keepTrue(double[] truths, long[] tested, long[] cells) {
-        int first = 0;
+    private void narrowByValue(Layer stored, int step, long[] nonZero, long[] cells) {
+        int count = RowBitmaps.intersect(cells, nonZero, asked);
+        if (count == 0) {
+            return;
+        }
+        // Decoding in order costs about half as much a value as picking does.
+        boolean takesAll = 2 * count > RowBitmaps.count(nonZero);
+        if (takesAll) {
+            count = stored.nonZeros(step, values);
+        } else {
+            RowBitmaps.listRanks(asked, nonZero, ranks);
+            stored.nonZeros(step, ranks, count, values, 0);
+        }
+        if (!allPass(count)) {
+            retain(takesAll ? nonZero : asked, cells);
+        }
+    }
+
+    /** Tests the first of the values, and leaves a bit for each in the stream. */
+    private boolean allPass(int count) {
+        if (threshold == null) {
+            program.run(count);
+        }
+        int passed = 0;
+        for (int from = 0; from < count; from += Long.SIZE) {
+            int to = Math.min(count, from + Long.SIZE);
+            stream[from >> 6] =
+                    threshold == null ? truths(program.output(0), from, to) : threshold.test(values, from, to);
+            passed += Long.bitCount(stream[from >> 6]);
+        }
+        return passed == count;
+    }
+
+    /** A bit for each of up to 64 outcomes of a condition. */
+    public static long truths(double[] outcomes, int from, int to) {
+        long bits = 0;
+        for (int i = to - 1; i >= from; i--) {
+            bits = bits << 1 | truthOf(outcomes[i]);
+        }
+        return bits;
+    }
+
+    /** Clears those of the tested cells whose bit in the stream is clear. */
+    private void retain(long[] tested, long[] cells) {
+        Bits.deposit(stream, tested, passed);
         for (int word = 0; word < Layer.WORDS; word++) {
-            long places = tested[word];
-            int end = first + Long.bitCount(places);
-            long packed = 0;
-            for (int i = end - 1; i >= first; i--) {
-                packed = packed << 1 | truthOf(truths[i]);
-            }
-            cells[word] &= Long.expand(packed, places) | ~places;
-            first = end;
+            cells[word] &= passed[word] | ~tested[word];
         }
     }
 }

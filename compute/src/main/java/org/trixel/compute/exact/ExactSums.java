@@ -76,6 +76,44 @@ public final class ExactSums {
         return count;
     }
 
+    /** Adds each value to the sum at the same place in {@code indexes}, and counts it. Skips NaN and negative indexes. */
+    public void addEach(int[] indexes, double[] values, int count, long[] counts) {
+        if (count > 0 && values[0] == (float) values[0] && values[count / 2] == (float) values[count / 2]) {
+            addEachShort(indexes, values, count, counts);
+            return;
+        }
+        for (int i = 0; i < count; i++) {
+            addCounted(indexes[i], values[i], counts);
+        }
+    }
+
+    /** For values with short mantissas, which the high part can nearly always take alone. */
+    private void addEachShort(int[] indexes, double[] values, int count, long[] counts) {
+        double[] parts = this.parts;
+        for (int i = 0; i < count; i++) {
+            int index = indexes[i];
+            if (index >= 0) {
+                double high = parts[2 * index];
+                double value = values[i];
+                double sum = high + value;
+                // Taking away the larger term never rounds, so one of these tests sees any error.
+                if (sum - high == value && sum - value == high) {
+                    parts[2 * index] = sum;
+                    counts[index]++;
+                } else {
+                    addCounted(index, value, counts);
+                }
+            }
+        }
+    }
+
+    private void addCounted(int index, double value, long[] counts) {
+        if (index >= 0 && !Double.isNaN(value)) {
+            add(index, value);
+            counts[index]++;
+        }
+    }
+
     /** Adds the product as if it were never rounded, even if it is too large or too small for a float64. */
     public void addProduct(int index, double left, double right) {
         double product = left * right;

@@ -6,11 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.trixel.compute.eval.Dependencies;
-import org.trixel.compute.eval.Program;
 import org.trixel.compute.scan.Router;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.job.expression.Expression;
-import org.trixel.storage.piece.Patch;
 
 /** Adds the cells that a grid scan keeps to the states of some of the job's aggregates. */
 interface Collector {
@@ -18,7 +16,7 @@ interface Collector {
     void add(GridStep at, long[] cells);
 
     /** Called before the layout or the period changes. */
-    default void flush(GridLayout layout) {}
+    void flush(GridLayout layout);
 
     /** One for each driver layer that is all that some arguments need besides the position, and one for the rest. */
     static List<Collector> of(List<ScanState.Target> targets, Router router) {
@@ -29,7 +27,9 @@ interface Collector {
         }
         List<Collector> collectors = new ArrayList<>();
         byLayer.forEach((value, served) -> collectors.add(
-                value.isPresent() ? new SparseCollector(value.get(), served, router) : cellByCell(served, router)));
+                value.isPresent()
+                        ? new SparseCollector(value.get(), served, router)
+                        : new CellCollector(served, router)));
         return collectors;
     }
 
@@ -38,13 +38,5 @@ interface Collector {
         return values.size() == 1 && values.getFirst().join() == Expression.Value.DRIVER
                 ? Optional.of(values.getFirst())
                 : Optional.empty();
-    }
-
-    private static Collector cellByCell(List<ScanState.Target> targets, Router router) {
-        Program program = Program.withPositionalInputs(
-                targets.stream().map(ScanState.Target::argument).toList());
-        List<Router.Feed> feeds = Router.Feed.of(targets, program);
-        int[] listed = new int[Patch.MAX_CELLS];
-        return (at, cells) -> router.add(listed, at.evaluate(program, cells, listed), feeds);
     }
 }

@@ -4,12 +4,12 @@ import java.util.Arrays;
 import java.util.List;
 import org.trixel.compute.eval.Dependencies;
 import org.trixel.compute.eval.LayerTest;
-import org.trixel.compute.eval.Program;
+import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.UnaryOperator;
+import org.trixel.storage.codec.Bits;
 import org.trixel.storage.piece.GridPatch;
-import org.trixel.storage.piece.Patch;
 
 /**
  * A condition, tested 64 cells at a time. It is taken apart at {@code and}, {@code or} and {@code not}, until each part
@@ -19,14 +19,6 @@ import org.trixel.storage.piece.Patch;
 interface Filter {
     /** Clears the cells of a row bitmap for which the condition is false or missing. */
     void narrow(GridStep at, long[] cells);
-
-    static boolean isEmpty(long[] cells) {
-        long any = 0;
-        for (long word : cells) {
-            any |= word;
-        }
-        return any == 0;
-    }
 
     static Filter of(Expression condition) {
         Dependencies dependencies = Dependencies.of(condition);
@@ -68,7 +60,7 @@ interface Filter {
     private static Filter both(Filter first, Filter second) {
         return (at, cells) -> {
             first.narrow(at, cells);
-            if (!isEmpty(cells)) {
+            if (!RowBitmaps.isEmpty(cells)) {
                 second.narrow(at, cells);
             }
         };
@@ -80,7 +72,7 @@ interface Filter {
             System.arraycopy(cells, 0, rest, 0, rest.length);
             first.narrow(at, cells);
             Arrays.setAll(rest, row -> rest[row] & ~cells[row]);
-            if (!isEmpty(rest)) {
+            if (!RowBitmaps.isEmpty(rest)) {
                 second.narrow(at, rest);
                 Arrays.setAll(cells, row -> cells[row] | rest[row]);
             }
@@ -88,11 +80,18 @@ interface Filter {
     }
 
     private static Filter cellByCell(Expression condition) {
-        Program program = Program.withPositionalInputs(List.of(condition));
-        int[] listed = new int[Patch.MAX_CELLS];
+        Batch batch = new Batch(List.of(condition));
+        long[] truths = new long[GridPatch.ROWS];
+        long[] tested = new long[GridPatch.ROWS];
         return (at, cells) -> {
-            at.evaluate(program, cells, listed);
-            LayerTest.keepTrue(program.output(0), cells, cells);
+            batch.add(at, cells, RowBitmaps.count(cells));
+            int count = batch.evaluate(at.layout());
+            for (int from = 0; from < count; from += Long.SIZE) {
+                truths[from / Long.SIZE] =
+                        LayerTest.truths(batch.program().output(0), from, Math.min(count, from + Long.SIZE));
+            }
+            System.arraycopy(cells, 0, tested, 0, tested.length);
+            Bits.deposit(truths, tested, cells);
         };
     }
 

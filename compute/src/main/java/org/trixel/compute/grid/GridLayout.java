@@ -9,14 +9,15 @@ import java.util.Map;
 import java.util.function.ToIntFunction;
 import org.trixel.compute.cell.Footprint;
 import org.trixel.compute.cell.RowMap;
+import org.trixel.compute.eval.Dependencies;
 import org.trixel.compute.eval.LayerTest;
+import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.Centres;
-import org.trixel.compute.scan.Placement;
+import org.trixel.compute.scan.Members;
 import org.trixel.compute.scan.PositionalValues;
 import org.trixel.job.Job;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.group.Chunk;
-import org.trixel.job.group.SpaceGroups;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.storage.piece.GridPatch;
 
@@ -24,149 +25,105 @@ import org.trixel.storage.piece.GridPatch;
 final class GridLayout {
     private static final int BLOCKS_ALONG_A_WINDOW = 4;
 
-    private final long[] rows;
-    private final int[] rowStarts = new int[GridPatch.ROWS + 1];
-    private final long[] inChunk = new long[GridPatch.ROWS];
     private final int[] latitudes;
     private final int[] longitudes;
-    private final Placement placement;
-    private final PositionalValues positional;
+    private final GridPlacement placement;
+    private final PositionalValues byRow;
+    private final PositionalValues byPlace;
     private final RowMap[] rowMaps;
+    private final List<long[]> windows;
     private final long bytesAllowed;
 
+    private final Map<Expression, double[]> positionalValues = new IdentityHashMap<>(2);
     private final Map<Expression, long[]> positionalTruths = new IdentityHashMap<>(2);
-    private final Map<Runs.Grain, Runs> runs = new EnumMap<>(Runs.Grain.class);
+    private final Map<Classes.Grain, Classes> classes = new EnumMap<>(Classes.Grain.class);
 
     GridLayout(Job job, Chunk chunk, Footprint footprint, PositionalValues.Programs programs) {
         RectilinearGrid grid = (RectilinearGrid) job.driver().schema().geometry();
-        rows = footprint.rows();
-        for (int row = 0; row < GridPatch.ROWS; row++) {
-            rowStarts[row + 1] = rowStarts[row] + Long.bitCount(rows[row]);
-        }
         latitudes = footprint.latitudes(grid);
         longitudes = footprint.longitudes(grid);
-        placement = chunk.grouping().space() instanceof SpaceGroups.Degrees degrees
-                ? placeByRowAndColumn(chunk, degrees)
-                : Placement.of(chunk, centres());
-        markCellsInChunk();
-        positional = new PositionalValues(programs, this::centres);
-        rowMaps = job.joins().stream()
-                .map(join -> new RowMap(join, latitudes, longitudes))
-                .toArray(RowMap[]::new);
-        long bytesPerCell =
-                16 + Integer.BYTES * (long) placement.sheets().size() + Double.BYTES * (long) programs.count();
-        bytesAllowed = 2048L * (1 + rowMaps.length) + cellCount() * bytesPerCell;
-    }
-
-    private Placement placeByRowAndColumn(Chunk chunk, SpaceGroups.Degrees degrees) {
-        int[] groupColumns = Arrays.stream(longitudes).map(degrees::columnOf).toArray();
-        long[] groups = new long[cellCount()];
-        for (int row = 0, cell = 0; row < GridPatch.ROWS; row++) {
-            long first = (long) degrees.rowOf(latitudes[row]) * degrees.columns();
-            for (long bits = rows[row]; bits != 0; bits &= bits - 1) {
-                int column = groupColumns[Long.numberOfTrailingZeros(bits)];
-                groups[cell++] = first < 0 || column < 0 ? Placement.OUTSIDE : first + column;
-            }
-        }
-        return Placement.of(chunk, groups);
-    }
-
-    private void markCellsInChunk() {
-        int[] cells = placement.cells();
-        if (cells.length == cellCount()) {
-            System.arraycopy(rows, 0, inChunk, 0, rows.length);
-            return;
-        }
-        int row = 0;
-        for (int cell : cells) {
-            while (cell >= rowStarts[row + 1]) {
-                row++;
-            }
-            inChunk[row] |= Long.expand(1L << cell - rowStarts[row], rows[row]);
-        }
+        placement = GridPlacement.of(chunk, footprint.rows(), latitudes, longitudes);
+        byRow = new PositionalValues(programs, () -> new Centres(latitudes, new int[GridPatch.ROWS]));
+        byPlace = new PositionalValues(programs, this::centres);
+        rowMaps = new RowMap[job.joins().size()];
+        Arrays.setAll(rowMaps, join -> new RowMap(job.joins().get(join), latitudes, longitudes, placement.inChunk()));
+        windows = findWindows();
+        Members members = placement.members();
+        long bytesPerPlace = (long) Integer.BYTES * members.sheets().size() + (long) Double.BYTES * programs.count();
+        bytesAllowed = 2048L * (1 + rowMaps.length)
+                + (long) Long.BYTES * (members.groups().length + GridPatch.ROWS * windows.size())
+                + GridPatch.MAX_CELLS * bytesPerPlace;
     }
 
     private Centres centres() {
-        Centres centres = new Centres(new int[cellCount()], new int[cellCount()]);
-        for (int row = 0, cell = 0; row < GridPatch.ROWS; row++) {
-            for (long bits = rows[row]; bits != 0; bits &= bits - 1, cell++) {
-                centres.latitudes()[cell] = latitudes[row];
-                centres.longitudes()[cell] = longitudes[Long.numberOfTrailingZeros(bits)];
-            }
-        }
+        Centres centres = new Centres(new int[GridPatch.MAX_CELLS], new int[GridPatch.MAX_CELLS]);
+        Arrays.setAll(centres.latitudes(), place -> latitudes[place / GridPatch.COLUMNS]);
+        Arrays.setAll(centres.longitudes(), place -> longitudes[place % GridPatch.COLUMNS]);
         return centres;
     }
 
-    int cellCount() {
-        return rowStarts[GridPatch.ROWS];
-    }
-
-    /** The row bitmap of all its cells. */
-    long[] rows() {
-        return rows;
-    }
-
-    /** The row bitmap of the cells that lie in the chunk. */
-    long[] inChunk() {
-        return inChunk;
-    }
-
     /**
-     * Row bitmaps, none empty, that share out {@link #inChunk}. There is only one, unless a partner is so much finer that
+     * Row bitmaps, none empty, that share out the cells in the chunk. There is only one, unless a partner is so much finer that
      * its blocks under the whole patch could not stay in memory from one step to the next.
      */
     List<long[]> windows() {
+        return windows;
+    }
+
+    private List<long[]> findWindows() {
         int height = Math.ceilDiv(GridPatch.ROWS, partsFor(RowMap::blocksDown));
         int width = Math.ceilDiv(GridPatch.COLUMNS, partsFor(RowMap::blocksAcross));
-        List<long[]> windows = new ArrayList<>();
+        List<long[]> found = new ArrayList<>();
         for (int top = 0; top < GridPatch.ROWS; top += height) {
             for (int left = 0; left < GridPatch.COLUMNS; left += width) {
                 long[] window = new long[GridPatch.ROWS];
                 for (int row = top; row < Math.min(top + height, GridPatch.ROWS); row++) {
-                    window[row] = inChunk[row] & (-1L >>> -width) << left;
+                    window[row] = placement.inChunk()[row] & (-1L >>> -width) << left;
                 }
-                windows.add(window);
+                found.add(window);
             }
         }
-        windows.removeIf(Filter::isEmpty);
-        return windows;
+        found.removeIf(RowBitmaps::isEmpty);
+        return found;
     }
 
     private int partsFor(ToIntFunction<RowMap> blocks) {
-        int most = Arrays.stream(rowMaps).mapToInt(blocks).max().orElse(1);
+        int most = 1;
+        for (RowMap map : rowMaps) {
+            most = Math.max(most, blocks.applyAsInt(map));
+        }
         return Math.ceilDiv(most, BLOCKS_ALONG_A_WINDOW);
     }
 
-    /** The number of the cell at the lowest bit of a row's word. */
-    int cellAt(int row, long bits) {
-        return rowStarts[row] + Long.bitCount(rows[row] & ~bits & bits - 1);
+    /** By place. */
+    Members members() {
+        return placement.members();
     }
 
-    /** Writes the numbers of the cells of a row bitmap, ascending, and returns how many there are. */
-    int list(long[] bitmap, int[] cells) {
-        int count = 0;
-        for (int row = 0; row < GridPatch.ROWS; row++) {
-            for (long bits = bitmap[row]; bits != 0; bits &= bits - 1) {
-                cells[count++] = cellAt(row, bits);
-            }
-        }
-        return count;
-    }
-
-    Placement placement() {
-        return placement;
-    }
-
-    /** By cell. */
+    /** By place. */
     double[] valuesOf(Expression positionalExpression) {
-        return positional.of(positionalExpression);
+        return positionalValues.computeIfAbsent(positionalExpression, this::evaluate);
     }
 
-    /** The row bitmap of the cells for which a condition on the position is true. */
+    private double[] evaluate(Expression positionalExpression) {
+        if (Classes.Grain.of(Dependencies.of(positionalExpression)) == Classes.Grain.CELL) {
+            return byPlace.of(positionalExpression);
+        }
+        double[] ofRow = byRow.of(positionalExpression);
+        double[] values = new double[GridPatch.MAX_CELLS];
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            Arrays.fill(values, row * GridPatch.COLUMNS, (row + 1) * GridPatch.COLUMNS, ofRow[row]);
+        }
+        return values;
+    }
+
+    /** The row bitmap of the places at which a condition on the position is true. */
     long[] cellsWhere(Expression positionalCondition) {
-        return positionalTruths.computeIfAbsent(positionalCondition, _ -> {
-            long[] cells = rows.clone();
-            LayerTest.keepTrue(valuesOf(positionalCondition), rows, cells);
+        return positionalTruths.computeIfAbsent(positionalCondition, condition -> {
+            double[] outcomes = valuesOf(condition);
+            long[] cells = new long[GridPatch.ROWS];
+            Arrays.setAll(
+                    cells, row -> LayerTest.truths(outcomes, row * GridPatch.COLUMNS, (row + 1) * GridPatch.COLUMNS));
             return cells;
         });
     }
@@ -175,11 +132,16 @@ final class GridLayout {
         return rowMaps[join];
     }
 
-    Runs runs(Runs.Grain grain) {
-        return runs.computeIfAbsent(grain, _ -> new Runs(this, grain));
+    Classes classes(Classes.Grain grain) {
+        Classes found = classes.get(grain);
+        if (found == null) {
+            found = new Classes(placement, grain);
+            classes.put(grain, found);
+        }
+        return found;
     }
 
-    /** An allowance for its arrays by cell, those made later included. */
+    /** An allowance for its arrays by place, those made later included. */
     long bytesAllowed() {
         return bytesAllowed;
     }

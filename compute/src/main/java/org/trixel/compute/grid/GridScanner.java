@@ -9,6 +9,7 @@ import org.trixel.compute.TileInput;
 import org.trixel.compute.cell.Footprint;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.cell.RecentValues;
+import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.PeriodFinder;
 import org.trixel.compute.scan.PlainScanner;
 import org.trixel.compute.scan.PositionalValues;
@@ -59,7 +60,7 @@ public final class GridScanner implements TileScanner {
         router = new Router(state);
         filter = job.where().map(Filter::of).orElse((_, _) -> {});
         collectors = Collector.of(state.targets(), router);
-        at = new GridStep(job.joins().size());
+        at = new GridStep(job.driver().schema().layerCount(), job.joins().size());
     }
 
     @Override
@@ -107,7 +108,7 @@ public final class GridScanner implements TileScanner {
         at.moveTo(step, time);
         at.visit(state.tally(), kept);
         filter.narrow(at, kept);
-        if (!Filter.isEmpty(kept)) {
+        if (!RowBitmaps.isEmpty(kept)) {
             for (Collector collector : collectors) {
                 collector.add(at, kept);
             }
@@ -117,7 +118,7 @@ public final class GridScanner implements TileScanner {
     private void changePeriod(int next) {
         if (next != period) {
             collectors.forEach(collector -> collector.flush(at.layout()));
-            router.enter(at.layout().placement(), next);
+            router.enter(at.layout().members(), next);
             period = next;
         }
     }

@@ -2,27 +2,32 @@ package org.trixel.compute.grid;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.eval.LayerTest;
-import org.trixel.compute.eval.Program;
-import org.trixel.compute.scan.DriverLayers;
+import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.state.Tally;
 import org.trixel.job.expression.Expression;
-import org.trixel.storage.piece.Layer;
 import org.trixel.storage.piece.Patch;
 
 /** Where a grid scan stands: one step of one driving patch, and the matching step of each partner. */
 final class GridStep {
-    private final DriverLayers layers = new DriverLayers();
+    private final int[] ranks = new int[RowBitmaps.LIST_LENGTH];
+    private final double[] decoded = new double[Patch.MAX_CELLS];
+    /** By layer. */
+    private final @Nullable DriverFrame[] frames;
+
     private final int[] partnerSteps;
     private final int[] cellsOutside;
     private List<PartnerGrid> partners = List.of();
     private GridLayout layout;
     private long[] window;
+    private Patch patch;
     private int cellCount;
     private int step;
 
-    GridStep(int joins) {
+    GridStep(int layers, int joins) {
+        frames = new DriverFrame[layers];
         partnerSteps = new int[joins];
         cellsOutside = new int[joins];
     }
@@ -32,34 +37,36 @@ final class GridStep {
         this.layout = layout;
         this.partners = partners;
         this.window = window;
-        cellCount = Arrays.stream(window).mapToInt(Long::bitCount).sum();
+        cellCount = RowBitmaps.count(window);
         Arrays.setAll(cellsOutside, join -> layout.rowMap(join).countOutside(window));
     }
 
     void enter(Patch patch) {
-        layers.enter(patch);
+        this.patch = patch;
     }
 
-    /** Lets go of the partners' caches, since a scan may wait long for its next tile. */
+    /** Lets go of the layers and the partners' caches, since a scan may wait long for its next tile. */
     void leaveTile() {
         partners = List.of();
+        Arrays.fill(frames, null);
     }
 
     void moveTo(int step, long time) {
         this.step = step;
-        Arrays.setAll(partnerSteps, join -> partners.get(join).stepAt(time));
+        for (int join = 0; join < partnerSteps.length; join++) {
+            partnerSteps[join] = partners.get(join).stepAt(time);
+        }
     }
 
     GridLayout layout() {
         return layout;
     }
 
-    int step() {
-        return step;
-    }
-
-    Layer driverLayer(int layer) {
-        return layers.layer(layer);
+    DriverFrame driver(int layer) {
+        if (frames[layer] == null) {
+            frames[layer] = new DriverFrame(layer, ranks, decoded);
+        }
+        return frames[layer].at(patch, step);
     }
 
     /** Counts the window's cells as scanned at this step, and writes their row bitmap. */
@@ -74,25 +81,20 @@ final class GridStep {
     /** Clears the cells of a row bitmap that fail a test of the driver's or a partner's value. */
     void narrow(int join, LayerTest test, long[] bitmap) {
         if (join == Expression.Value.DRIVER) {
-            test.narrow(driverLayer(test.layer()), step, bitmap);
+            DriverFrame frame = driver(test.layer());
+            test.narrow(frame.layer(), step, frame.missing(), frame.nonZero(), bitmap);
         } else {
             layout.rowMap(join).narrow(partners.get(join), partnerSteps[join], test, bitmap);
         }
     }
 
-    /** Runs a program for the cells of a row bitmap. Writes their numbers, and returns how many there are. */
-    int evaluate(Program program, long[] bitmap, int[] cells) {
-        int count = layout.list(bitmap, cells);
-        for (Program.Input input : program.inputs()) {
-            if (!(input.expression() instanceof Expression.Value(var _, int join, int layer))) {
-                DriverLayers.pick(layout.valuesOf(input.expression()), cells, count, input.values());
-            } else if (join == Expression.Value.DRIVER) {
-                layers.read(layer, step, cells, count, input.values());
-            } else {
-                layout.rowMap(join).gather(partners.get(join), partnerSteps[join], layer, bitmap, input.values());
-            }
+    /** Writes a stored value for each of the {@code count} cells of a row bitmap, from index {@code at} on. */
+    void read(Expression.Value value, long[] cells, int count, double[] values, int at) {
+        int join = value.join();
+        if (join == Expression.Value.DRIVER) {
+            driver(value.layer()).read(cells, count, values, at);
+        } else {
+            layout.rowMap(join).gather(partners.get(join), partnerSteps[join], value.layer(), cells, values, at);
         }
-        program.run(count);
-        return count;
     }
 }

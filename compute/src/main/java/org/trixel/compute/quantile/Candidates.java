@@ -5,7 +5,6 @@ import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.state.GroupState;
-import org.trixel.compute.state.SlotRuns;
 import org.trixel.compute.wire.WireWriter;
 
 /** A scan's side of one quantile in one pass: for each group, a histogram of its values in the group's window. */
@@ -28,12 +27,10 @@ public final class Candidates implements GroupState {
     }
 
     @Override
-    public void add(SlotRuns runs, double[] values) {
-        for (int run = 0; run < runs.count(); run++) {
-            int slot = runs.slot(run);
-            Window window = slot == SlotRuns.NO_SLOT ? null : windowOfSlot.apply(slot);
-            for (int i = runs.start(run); window != null && i < runs.end(run); i++) {
-                add(slot, window, values[i], 1);
+    public void add(int[] slots, double[] values, int count) {
+        for (int i = 0; i < count; i++) {
+            if (slots[i] != NO_SLOT) {
+                addRepeated(slots[i], values[i], 1);
             }
         }
     }

@@ -9,11 +9,7 @@ import org.trixel.job.group.SpaceGroups;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.HtmLocator;
 
-/**
- * Which of a patch's cells lie in a chunk, and in which space groups. Those groups are numbered from 1 as the patch's
- * <i>members</i>, and member 0 is no group. Regions may overlap, so there are as many <i>sheets</i> as any cell has
- * groups, and each sheet gives each cell one member.
- */
+/** Which of a patch's cells lie in a chunk, and in which space groups. */
 public final class Placement {
     public static final long OUTSIDE = -1;
 
@@ -51,7 +47,7 @@ public final class Placement {
     }
 
     /** Takes each cell's one group, or {@link #OUTSIDE} if it lies outside the job's region. */
-    public static Placement of(Chunk chunk, long[] groupOfCell) {
+    private static Placement of(Chunk chunk, long[] groupOfCell) {
         int[] cells = new int[groupOfCell.length];
         int count = 0;
         for (int cell = 0; cell < cells.length; cell++) {
@@ -93,17 +89,10 @@ public final class Placement {
         return cells;
     }
 
-    /** Each holds a member for every cell of the patch. */
-    public List<int[]> sheets() {
-        return sheets;
-    }
-
-    /** Including member 0. */
-    int memberCount() {
-        return groups.size();
-    }
-
-    long groupOf(int member) {
-        return groups.key(member);
+    /** Each sheet holds a member for every cell of the patch. */
+    public Members members() {
+        long[] groupOfMember = new long[groups.size()];
+        Arrays.setAll(groupOfMember, groups::key);
+        return new Members(sheets, groupOfMember);
     }
 }

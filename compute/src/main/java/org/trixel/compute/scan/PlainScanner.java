@@ -42,7 +42,8 @@ public final class PlainScanner implements TileScanner {
     private final int[] keptCells = new int[Patch.MAX_CELLS];
 
     /** What is the same at every step of a patch. */
-    private record Prepared(Placement placement, PositionalValues positional, List<Matcher.Partners> partners) {}
+    private record Prepared(
+            int[] cells, Members members, PositionalValues positional, List<Matcher.Partners> partners) {}
 
     public PlainScanner(Job job, ScanState state) {
         this.job = job;
@@ -75,7 +76,8 @@ public final class PlainScanner implements TileScanner {
                 scan(
                         patch,
                         new Prepared(
-                                placement,
+                                placement.cells(),
+                                placement.members(),
                                 new PositionalValues(positionalPrograms, () -> centres),
                                 matchers.get().stream()
                                         .map(matcher -> matcher.partnersOf(patch))
@@ -85,7 +87,7 @@ public final class PlainScanner implements TileScanner {
     }
 
     private void scan(Patch patch, Prepared prepared) {
-        int[] cells = prepared.placement().cells();
+        int[] cells = prepared.cells();
         if (job.driver().schema().geometry() instanceof Geometry.Swath) {
             byPeriod(patch, cells)
                     .forEach((period, inPeriod) ->
@@ -121,7 +123,7 @@ public final class PlainScanner implements TileScanner {
         int kept = keep(prepared, step, cells);
         if (kept > 0) {
             evaluate(arguments, prepared, step, keptCells, keptPlaces, kept);
-            router.enter(prepared.placement(), period);
+            router.enter(prepared.members(), period);
             router.add(keptCells, kept, feeds);
         }
     }

@@ -10,7 +10,6 @@ import org.trixel.compute.quantile.Window;
 import org.trixel.compute.state.GroupState;
 import org.trixel.compute.state.GroupTable;
 import org.trixel.compute.state.Moments;
-import org.trixel.compute.state.SlotRuns;
 import org.trixel.compute.state.StatePlan;
 import org.trixel.compute.state.Tally;
 import org.trixel.compute.wire.WireWriter;
@@ -76,7 +75,7 @@ public final class ScanState {
         return tally;
     }
 
-    /** {@link SlotRuns#NO_SLOT} for a group that this pass does not ask about. */
+    /** {@link GroupState#NO_SLOT} for a group that this pass does not ask about. */
     int slotOf(int period, long spaceGroup) {
         long key = GroupTable.keyOf(chunk, period, spaceGroup);
         return question.isFirst() ? groups.add(key) : groups.find(key);

@@ -7,11 +7,14 @@ import org.trixel.compute.wire.WireWriter;
  * a small number that {@link GroupTable} hands out.
  */
 public interface GroupState {
+    /** Values with this slot belong nowhere. */
+    int NO_SLOT = -1;
+
     /** Makes room for the slots below {@code capacity}. */
     void grow(int capacity);
 
-    /** Skips the values that are NaN. */
-    void add(SlotRuns runs, double[] values);
+    /** Adds each value to the slot at the same index. Skips those that are NaN. */
+    void add(int[] slots, double[] values, int count);
 
     /** Adds a finite value at least once. */
     void addRepeated(int slot, double value, long times);

@@ -47,7 +47,7 @@ public final class GroupTable {
         return slot;
     }
 
-    /** The group's slot, or {@link SlotRuns#NO_SLOT}. */
+    /** The group's slot, or {@link GroupState#NO_SLOT}. */
     public int find(long key) {
         return keys.find(key);
     }

@@ -71,32 +71,30 @@ public final class Moments implements GroupState {
     }
 
     @Override
-    public void add(SlotRuns runs, double[] values) {
-        for (int run = 0; run < runs.count(); run++) {
-            if (runs.slot(run) != SlotRuns.NO_SLOT) {
-                add(runs.slot(run), values, runs.start(run), runs.end(run));
+    public void add(int[] slots, double[] values, int count) {
+        if (hasSum) {
+            sums.addEach(slots, values, count, counts);
+        } else {
+            countEach(slots, values, count);
+        }
+        for (int i = 0; hasSquares && i < count; i++) {
+            if (slots[i] != NO_SLOT && !Double.isNaN(values[i])) {
+                squares.addProduct(slots[i], values[i], values[i]);
+            }
+        }
+        for (int i = 0; (hasMin || hasMax) && i < count; i++) {
+            if (slots[i] != NO_SLOT) {
+                addExtremes(slots[i], values[i], values[i]);
             }
         }
     }
 
-    private void add(int slot, double[] values, int from, int to) {
-        counts[slot] += hasSum ? sums.addAll(slot, values, from, to) : countPresent(values, from, to);
-        for (int i = from; hasSquares && i < to; i++) {
-            if (!Double.isNaN(values[i])) {
-                squares.addProduct(slot, values[i], values[i]);
+    private void countEach(int[] slots, double[] values, int count) {
+        for (int i = 0; i < count; i++) {
+            if (slots[i] != NO_SLOT && !Double.isNaN(values[i])) {
+                counts[slots[i]]++;
             }
         }
-        for (int i = from; (hasMin || hasMax) && i < to; i++) {
-            addExtremes(slot, values[i], values[i]);
-        }
-    }
-
-    private static int countPresent(double[] values, int from, int to) {
-        int count = 0;
-        for (int i = from; i < to; i++) {
-            count += Double.isNaN(values[i]) ? 0 : 1;
-        }
-        return count;
     }
 
     @Override

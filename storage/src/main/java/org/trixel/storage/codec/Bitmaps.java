@@ -20,6 +20,8 @@ final class Bitmaps {
      */
     private static final int EDGES = 3;
 
+    private static final long EVEN_BITS = 0x5555555555555555L;
+
     /** Widens each bit of the index to a byte. */
     private static final long[] BYTE_MASKS = LongStream.range(0, 256)
             .map(bits -> Long.expand(bits, 0x0101010101010101L) * 0xFF)
@@ -100,14 +102,20 @@ final class Bitmaps {
         for (int word = 0; word < words; word++) {
             bitmap[word] = -(full >>> word & 1);
         }
-        for (; mixed != 0; mixed &= mixed - 1) {
-            int present = in.readByte();
-            long bits = Long.expand(Bytes.longAt(in.array(), in.skip(Integer.bitCount(present))), BYTE_MASKS[present]);
-            for (int distance = 1; distance < Long.SIZE; distance *= 2) {
-                bits ^= bits << distance;
-            }
-            bitmap[Integer.numberOfTrailingZeros(mixed)] = bits;
+        byte[] bytes = in.array();
+        int start = in.skip(0);
+        int last = start + in.remaining() - 1;
+        int at = start;
+        for (; mixed != 0 && at <= last; mixed &= mixed - 1) {
+            int present = bytes[at] & 0xFF;
+            long edges = Long.expand(Bytes.longAt(bytes, at + 1), BYTE_MASKS[present]);
+            at += 1 + Integer.bitCount(present);
+            // Edges start and end runs in turn, and an end minus its start sets all the bits of a run.
+            bitmap[Integer.numberOfTrailingZeros(mixed)] =
+                    Long.expand(~EVEN_BITS, edges) - Long.expand(EVEN_BITS, edges);
         }
+        Damage.check(mixed == 0, "a bitmap is cut short");
+        in.skip(at - start);
     }
 
     private static long edges(long word) {

@@ -24,6 +24,8 @@ enum Coding {
 
     private static final long LARGEST_INTEGER = 1L << 53;
 
+    private static final long FLOAT_INFINITY = 0xFF000000L;
+
     private final double unit;
 
     Coding(double unit) {
@@ -90,28 +92,53 @@ enum Coding {
     }
 
     /** Decodes only the codes at some indexes. */
-    void decode(PackedCodes codes, int[] indexes, int count, double[] numbers) {
+    void decode(PackedCodes codes, int[] indexes, int count, double[] numbers, int at) {
         switch (this) {
             case INTEGER -> {
                 for (int i = 0; i < count; i++) {
-                    numbers[i] = (double) codes.get(indexes[i]);
+                    numbers[at + i] = (double) codes.get(indexes[i]);
                 }
             }
             case BINARY_FRACTIONS, TENTHS, HUNDREDTHS, THOUSANDTHS, TEN_THOUSANDTHS -> {
                 for (int i = 0; i < count; i++) {
-                    numbers[i] = toMultiple(codes.get(indexes[i]));
+                    numbers[at + i] = toMultiple(codes.get(indexes[i]));
                 }
             }
             case FLOAT32 -> {
                 for (int i = 0; i < count; i++) {
-                    numbers[i] = toFloat(codes.get(indexes[i]));
+                    numbers[at + i] = toFloat(codes.get(indexes[i]));
                 }
             }
             case FLOAT64 -> {
                 for (int i = 0; i < count; i++) {
-                    numbers[i] = toDouble(codes.get(indexes[i]));
+                    numbers[at + i] = toDouble(codes.get(indexes[i]));
                 }
             }
+        }
+    }
+
+    double numberOf(long code) {
+        return switch (this) {
+            case INTEGER -> (double) code;
+            case BINARY_FRACTIONS, TENTHS, HUNDREDTHS, THOUSANDTHS, TEN_THOUSANDTHS -> toMultiple(code);
+            case FLOAT32 -> toFloat(code);
+            case FLOAT64 -> toDouble(code);
+        };
+    }
+
+    /** Writes two numbers, in either order, that those of all the codes lie between. They may be infinite. */
+    void bound(PackedCodes codes, double[] bounds) {
+        long greatest = codes.codeOf(codes.mask());
+        if (this == FLOAT64) {
+            bounds[0] = Double.NEGATIVE_INFINITY;
+            bounds[1] = Double.POSITIVE_INFINITY;
+        } else if (this == FLOAT32) {
+            // Codes rise with the magnitude, and their lowest bit is the sign.
+            bounds[1] = toFloat(Math.min(greatest, FLOAT_INFINITY | greatest & 1));
+            bounds[0] = codes.shift() == 0 && !codes.areAllEqual() ? -bounds[1] : toFloat(codes.base());
+        } else {
+            bounds[0] = numberOf(codes.base());
+            bounds[1] = numberOf(greatest);
         }
     }
 

@@ -37,7 +37,7 @@ public final class FrameSlicer {
 
     private long[] compress(long[] bits, long[] kept) {
         Arrays.fill(bitmap, 0);
-        for (int word = 0, cell = 0; word < bits.length; word++) {
+        for (int word = 0, cell = 0; word < Math.min(kept.length, Bits.WORDS); word++) {
             long some = Long.compress(bits[word], kept[word]);
             bitmap[cell >> 6] |= some << cell;
             bitmap[(cell >> 6) + 1] |= some >>> 1 >>> ~cell;
@@ -50,7 +50,7 @@ public final class FrameSlicer {
         long[] nonZero = frame.nonZero();
         PackedCodes stored = frame.codes();
         int count = 0;
-        for (int word = 0, rank = 0; word < nonZero.length; word++) {
+        for (int word = 0, rank = 0; word < Math.min(kept.length, Bits.WORDS); word++) {
             for (long ranks = Long.compress(kept[word], nonZero[word]); ranks != 0; ranks &= ranks - 1) {
                 codes[count++] = stored.get(rank + Long.numberOfTrailingZeros(ranks));
             }

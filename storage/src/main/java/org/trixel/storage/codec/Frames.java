@@ -38,7 +38,7 @@ public final class Frames {
         this.starts[frameCount] = in.skip(0);
         this.bytes = in.array();
         this.cells = cells;
-        this.missing = new long[Bitmaps.words(cells)];
+        this.missing = new long[Bits.WORDS];
         this.nonZero = new long[missing.length];
     }
 
@@ -94,19 +94,47 @@ public final class Frames {
 
     public int nonZeros(double[] values) {
         coding.decode(codes, nonZeros, values);
-        unpack(values, nonZeros);
+        unpack(values, 0, nonZeros);
         return nonZeros;
     }
 
     /** Each rank must be less than the number of non-zeros. */
-    public void nonZeros(int[] ranks, int count, double[] values) {
-        coding.decode(codes, ranks, count, values);
-        unpack(values, count);
+    public void nonZeros(int[] ranks, int count, double[] values, int at) {
+        coding.decode(codes, ranks, count, values, at);
+        unpack(values, at, at + count);
     }
 
-    private void unpack(double[] values, int count) {
+    public int nonZeroCount() {
+        return nonZeros;
+    }
+
+    /** Writes a number that no non-zero value lies below, and one that none lies above. They are NaN if unknown. */
+    public void bound(double[] bounds) {
+        coding.bound(codes, bounds);
+        unpack(bounds, 0, 2);
+        double least = Math.min(bounds[0], bounds[1]);
+        bounds[1] = Math.max(bounds[0], bounds[1]);
+        bounds[0] = least;
+    }
+
+    /** Writes the value of each offset that the codes could have, and returns their number; 0 if there are too many. */
+    public int palette(double[] values) {
+        int count = codes.width() > PackedCodes.WIDEST_MATCHED ? 0 : 1 << codes.width();
+        for (int offset = 0; offset < count; offset++) {
+            values[offset] = coding.numberOf(codes.codeOf(offset));
+        }
+        unpack(values, 0, count);
+        return count;
+    }
+
+    /** Writes a stream of {@link Bits}: whether each non-zero value is in a set of places in a palette of several. */
+    public void match(int chosen, long[] stream) {
+        codes.match(chosen, nonZeros, stream);
+    }
+
+    private void unpack(double[] values, int from, int to) {
         if (packing instanceof Packing(double scale, double offset)) {
-            for (int i = 0; i < count; i++) {
+            for (int i = from; i < to; i++) {
                 values[i] = values[i] * scale + offset;
             }
         }

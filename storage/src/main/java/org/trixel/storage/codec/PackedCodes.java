@@ -7,6 +7,11 @@ package org.trixel.storage.codec;
 record PackedCodes(byte[] bytes, int start, long base, int shift, int width) {
     static final PackedCodes NONE = new PackedCodes(new byte[Long.BYTES], 0, 0, 0, 0);
 
+    static final int WIDEST_MATCHED = 4;
+
+    /** By width, the lowest bit of each offset that {@link #match} takes from a word. */
+    private static final long[] LOWEST_BITS = {0, -1, 0x5555555555555555L, 0x249249249249L, 0x1111111111111111L};
+
     /** An offset that may start at any bit of a byte fits in one loaded word only up to this width. */
     private static final int WIDEST_UNALIGNED = 56;
 
@@ -57,8 +62,37 @@ record PackedCodes(byte[] bytes, int start, long base, int shift, int width) {
 
     long get(int index) {
         int bit = index * width;
-        long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
-        return base + (((Bytes.longAt(bytes, start + (bit >>> 3)) >>> (bit & 7)) & mask) << shift);
+        return base + (((Bytes.longAt(bytes, start + (bit >>> 3)) >>> (bit & 7)) & mask()) << shift);
+    }
+
+    /** The largest offset. */
+    long mask() {
+        return (1L << width) - 1 | -(width >> 6);
+    }
+
+    long codeOf(long offset) {
+        return base + (offset << shift);
+    }
+
+    /**
+     * Writes a stream of {@link Bits} that says which codes have an offset in a set, a whole word of them at a time. Only
+     * for widths from 1 to {@link #WIDEST_MATCHED}.
+     */
+    void match(int offsets, int count, long[] stream) {
+        int perWord = width > 2 ? 16 : Long.SIZE / width;
+        long lowest = LOWEST_BITS[width];
+        long rest = lowest * (mask() >> 1);
+        long highest = lowest << width - 1;
+        for (int first = 0, at = start; first < count; first += perWord, at += perWord * width / Byte.SIZE) {
+            long word = Bytes.longAt(bytes, at);
+            long found = 0;
+            for (int left = offsets; left != 0; left &= left - 1) {
+                long difference = word ^ lowest * Integer.numberOfTrailingZeros(left);
+                found |= ~((difference & rest) + rest | difference);
+            }
+            long earlier = stream[first >> 6] & (1L << first) - 1;
+            stream[first >> 6] = earlier | Long.compress(found, highest) << first;
+        }
     }
 
     boolean areAllEqual() {

@@ -1,6 +1,7 @@
 package org.trixel.storage.piece;
 
 import java.util.stream.LongStream;
+import org.trixel.storage.codec.Bits;
 import org.trixel.storage.codec.ByteReader;
 import org.trixel.storage.codec.ByteWriter;
 import org.trixel.storage.codec.Damage;
@@ -72,19 +73,16 @@ public final class GridShape implements Shape {
         }
     }
 
+    void copyRowsTo(long[] bitmap) {
+        System.arraycopy(rowMasks, 0, bitmap, 0, GridPatch.ROWS);
+    }
+
     /** Turns a bitmap with a bit for each cell into one with a word for each row. */
     void spread(long[] byCell, long[] byRow) {
         if (isFull()) {
             System.arraycopy(byCell, 0, byRow, 0, GridPatch.ROWS);
-            return;
-        }
-        int last = byCell.length - 1;
-        for (int row = 0, cell = 0; row < GridPatch.ROWS; row++) {
-            // Bits beyond the row's cells are ignored, so it does no harm to read the last word twice.
-            long low = byCell[Math.min(cell >> 6, last)];
-            long high = byCell[Math.min((cell >> 6) + 1, last)];
-            byRow[row] = Long.expand(low >>> cell | high << 1 << ~cell, rowMasks[row]);
-            cell += Long.bitCount(rowMasks[row]);
+        } else {
+            Bits.deposit(byCell, rowMasks, byRow);
         }
     }
 

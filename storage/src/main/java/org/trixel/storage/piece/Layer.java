@@ -10,6 +10,7 @@ package org.trixel.storage.piece;
  */
 public interface Layer {
     int WORDS = Patch.MAX_CELLS / Long.SIZE;
+    int LARGEST_PALETTE = 16;
 
     /** Writes the value of each of the patch's cells, with NaN for missing, from index 0 on. */
     void decode(int step, double[] values);
@@ -20,8 +21,23 @@ public interface Layer {
     /** Writes the values of the cells in the non-zero bitmap, in order and from index 0 on, and returns their number. */
     int nonZeros(int step, double[] values);
 
-    /** As {@link #nonZeros(int, double[])}, but only those at the first {@code count} of some places in that order. */
-    void nonZeros(int step, int[] ranks, int count, double[] values);
+    /** Writes from index {@code at} on only those at the first {@code count} of some places in that order. */
+    void nonZeros(int step, int[] ranks, int count, double[] values, int at);
+
+    /** Writes a number that no non-zero value lies below and one that none lies above, or NaN. Reads no value. */
+    void bound(int step, double[] bounds);
+
+    /**
+     * Writes some numbers, of which each non-zero value is one, and returns how many; 0 if that would take more than
+     * {@link #LARGEST_PALETTE}. Those that no cell has need not be finite.
+     */
+    int palette(int step, double[] values);
+
+    /**
+     * Writes a bit for each non-zero value, in order: whether its place in a {@link #palette} of more than one is set in
+     * {@code chosen}. Later bits are undefined.
+     */
+    void match(int step, int chosen, long[] stream);
 
     /** False only if no cell in a step's non-zero bitmap compares equal to zero, as minus zero does. */
     boolean mayHideZeros(int step);

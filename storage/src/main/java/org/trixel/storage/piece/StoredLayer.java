@@ -28,7 +28,13 @@ final class StoredLayer implements Layer {
         } else {
             Arrays.fill(missing, 0, WORDS, 0);
         }
-        layOut(frame.nonZero(), nonZero);
+        if (frame.nonZeroCount() == 0) {
+            Arrays.fill(nonZero, 0, WORDS, 0);
+        } else if (frame.nonZeroCount() == shape.cellCount() && shape instanceof GridShape grid) {
+            grid.copyRowsTo(nonZero);
+        } else {
+            layOut(frame.nonZero(), nonZero);
+        }
     }
 
     @Override
@@ -37,8 +43,23 @@ final class StoredLayer implements Layer {
     }
 
     @Override
-    public void nonZeros(int step, int[] ranks, int count, double[] values) {
-        at(step).nonZeros(ranks, count, values);
+    public void nonZeros(int step, int[] ranks, int count, double[] values, int at) {
+        at(step).nonZeros(ranks, count, values, at);
+    }
+
+    @Override
+    public void bound(int step, double[] bounds) {
+        at(step).bound(bounds);
+    }
+
+    @Override
+    public int palette(int step, double[] values) {
+        return at(step).palette(values);
+    }
+
+    @Override
+    public void match(int step, int chosen, long[] stream) {
+        at(step).match(chosen, stream);
     }
 
     @Override
@@ -64,8 +85,7 @@ final class StoredLayer implements Layer {
         if (shape instanceof GridShape grid) {
             grid.spread(byCell, bitmap);
         } else {
-            System.arraycopy(byCell, 0, bitmap, 0, byCell.length);
-            Arrays.fill(bitmap, byCell.length, WORDS, 0);
+            System.arraycopy(byCell, 0, bitmap, 0, WORDS);
         }
     }
 }

@@ -1,0 +1,95 @@
+package org.trixel.compute.eval;
+
+import org.trixel.storage.piece.GridPatch;
+
+/**
+ * A <i>row bitmap</i> has a word for each row of a patch's rectangle, and a bit for each column. A cell's <i>place</i> is
+ * its row times 64 plus its column, and its <i>rank</i> in a bitmap is the number of cells before it there.
+ */
+public final class RowBitmaps {
+    /** Lists are written a few entries at a time, since a row's count is too random to branch on. */
+    private static final int STRIDE = 4;
+
+    /** Of an array that takes a list. */
+    public static final int LIST_LENGTH = GridPatch.MAX_CELLS + STRIDE;
+
+    private RowBitmaps() {}
+
+    public static boolean isEmpty(long[] cells) {
+        long any = 0;
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            any |= cells[row];
+        }
+        return any == 0;
+    }
+
+    public static int count(long[] cells) {
+        int count = 0;
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            count += Long.bitCount(cells[row]);
+        }
+        return count;
+    }
+
+    /** Writes the cells that two bitmaps share, and returns how many there are. */
+    public static int intersect(long[] left, long[] right, long[] both) {
+        int count = 0;
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            long bits = left[row] & right[row];
+            both[row] = bits;
+            count += Long.bitCount(bits);
+        }
+        return count;
+    }
+
+    /** Writes the places of the cells, ascending, from index {@code at} on. */
+    public static void listPlaces(long[] cells, int[] places, int at) {
+        for (int rows = rowsWithCells(cells); rows != 0; rows &= rows - 1) {
+            int row = Integer.numberOfTrailingZeros(rows);
+            at = list(cells[row], row * GridPatch.COLUMNS, places, at);
+        }
+    }
+
+    /** Writes the ranks that some cells have in a bitmap that holds them all. */
+    public static void listRanks(long[] cells, long[] among, int[] ranks) {
+        long word = 0;
+        int first = 0;
+        int at = 0;
+        // Ranks lie closer together than places, so the rows are joined into whole words first.
+        for (int row = 0, rank = 0; row < GridPatch.ROWS; row++) {
+            long bits = Long.compress(cells[row], among[row]);
+            int next = rank + Long.bitCount(among[row]);
+            word |= bits << rank;
+            if (next >= first + Long.SIZE) {
+                at = list(word, first, ranks, at);
+                word = bits >>> 1 >>> ~rank;
+                first += Long.SIZE;
+            }
+            rank = next;
+        }
+        list(word, first, ranks, at);
+    }
+
+    private static int rowsWithCells(long[] cells) {
+        int rows = 0;
+        for (int row = GridPatch.ROWS - 1; row >= 0; row--) {
+            rows = rows << 1 | (int) ((cells[row] | -cells[row]) >>> 63);
+        }
+        return rows;
+    }
+
+    private static int list(long bits, int first, int[] list, int at) {
+        int end = at + Long.bitCount(bits);
+        for (; bits != 0; at += STRIDE) {
+            list[at] = first + Long.numberOfTrailingZeros(bits);
+            bits &= bits - 1;
+            list[at + 1] = first + Long.numberOfTrailingZeros(bits);
+            bits &= bits - 1;
+            list[at + 2] = first + Long.numberOfTrailingZeros(bits);
+            bits &= bits - 1;
+            list[at + 3] = first + Long.numberOfTrailingZeros(bits);
+            bits &= bits - 1;
+        }
+        return end;
+    }
+}

@@ -1,0 +1,75 @@
+package org.trixel.compute.grid;
+
+import java.util.Arrays;
+import java.util.List;
+import org.trixel.compute.eval.Program;
+import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.compute.scan.DriverLayers;
+import org.trixel.job.expression.Expression;
+
+/**
+ * Cells of one layout, from any number of steps, for which some expressions are yet to be evaluated. A sparse step has
+ * too few cells to pay for starting each loop.
+ */
+final class Batch {
+    private final Program program;
+    private final Program.Input[] stored;
+    private final Program.Input[] positional;
+    private final int[] places = new int[RowBitmaps.LIST_LENGTH];
+    private int size;
+
+    Batch(List<Expression> expressions) {
+        program = Program.withPositionalInputs(expressions);
+        stored = inputs(true);
+        positional = inputs(false);
+    }
+
+    private Program.Input[] inputs(boolean areStored) {
+        return program.inputs().stream()
+                .filter(input -> (input.expression() instanceof Expression.Value) == areStored)
+                .toArray(Program.Input[]::new);
+    }
+
+    Program program() {
+        return program;
+    }
+
+    /** Of its cells. */
+    int[] places() {
+        return places;
+    }
+
+    boolean hasRoomFor(int count) {
+        return size + count <= Program.LENGTH;
+    }
+
+    /** Takes the {@code count} cells of a row bitmap, and reads their values. */
+    void add(GridStep at, long[] cells, int count) {
+        RowBitmaps.listPlaces(cells, places, size);
+        for (Program.Input input : stored) {
+            at.read((Expression.Value) input.expression(), cells, count, input.values(), size);
+        }
+        size += count;
+    }
+
+    /** Takes {@code count} cells whose stored values are all the same. It must be empty, but for their places. */
+    void addAlike(int count, double value) {
+        for (Program.Input input : stored) {
+            Arrays.fill(input.values(), 0, count, value);
+        }
+        size = count;
+    }
+
+    /** Runs the program, returns for how many cells, and starts again. */
+    int evaluate(GridLayout layout) {
+        int count = size;
+        size = 0;
+        if (count > 0) {
+            for (Program.Input input : positional) {
+                DriverLayers.pick(layout.valuesOf(input.expression()), places, count, input.values());
+            }
+            program.run(count);
+        }
+        return count;
+    }
+}

@@ -1,0 +1,43 @@
+package org.trixel.compute.grid;
+
+import java.util.List;
+import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.compute.scan.Router;
+import org.trixel.compute.scan.ScanState;
+
+/** Collects any expressions, by evaluating them for each cell that it is given. */
+final class CellCollector implements Collector {
+    private final Router router;
+    private final Batch batch;
+    private final List<Router.Feed> feeds;
+
+    CellCollector(List<ScanState.Target> targets, Router router) {
+        this.router = router;
+        batch = new Batch(targets.stream().map(ScanState.Target::argument).toList());
+        feeds = Router.Feed.of(targets, batch.program());
+    }
+
+    @Override
+    public void add(GridStep at, long[] cells) {
+        int count = RowBitmaps.count(cells);
+        if (!batch.hasRoomFor(count)) {
+            flush(at.layout());
+        }
+        batch.add(at, cells, count);
+    }
+
+    /** Adds counted cells, whose stored values are all the same. */
+    void addCounted(GridLayout layout, Classes classes, ClassCounts counts, double value, long[] scratch) {
+        flush(layout);
+        batch.addAlike(counts.drain(classes, batch.places(), scratch), value);
+        router.addRepeated(batch.places(), scratch, batch.evaluate(layout), feeds);
+    }
+
+    @Override
+    public void flush(GridLayout layout) {
+        int count = batch.evaluate(layout);
+        if (count > 0) {
+            router.add(batch.places(), count, feeds);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package org.trixel.compute.grid;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.compute.scan.Centres;
+import org.trixel.compute.scan.Members;
+import org.trixel.compute.scan.Placement;
+import org.trixel.job.group.Chunk;
+import org.trixel.job.group.SpaceGroups;
+import org.trixel.mesh.Box;
+import org.trixel.storage.piece.GridPatch;
+
+/**
+ * Which cells of a grid patch lie in a chunk, and in which groups.
+ *
+ * @param inChunk a row bitmap
+ * @param members by place
+ * @param bandStarts a bit for each row whose members may differ from those of the row before
+ */
+record GridPlacement(long[] inChunk, Members members, int bandStarts) {
+    private static final int OUTSIDE = -1;
+
+    static GridPlacement of(Chunk chunk, long[] rows, int[] latitudes, int[] longitudes) {
+        Box region = chunk.grouping().region();
+        return switch (chunk.grouping().space()) {
+            case SpaceGroups.Degrees degrees ->
+                byRowAndColumn(
+                        chunk,
+                        rows,
+                        map(latitudes, degrees::rowOf),
+                        map(longitudes, degrees::columnOf),
+                        degrees.columns());
+            case SpaceGroups.Whole _ ->
+                byRowAndColumn(
+                        chunk,
+                        rows,
+                        map(latitudes, latitude -> region.containsLatitude(latitude) ? 0 : OUTSIDE),
+                        map(longitudes, longitude -> region.containsLongitude(longitude) ? 0 : OUTSIDE),
+                        1);
+            case SpaceGroups.Trixels _, SpaceGroups.Regions _ -> cellByCell(chunk, rows, latitudes, longitudes);
+        };
+    }
+
+    private static int[] map(int[] coordinates, IntUnaryOperator indexOf) {
+        int[] indexes = new int[coordinates.length];
+        for (int i = 0; i < indexes.length; i++) {
+            indexes[i] = indexOf.applyAsInt(coordinates[i]);
+        }
+        return indexes;
+    }
+
+    /** Only the first row of each band is worked out. */
+    private static GridPlacement byRowAndColumn(
+            Chunk chunk, long[] rows, int[] groupRows, int[] groupColumns, int groupsInARow) {
+        int bandStarts = (int) changes(groupRows);
+        long[] groups = new long[1 + Integer.bitCount(bandStarts) * Long.bitCount(changes(groupColumns))];
+        int[] sheet = new int[GridPatch.MAX_CELLS];
+        long[] inChunk = new long[GridPatch.ROWS];
+        long columns = 0;
+        for (int row = 0, member = 0; row < GridPatch.ROWS; row++) {
+            int first = row * GridPatch.COLUMNS;
+            if ((bandStarts >>> row & 1) == 0) {
+                System.arraycopy(sheet, first - GridPatch.COLUMNS, sheet, first, GridPatch.COLUMNS);
+            } else {
+                columns = 0;
+                for (int column = 0; groupRows[row] != OUTSIDE && column < GridPatch.COLUMNS; column++) {
+                    long group = (long) groupRows[row] * groupsInARow + groupColumns[column];
+                    if (groupColumns[column] != OUTSIDE && chunk.holdsSpace(group)) {
+                        member += member == 0 || groups[member] != group ? 1 : 0;
+                        groups[member] = group;
+                        sheet[first + column] = member;
+                        columns |= 1L << column;
+                    }
+                }
+            }
+            inChunk[row] = rows[row] & columns;
+        }
+        return new GridPlacement(inChunk, new Members(List.of(sheet), groups), bandStarts);
+    }
+
+    /** A bit for the first index, and for each that differs from the one before. */
+    private static long changes(int[] indexes) {
+        long changes = 1;
+        for (int i = 1; i < indexes.length; i++) {
+            changes |= indexes[i] == indexes[i - 1] ? 0 : 1L << i;
+        }
+        return changes;
+    }
+
+    private static GridPlacement cellByCell(Chunk chunk, long[] rows, int[] latitudes, int[] longitudes) {
+        int count = RowBitmaps.count(rows);
+        int[] places = new int[RowBitmaps.LIST_LENGTH];
+        RowBitmaps.listPlaces(rows, places, 0);
+        Centres centres = new Centres(new int[count], new int[count]);
+        Arrays.setAll(centres.latitudes(), cell -> latitudes[places[cell] / GridPatch.COLUMNS]);
+        Arrays.setAll(centres.longitudes(), cell -> longitudes[places[cell] % GridPatch.COLUMNS]);
+        Placement placement = Placement.of(chunk, centres);
+        Members byCell = placement.members();
+        long[] inChunk = new long[GridPatch.ROWS];
+        for (int cell : placement.cells()) {
+            inChunk[places[cell] / GridPatch.COLUMNS] |= 1L << places[cell];
+        }
+        List<int[]> sheets = new ArrayList<>();
+        for (int[] sheet : byCell.sheets()) {
+            int[] byPlace = new int[GridPatch.MAX_CELLS];
+            for (int cell = 0; cell < count; cell++) {
+                byPlace[places[cell]] = sheet[cell];
+            }
+            sheets.add(byPlace);
+        }
+        return new GridPlacement(inChunk, new Members(sheets, byCell.groups()), -1);
+    }
+}
