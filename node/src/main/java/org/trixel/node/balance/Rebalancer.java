@@ -1,5 +1,6 @@
 package org.trixel.node.balance;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +12,7 @@ import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.rebalance.Rebalancing;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.Patience;
 
 /** Keeps slots moving towards the members' weights, a few for each node at a time, and raises the copy rule once they allow it. */
 public final class Rebalancer implements Planner {
@@ -24,11 +26,16 @@ public final class Rebalancer implements Planner {
 
     private static final int MOST_ARRIVING_SLOTS = 256;
 
+    /** After a round in which all that was due needed nodes that are down. They may be so for days. */
+    private static final Duration PAUSE_IF_BLOCKED = Duration.ofSeconds(5);
+
     private final Catalog catalog;
     private final Prover prover;
 
     /** The last map that left nothing to begin, whoever was up. */
     private @Nullable TileMap restingMap;
+
+    private Patience pause = new Patience(Duration.ZERO);
 
     public Rebalancer(Catalog catalog, Prover prover) {
         this.catalog = catalog;
@@ -49,7 +56,7 @@ public final class Rebalancer implements Planner {
                     next.seatsBySite(),
                     next.copyRule().description());
             catalog.enrolment().settle(Steward.CATALOG_WAIT);
-        } else if (!map.equals(restingMap)) {
+        } else if (!map.equals(restingMap) && pause.isOver()) {
             beginRound(map, seats);
         }
     }
@@ -67,7 +74,9 @@ public final class Rebalancer implements Planner {
         if (!able.containsAll(active)) {
             moves = Rebalancing.nextRound(map, new Rebalancing.Terms(seats, able::contains, mostArriving));
         }
-        if (!moves.isEmpty()) {
+        if (moves.isEmpty()) {
+            pause = new Patience(PAUSE_IF_BLOCKED);
+        } else {
             LOG.info("Beginning to move {} slots", moves.size());
             catalog.reshaping().begin(map, moves, List.of(), Steward.CATALOG_WAIT);
         }
