@@ -9,17 +9,17 @@ from .kernel import COLUMNS, SIDE, coarse_rows, reduce_block
 from .stores import CODECS, zarr_store
 
 CHUNK_ROWS = 10
-MASK_CHUNK_ROWS = 36
+MASK_CHUNK_ROWS = 12
 
 
 def start(data, field, cores):
     numcodecs.blosc.use_threads = False
-    values = zarr_store(data, field, HOURS, CHUNK_ROWS, CODECS[field]) / field.variable
-    masks = zarr_store(data, CLOUD, HOURS, MASK_CHUNK_ROWS, CODECS[CLOUD]) / CLOUD.variable
+    values = zarr_store(data, field, CHUNK_ROWS) / field.variable
+    masks = zarr_store(data, CLOUD, MASK_CHUNK_ROWS) / CLOUD.variable
 
     def read_mask(day, needed):
         first, last = needed.start // MASK_CHUNK_ROWS, (needed.stop - 1) // MASK_CHUNK_ROWS
-        chunks = np.zeros((last + 1 - first, HOURS, MASK_CHUNK_ROWS, COARSE.shape[1]), CLOUD.dtype)
+        chunks = np.empty((last + 1 - first, HOURS, MASK_CHUNK_ROWS, COARSE.shape[1]), CLOUD.dtype)
         for index, chunk in enumerate(chunks, first):
             CODECS[CLOUD].decode((masks / f"{day}.{index}.0").read_bytes(), chunk)
         return np.concatenate(chunks, axis=1), needed.start - first * MASK_CHUNK_ROWS

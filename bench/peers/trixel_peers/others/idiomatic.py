@@ -4,16 +4,14 @@ import dask
 import xarray as xr
 
 from ..data import CLOUD, COARSE_COLUMN, COARSE_ROW, HOURS
-from .stores import CODECS, zarr_store
+from .stores import zarr_store
 
 CHUNK_ROWS = 90
+MASK_CHUNK_ROWS = 36
 
 
 def stores(data, field):
-    return (
-        zarr_store(data, field, HOURS, CHUNK_ROWS, CODECS[field]),
-        zarr_store(data, CLOUD, HOURS, CHUNK_ROWS, CODECS[CLOUD]),
-    )
+    return zarr_store(data, field, CHUNK_ROWS), zarr_store(data, CLOUD, MASK_CHUNK_ROWS)
 
 
 def clear_sky(data, field):

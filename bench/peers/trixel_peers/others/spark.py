@@ -6,7 +6,7 @@ import sys
 import pyarrow.parquet as parquet
 from pyspark.sql import SparkSession
 
-from .tables import QUERY, cell_tables, cloud_tables, to_maps
+from .tables import CLEAR_CELLS, TOTALS, cell_tables, cloud_tables, to_maps
 
 # It is too slow for more.
 MOST_DAYS = 1
@@ -28,7 +28,7 @@ def start(data, field, cores):
     session = SparkSession.builder.master(f"local[{cores}]").config(map=settings).getOrCreate()
     for view, name, tables in ("cells", field.name, cell_tables(data, field)), ("cloud", "cloud", cloud_tables(data)):
         session.read.parquet(str(_store(data, name, tables))).createOrReplaceTempView(view)
-    return lambda: to_maps(session.sql(QUERY).toArrow(), data.days)
+    return lambda: to_maps(session.sql(TOTALS.format(CLEAR_CELLS)).toArrow(), data.days)
 
 
 def _store(data, name, tables):

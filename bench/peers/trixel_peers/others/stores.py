@@ -6,20 +6,23 @@ import xarray as xr
 
 from ..data import CLOUD, DENSE, HOURS, RAIN, in_parallel
 
-LZ4 = numcodecs.Blosc("lz4", 5, numcodecs.Blosc.NOSHUFFLE)
+# What lz4hc writes is faster to read than what lz4 does.
+LZ4 = numcodecs.Blosc("lz4hc", 9, numcodecs.Blosc.NOSHUFFLE)
 # Without a shuffle, lz4 cannot shrink a dense field at all.
-SHUFFLED_LZ4 = numcodecs.Blosc("lz4", 5, numcodecs.Blosc.SHUFFLE)
+SHUFFLED_LZ4 = numcodecs.Blosc("lz4hc", 5, numcodecs.Blosc.SHUFFLE)
 CODECS = {RAIN: LZ4, DENSE: SHUFFLED_LZ4, CLOUD: LZ4}
 ZSTD_ROWS = 180
 
 
-def zarr_store(data, field, hours, rows, codec):
-    """Whole rows, since a group's cells then lie in few runs."""
+def zarr_store(data, field, rows, hours=HOURS):
+    """In chunks of whole rows, so that no group lies in two."""
+    codec = CODECS[field]
 
     def make(path):
         days = [xr.open_dataset(file, chunks={}, mask_and_scale=False) for file in data.files(field)]
         whole = xr.concat(days, "time").chunk(time=hours, lat=rows, lon=-1).drop_encoding()
-        whole.to_zarr(path, zarr_format=2, encoding={field.variable: {"compressors": [codec]}})
+        encoding = {field.variable: {"compressors": [codec]}}
+        whole.to_zarr(path, zarr_format=2, encoding=encoding, write_empty_chunks=True)
 
     codec_name = "-".join(str(value) for value in codec.get_config().values())
     return data.prepared(f"{field.name}-{data.days}d-{hours}x{rows}-{codec_name}.zarr", make)

@@ -8,11 +8,8 @@ from .kernel import COLUMNS, GROUP_COLUMNS, GROUP_ROWS, ROWS, SIDE, finish
 
 MASK_CELLS = COARSE.shape[0] * COARSE.shape[1]
 GROUPS = GROUP_ROWS * GROUP_COLUMNS
-QUERY = """
-    SELECT grp, sum(value) AS total, count(value) AS samples
-    FROM cells SEMI JOIN (SELECT cell FROM cloud WHERE mask = 0) clear USING (cell)
-    GROUP BY grp
-"""
+CLEAR_CELLS = "SELECT grp, value FROM cells JOIN cloud USING (cell) WHERE mask = 0"
+TOTALS = "SELECT grp, sum(value) AS total, count(value) AS samples FROM ({}) GROUP BY grp"
 
 
 def cell_tables(data, field):
