@@ -2,6 +2,7 @@
 
 import os
 import statistics
+from contextlib import suppress
 
 import numpy as np
 
@@ -54,11 +55,13 @@ def series(federation, seed):
         federation.command("dataset", "create", name, "--like", file)
         federation.command("ingest", name, file)
     federation.cluster("down")
-    _evict(federation.folder / "nodes")
     federation.cluster("up")
     with federation.client() as client:
         client.ask(describe="first")
-        runs = [_series(client, name, values[:, 3, 5]) for name in ["first"] * 6 + ["second"]]
+        _evict(federation.folder / "nodes")
+        runs = [_series(client, "first", values[:, 3, 5]) for _ in range(6)]
+        _evict(federation.folder / "nodes")
+        runs.append(_series(client, "second", values[:, 3, 5]))
     seconds = [elapsed for elapsed, _ in runs]
     return {
         "just_started_seconds": seconds[0],
@@ -82,6 +85,5 @@ def _evict(folder):
     """Drops these files from the page cache, which needs no privilege and leaves other programs' alone."""
     os.sync()
     for path in folder.rglob("*"):
-        if path.is_file():
-            with open(path, "rb") as file:
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        with suppress(IsADirectoryError, FileNotFoundError), open(path, "rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
