@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,11 @@ class SimulationTest {
         "ambush Copy",
         "ambush Build",
         "late SWITCH_OVER",
+        "split by hand done",
+        "late LEAVE",
+        "node joined",
+        "node left",
+        "moves between sites",
         "late COMPACT"
     };
 
@@ -101,10 +107,12 @@ class SimulationTest {
     void aSeedGivesTheSameTraceInAnotherJvmAndAfterOtherSchedules() {
         List<Long> seeds = seeds("1-12");
 
-        List<Outcome> backwards = schedules.play(seeds.reversed(), 1);
+        CompletableFuture<List<Outcome>> backwards =
+                CompletableFuture.supplyAsync(() -> schedules.play(seeds.reversed(), 1));
+        List<Outcome> forwards = schedules.play(seeds, 1);
 
-        assertThat(schedules.play(seeds, 1)).isEqualTo(backwards.reversed());
-        assertThat(backwards).extracting(Outcome::traceHash).doesNotHaveDuplicates();
+        assertThat(forwards).isEqualTo(backwards.join().reversed());
+        assertThat(forwards).extracting(Outcome::traceHash).doesNotHaveDuplicates();
     }
 
     @Test

@@ -1,17 +1,23 @@
 package org.trixel.simulation.jvm;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.rebalance.Rebalancing;
 import org.trixel.job.group.Grouping;
 import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
 import org.trixel.simulation.world.Host;
 
 /** What the simulated code calls in place of these methods' namesakes. */
@@ -20,6 +26,8 @@ public final class Substitutes {
     private static final long HEAP_BYTES = 24_000;
 
     private static final Map<Federation, TileMap> TILE_MAPS = new HashMap<>();
+    private static final Cache<List<Object>, SortedMap<Integer, List<Member>>> ROUNDS =
+            CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(100).build();
     private static @Nullable FileStore fileStore;
 
     private Substitutes() {}
@@ -52,6 +60,18 @@ public final class Substitutes {
     /** The real one, remembered: building it for every node would take most of a schedule's time. */
     public static TileMap of(Federation federation) {
         return TILE_MAPS.computeIfAbsent(federation, TileMap::of);
+    }
+
+    /** Likewise, by all that it depends on. */
+    public static SortedMap<Integer, List<Member>> nextRound(TileMap map, Rebalancing.Terms terms) {
+        List<Object> given = List.of(
+                map.federation(),
+                IntStream.range(0, TileMap.SLOTS).mapToObj(map::holdersOfSlot).toList(),
+                map.moves(),
+                terms.seats(),
+                terms.mostArriving(),
+                map.federation().members().stream().filter(terms.isAble()).toList());
+        return ROUNDS.asMap().computeIfAbsent(given, _ -> Rebalancing.nextRound(map, terms));
     }
 
     /** Likewise. */

@@ -1,16 +1,18 @@
 package org.trixel.simulation.machine;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.trixel.catalog.CatalogView;
-import org.trixel.catalog.placement.Voters;
+import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.state.Custody;
 import org.trixel.catalog.state.Replica;
 import org.trixel.catalog.store.Store;
@@ -32,9 +34,8 @@ public final class CatalogLog {
     private final Host director;
     private final Dice dice;
     private final Links links;
-    private final int majority;
     private final List<Entry> entries = new ArrayList<>();
-    private final Map<String, Host> voters = new HashMap<>();
+    private final Map<String, Host> nodes = new HashMap<>();
     private final Map<String, Semaphore> followers = new TreeMap<>();
     private final Map<String, Long> knownBoots = new HashMap<>();
     /** Is never behind. */
@@ -43,6 +44,7 @@ public final class CatalogLog {
     private final List<Consumer<Command>> listeners = new ArrayList<>();
     private final List<Sockets.Tap> taps = new ArrayList<>();
     private final List<Hold> holds = new ArrayList<>();
+    private List<Member> voters;
     private int elections;
 
     private record Hold(Command.KindCase kind, List<Runnable> appends) {}
@@ -51,8 +53,8 @@ public final class CatalogLog {
         this.director = director;
         this.dice = director.world().dice();
         this.links = links;
-        majority = Voters.of(federation).size() / 2 + 1;
         truth = new Replica(new MemoryStore(), federation, 1, () -> {});
+        voters = view().voters();
     }
 
     public CatalogView view() {
@@ -99,10 +101,10 @@ public final class CatalogLog {
     }
 
     /** Returns what is released at each new entry. */
-    Semaphore join(Host voter) {
-        voters.put(voter.name(), voter);
-        followers.put(voter.name(), new Semaphore(1));
-        return followers.get(voter.name());
+    Semaphore join(Host node) {
+        nodes.put(node.name(), node);
+        followers.put(node.name(), new Semaphore(1));
+        return followers.get(node.name());
     }
 
     void propose(Host from, Proposal proposal) {
@@ -129,8 +131,9 @@ public final class CatalogLog {
 
     /** The first that runs and that this one hears. Under a partition, several may think so. */
     boolean seemsToLead(Host voter) {
-        return followers.keySet().stream()
-                .map(voters::get)
+        return voters.stream()
+                .map(member -> nodes.get(member.name()))
+                .filter(Objects::nonNull)
                 .filter(other -> other.isRunning() && links.isOpen(other, voter) && reaches(other))
                 .findFirst()
                 .equals(Optional.of(voter));
@@ -145,7 +148,12 @@ public final class CatalogLog {
     }
 
     private boolean hasMajority(Predicate<Host> inReach) {
-        return voters.values().stream().filter(Host::isRunning).filter(inReach).count() >= majority;
+        return 2
+                        * voters.stream()
+                                .map(member -> nodes.get(member.name()))
+                                .filter(voter -> voter != null && voter.isRunning() && inReach.test(voter))
+                                .count()
+                > voters.size();
     }
 
     private void append(Host from, Proposal proposal) {
@@ -170,5 +178,39 @@ public final class CatalogLog {
         if (dice.chance(0.03)) {
             director.after(dice.millis(1, 20_000), () -> append(from, proposal));
         }
+        if (command.hasRestand()) {
+            director.after(dice.millis(10, 5000), this::passSeats);
+        }
+    }
+
+    /** As the real catalog does, from a draining node to another of its site, once that one runs. */
+    private void passSeats() {
+        Federation roll = view().federation();
+        for (Member leaver :
+                voters.stream().filter(voter -> !roll.isActive(voter)).toList()) {
+            roll.membersAt(leaver.site()).stream()
+                    .filter(heir -> roll.isActive(heir)
+                            && !voters.contains(heir)
+                            && nodes.get(heir.name()).isRunning())
+                    .findFirst()
+                    .ifPresentOrElse(
+                            heir -> seat(voters.stream()
+                                    .map(voter -> voter.equals(leaver) ? heir : voter)
+                                    .toList()),
+                            () -> director.after(Duration.ofSeconds(1), this::passSeats));
+        }
+    }
+
+    private void seat(List<Member> next) {
+        voters = next;
+        entries.add(Entry.newBuilder()
+                .setTerm(1)
+                .setIndex(entries.size())
+                .addAllSeats(next.stream()
+                        .map(voter -> new Seat(voter.name(), "any").id())
+                        .toList())
+                .build());
+        truth.apply(entries.getLast());
+        followers.values().forEach(Semaphore::release);
     }
 }

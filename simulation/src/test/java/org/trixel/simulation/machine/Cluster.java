@@ -1,6 +1,7 @@
 package org.trixel.simulation.machine;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -16,7 +17,7 @@ import org.trixel.simulation.network.Sockets;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
-/** A simulated federation of three sites. */
+/** A simulated federation that is founded with three sites. */
 public final class Cluster {
     private final World world;
     private final Path folder;
@@ -24,7 +25,7 @@ public final class Cluster {
     private final Links links;
     private final Sockets sockets;
     private final CatalogLog log;
-    private final List<Machine> machines;
+    private final List<Machine> machines = new ArrayList<>();
     private Consumer<PieceKey> onDrop = _ -> {};
 
     /** @param folder for kept chunks, which are real files */
@@ -34,27 +35,35 @@ public final class Cluster {
         int nodesPerSite = world.dice().pick(List.of(3, 5));
         federation = new Federation(
                 Stream.of("a", "b", "c")
-                        .flatMap(site -> IntStream.rangeClosed(1, nodesPerSite)
-                                .mapToObj(number -> new Member(site + number, site, site + number, 1, 2)))
+                        .flatMap(
+                                site -> IntStream.rangeClosed(1, nodesPerSite).mapToObj(number -> member(site, number)))
                         .toList(),
                 new Tiling(world.dice().pick(List.of(0, 0, 0, 0, 1)), Calendar.DAY_MILLIS));
         links = new Links(world.dice());
-        sockets = new Sockets(world, links, federation);
+        sockets = new Sockets(world, links);
         log = new CatalogLog(director, links, federation);
-        machines = federation.members().stream()
-                .map(member -> new Machine(this, member))
-                .toList();
+        federation.members().forEach(member -> machines.add(new Machine(this, member)));
+    }
+
+    private static Member member(String site, int number) {
+        return new Member(site + number, site, site + number, 1, 2);
+    }
+
+    /** It starts at once, and enrols itself. */
+    public Machine addMachine(String site) {
+        machines.add(new Machine(this, member(site, machinesAt(site).size() + 1)));
+        return machines.getLast();
     }
 
     /** How many nodes the promise lets go together with a whole site: 2 of 3 x 5, and 1 of 3 x 3. */
     public int spareNodes() {
-        return machines.size() == 15 ? 2 : 1;
+        return federation.members().size() == 15 ? 2 : 1;
     }
 
     /** As much as the promise allows to be lost: a site, and some other nodes. */
     public List<Machine> drawWorstLoss() {
-        String site = world.dice().pick(federation.sites());
-        Stream<Machine> others = world.dice().shuffled(machines).stream()
+        String site = world.dice().pick(log.view().federation().sites());
+        Stream<Machine> others = world.dice().shuffled(members()).stream()
                 .filter(machine -> !machine.member().site().equals(site));
         return Stream.concat(machinesAt(site).stream(), others.limit(spareNodes()))
                 .toList();
@@ -95,7 +104,7 @@ public final class Cluster {
     }
 
     public List<Machine> machines() {
-        return machines;
+        return List.copyOf(machines);
     }
 
     public World world() {

@@ -167,6 +167,6 @@ public final class Machine {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        cluster.sockets().listen(process, routes);
+        cluster.sockets().listen(member, process, routes);
     }
 }

@@ -18,6 +18,7 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.Registration;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;
@@ -26,6 +27,7 @@ import org.trixel.simulation.world.Host;
 /** One node's real replica and real commands, over the {@link CatalogLog}. */
 final class SimulatedCatalog extends LoggedCatalog {
     private static final Duration RESEND = Duration.ofSeconds(1);
+    private static final Duration FOR_EVER = Duration.ofDays(1);
     private static final Duration LOOK_AGAIN = Duration.ofMillis(500);
 
     private final Machine machine;
@@ -43,7 +45,7 @@ final class SimulatedCatalog extends LoggedCatalog {
         replica = new Replica(store, federation, 1, () -> listeners.forEach(Runnable::run));
         Semaphore news = log.join(host);
         host.start(() -> follow(news));
-        host.start(this::register);
+        host.start(this::registerUnlessRemoved);
     }
 
     private void follow(Semaphore news) {
@@ -64,11 +66,24 @@ final class SimulatedCatalog extends LoggedCatalog {
         }
     }
 
+    private void registerUnlessRemoved() {
+        try {
+            register();
+        } catch (TrixelException e) {
+            if (!view().federation().hasLeft(machine.member())) {
+                throw e;
+            }
+        }
+    }
+
     /** As {@code Membership} does. A registration that an earlier process proposed may yet displace this one's. */
     private void register() {
-        while (true) {
+        if (view().federation().find(machine.member().name()).isEmpty()) {
+            enrolment().join(machine.member(), 1, FOR_EVER);
+        }
+        while (!view().federation().hasLeft(machine.member())) {
             Registration start = machine.registration();
-            write(Command.newBuilder().setRegister(start).build(), Duration.ofDays(1));
+            write(Command.newBuilder().setRegister(start).build(), FOR_EVER);
             ready = replica.isRegistered(start);
             if (!ready) {
                 machine.renewIncarnation();

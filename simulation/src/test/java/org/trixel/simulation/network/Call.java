@@ -9,7 +9,6 @@ import io.grpc.Status;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.trixel.model.federation.Member;
 import org.trixel.node.net.Routes;
 import org.trixel.node.net.ServedCall;
 import org.trixel.protocol.rpc.Waits;
@@ -102,11 +101,7 @@ final class Call<Q, R> extends ClientCall<Q, R> {
             Waits.sleep(Duration.ofMillis(250));
         }
         if (!serverIsDone) {
-            Member caller = sockets.federation.members().stream()
-                    .filter(member -> member.name().equals(client.name()))
-                    .findFirst()
-                    .orElseGet(() -> sockets.federation.member(server.name()));
-            serverEnd = new ServedCall<>(new Served(), caller, routes.handlerOf(method));
+            serverEnd = new ServedCall<>(new Served(), sockets.callerOf(client, server), routes.handlerOf(method));
             serverEnd.onMessage(request);
         }
     }

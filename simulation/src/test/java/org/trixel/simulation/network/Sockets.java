@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
 import org.trixel.node.net.Routes;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.simulation.world.Host;
@@ -19,7 +19,7 @@ import org.trixel.simulation.world.World;
 
 /** Stands in for Netty, TLS and TCP. All above gRPC's call interfaces is real, pings and suspicion included. */
 public final class Sockets {
-    record Listener(Host host, Routes routes) {}
+    record Listener(Member member, Host host, Routes routes) {}
 
     /** Sees every request and reply as it is sent. */
     public interface Tap {
@@ -28,7 +28,6 @@ public final class Sockets {
 
     final World world;
     final Links links;
-    final Federation federation;
     final Set<Call<?, ?>> open = new LinkedHashSet<>();
     final List<Tap> taps = new CopyOnWriteArrayList<>();
     final Set<String> held = new HashSet<>();
@@ -36,14 +35,20 @@ public final class Sockets {
     private final Map<String, Listener> listeners = new HashMap<>();
     private final Set<Host> vanished = new HashSet<>();
 
-    public Sockets(World world, Links links, Federation federation) {
+    public Sockets(World world, Links links) {
         this.world = world;
         this.links = links;
-        this.federation = federation;
     }
 
-    public void listen(Host host, Routes routes) {
-        listeners.put(host.name(), new Listener(host, routes));
+    public void listen(Member member, Host host, Routes routes) {
+        listeners.put(host.name(), new Listener(member, host, routes));
+    }
+
+    /** A user's call counts as one from the node that takes it. */
+    Member callerOf(Host client, Host server) {
+        return listeners
+                .getOrDefault(client.name(), listeners.get(server.name()))
+                .member();
     }
 
     /** Returns what removes it. */

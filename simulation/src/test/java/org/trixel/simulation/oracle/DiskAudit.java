@@ -68,6 +68,14 @@ public final class DiskAudit {
         if (entry.hasSwitchOver() && catalog.tileMap().index() != map.index()) {
             checkSwitch(batches, entry.getSwitchOver().getProofs());
         }
+        if (entry.hasLeave()
+                && catalog.federation().gone().size() > map.federation().gone().size()) {
+            batches.stream()
+                    .filter(batch ->
+                            batch.serial() <= entry.getLeave().getProofs().getLogIndex())
+                    .flatMap(copies::parts)
+                    .forEach(part -> copies.checkRule(moment, part, copies::hasUnlessUnnoticed));
+        }
         if (catalog.tileMap() != map || loans.size() != lentBefore.size()) {
             batches.stream()
                     .flatMap(copies::parts)

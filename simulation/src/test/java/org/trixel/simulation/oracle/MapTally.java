@@ -2,10 +2,12 @@ package org.trixel.simulation.oracle;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.placement.Split;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.v1.Command;
+import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.simulation.world.World;
 
@@ -28,6 +30,10 @@ public final class MapTally {
         if (now.index() != before.index()) {
             world.note("pending:", now.pendingSplits(), now.moves().size(), "moves");
             before.pendingSplits().forEach(split -> note(split, now));
+            if (before.moves().keySet().stream()
+                    .anyMatch(slot -> !sitesOf(now, slot).equals(sitesOf(before, slot)))) {
+                world.count("moves between sites");
+            }
             if (!now.moves().keySet().containsAll(before.moves().keySet())) {
                 world.count(entry.hasSwitchOver() ? "moves switched" : "moves cancelled");
             }
@@ -35,6 +41,10 @@ public final class MapTally {
             world.count("switch refused");
         }
         before = now;
+    }
+
+    private static Set<String> sitesOf(TileMap map, int slot) {
+        return map.holdersOfSlot(slot).stream().map(Member::site).collect(Collectors.toSet());
     }
 
     private void note(Split split, TileMap now) {

@@ -9,10 +9,18 @@ import org.trixel.model.time.RetentionPolicy;
 import org.trixel.simulation.world.Dice;
 
 /** How the federation changes in one schedule. Each way is left out of many, so that the others pile up. */
-record Growth(boolean reshapes, boolean compacts, RetentionPolicy retention, boolean drops) {
+record Growth(
+        boolean reshapes,
+        boolean splitsByItself,
+        boolean changesMembers,
+        boolean compacts,
+        RetentionPolicy retention,
+        boolean drops) {
     static Growth draw(Dice dice) {
         return new Growth(
                 dice.chance(0.6),
+                dice.chance(0.1),
+                dice.chance(0.15),
                 dice.chance(0.5),
                 dice.chance(0.5) ? new RetentionPolicy(drawTime(dice), drawTime(dice)) : RetentionPolicy.DEFAULT,
                 dice.chance(0.2));
@@ -22,6 +30,10 @@ record Growth(boolean reshapes, boolean compacts, RetentionPolicy retention, boo
         return Duration.ofSeconds(dice.pick(List.of(1, 1, 3, 10)));
     }
 
+    private boolean changesTheMap() {
+        return reshapes || splitsByItself || changesMembers;
+    }
+
     boolean collects() {
         return !retention.equals(RetentionPolicy.DEFAULT);
     }
@@ -29,7 +41,10 @@ record Growth(boolean reshapes, boolean compacts, RetentionPolicy retention, boo
     /** The kinds of log entries that it leads to. */
     List<KindCase> entries() {
         List<KindCase> kinds = new ArrayList<>();
-        if (reshapes) {
+        if (changesMembers) {
+            kinds.addAll(List.of(KindCase.JOIN, KindCase.RESTAND));
+        }
+        if (changesTheMap()) {
             kinds.addAll(List.of(KindCase.BEGIN, KindCase.SWITCH_OVER, KindCase.SWITCH_OVER, KindCase.CANCEL));
         }
         if (compacts) {
@@ -49,7 +64,7 @@ record Growth(boolean reshapes, boolean compacts, RetentionPolicy retention, boo
         List<String> steps = new ArrayList<>(entries().stream()
                 .flatMap(kind -> Stream.of("before " + kind, "after " + kind))
                 .toList());
-        if (reshapes) {
+        if (changesTheMap()) {
             steps.addAll(List.of("Prove", "Prove", "Copy", "Copy"));
         }
         if (compacts) {

@@ -63,6 +63,10 @@ final class Nemesis {
         kinds = dice.shuffled(List.of(Fault.values())).subList(0, dice.between(2, 8));
     }
 
+    List<Machine> doomed() {
+        return doomed;
+    }
+
     /** Returns when the fault has come and gone. */
     void strike() {
         Host victim = dice.chance(0.6) ? ambush.atAnyCall() : ambush.anyNode();
@@ -71,10 +75,18 @@ final class Nemesis {
 
     /** Likewise, at one of the steps by which the federation grows. */
     void strikeAt(Growth growth) {
+        strikeAt(growth.entries(), growth.steps());
+    }
+
+    void strikeAtLeave() {
+        strikeAt(List.of(Command.KindCase.LEAVE), List.of("Prove", "before LEAVE", "after LEAVE"));
+    }
+
+    private void strikeAt(List<Command.KindCase> entries, List<String> steps) {
         if (dice.chance(0.3)) {
-            delay(dice.pick(growth.entries()));
+            delay(dice.pick(entries));
         } else {
-            strike(dice.pick(OF_ONE_NODE), ambush.at(dice.pick(growth.steps())));
+            strike(dice.pick(OF_ONE_NODE), ambush.at(dice.pick(steps)));
         }
     }
 

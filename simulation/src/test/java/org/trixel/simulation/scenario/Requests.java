@@ -44,6 +44,10 @@ final class Requests {
         mayFail = tolerant;
     }
 
+    boolean mayFail() {
+        return mayFail;
+    }
+
     List<Host> clients() {
         return List.copyOf(running.keySet());
     }

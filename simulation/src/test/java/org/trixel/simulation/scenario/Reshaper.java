@@ -43,6 +43,10 @@ final class Reshaper {
         hot = dice.shuffled(Archive.tiles(cluster.founders().tiling())).subList(0, dice.between(1, 4));
     }
 
+    Tile drawHotTile() {
+        return dice.pick(hot);
+    }
+
     void split() {
         onAnyNode(catalog -> split(catalog, drawLeaf(catalog)));
     }
@@ -92,7 +96,7 @@ final class Reshaper {
     }
 
     private Tile drawLeaf(Catalog catalog) {
-        return dice.pick(catalog.view().tileMap().leaves(dice.pick(hot)));
+        return dice.pick(catalog.view().tileMap().leaves(drawHotTile()));
     }
 
     private void split(Catalog catalog, Tile leaf) {

@@ -9,6 +9,7 @@ import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.CopiedPiece;
+import org.trixel.protocol.v1.SplittingProto;
 import org.trixel.simulation.machine.CatalogLog;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.machine.Machine;
@@ -80,8 +81,15 @@ final class Scenario {
             splitInPeace();
         }
         configure();
-        storm();
-        world.note("HEALED");
+        Nemesis nemesis = new Nemesis(cluster, requests);
+        try (Crew operator = new Crew(1)) {
+            if (growth.changesMembers()) {
+                operator.start(new Roster(cluster, requests, nemesis)::change);
+            }
+            storm(nemesis);
+            world.note("HEALED");
+            operator.awaitAll();
+        }
         awaitOrder(growth.collects());
         DROPPED.forEach(users::createIfDropped);
         if (growth.reshapes() && dice.chance(0.3)) {
@@ -119,14 +127,23 @@ final class Scenario {
                     .build();
             requests.make("compaction setting", eager.getQuietMillis(), client -> client.compaction(eager));
         }
+        if (growth.splitsByItself()) {
+            SplittingProto eager = SplittingProto.newBuilder()
+                    .setFloorBytes(dice.pick(List.of(300, 600)))
+                    .setIntervalMillis(1000)
+                    .build();
+            requests.make(
+                    "splitting setting",
+                    eager.getFloorBytes(),
+                    client -> client.tiles().setSplitting(eager));
+        }
         if (growth.collects()) {
             requests.make("retention", "", client -> client.retain(_ -> growth.retention()));
         }
     }
 
-    private void storm() {
+    private void storm(Nemesis nemesis) {
         requests.tolerateFailures(true);
-        Nemesis nemesis = new Nemesis(cluster, requests);
         try (Crew crew = new Crew(Integer.MAX_VALUE)) {
             grow(crew, nemesis);
             for (int user = 0; user < USERS; user++) {
@@ -154,6 +171,12 @@ final class Scenario {
     private void grow(Crew crew, Nemesis nemesis) {
         for (int planners = growth.reshapes() ? dice.between(1, 2) : 0; planners > 0; planners--) {
             crew.start(() -> useForAWhile(reshaper::doAnything));
+        }
+        if (growth.reshapes() && dice.chance(0.3)) {
+            crew.start(() -> {
+                Waits.sleep(dice.millis(100, 6000));
+                users.split(reshaper.drawHotTile());
+            });
         }
         if (growth.drops()) {
             crew.start(() -> dropSoon(dice.pick(DROPPED)));
@@ -198,7 +221,7 @@ final class Scenario {
     private Optional<String> anyDisorder(boolean withoutGarbage) {
         return disks.anyDisorder()
                 .or(() -> withoutGarbage ? versions.anyGarbage() : Optional.empty())
-                .or(() -> users.isFullyReplicated() ? Optional.empty() : Optional.of("status says so"));
+                .or(() -> users.isFullyReplicatedAndBalanced() ? Optional.empty() : Optional.of("status says so"));
     }
 
     private void loseTheWorst() {

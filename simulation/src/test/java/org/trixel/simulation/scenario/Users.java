@@ -13,8 +13,11 @@ import org.trixel.client.ProgressListener;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.Tile;
+import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.v1.Confirmation;
+import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.simulation.clock.Clock;
 import org.trixel.simulation.oracle.Archive;
 import org.trixel.simulation.oracle.Change;
@@ -122,12 +125,12 @@ final class Users {
         });
     }
 
-    /** Once a job is confirmed, no drop and no expiry may touch it for as long as it is kept. */
+    /** Once a job is confirmed, no drop and no expiry may touch it for as long as it is kept. Only a fault lets a running one lapse. */
     private Predicate<ErrorCode> refusalsOf(Question question, OptionalLong pinned) {
         long began = Clock.nanos;
         List<Archive> read = List.of(question.driver(), question.partners().archive());
         return code -> promises.keepsJob(Host.current()::drew)
-                .map(isKept -> !isKept && OF_A_FORGOTTEN_JOB.contains(code))
+                .map(isKept -> !isKept && requests.mayFail() && OF_A_FORGOTTEN_JOB.contains(code))
                 .orElseGet(() -> switch (code) {
                     case UNKNOWN_DATASET -> read.stream().anyMatch(archive -> promises.wasAbsentSince(archive, began));
                     case EXPIRED_SNAPSHOT -> pinned.stream().anyMatch(version -> isGone(read, version));
@@ -140,10 +143,23 @@ final class Users {
                 || archives.stream().anyMatch(archive -> history.lastDropOf(archive) > version);
     }
 
-    boolean isFullyReplicated() {
+    boolean isFullyReplicatedAndBalanced() {
         AtomicBoolean answer = new AtomicBoolean();
-        requests.make("status", "", client -> answer.set(client.status().getFullyReplicated()));
+        requests.make("status", "", client -> {
+            FederationStatus status = client.status();
+            answer.set(status.getFullyReplicated() && status.getCopiesToMake() == 0);
+        });
         return answer.get();
+    }
+
+    /** Of a base tile, which no view can fail to know. */
+    void split(Tile tile) {
+        int levels = dice.between(0, 1);
+        requests.make(
+                "split by hand",
+                tile,
+                client -> client.tiles()
+                        .split(List.of(ModelWire.encode(tile)), levels, 2 - levels, ProgressListener.NONE));
     }
 
     private void submitAndFetch(Question question) {

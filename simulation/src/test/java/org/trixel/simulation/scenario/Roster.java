@@ -1,0 +1,133 @@
+package org.trixel.simulation.scenario;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.trixel.client.Members;
+import org.trixel.client.ProgressListener;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.federation.Federation;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.simulation.machine.Cluster;
+import org.trixel.simulation.machine.Machine;
+import org.trixel.simulation.world.Dice;
+import org.trixel.simulation.world.World;
+
+/** An operator who adds, weighs, drains and removes nodes, and repeats each command until it has worked. */
+final class Roster {
+    /** While faults last for a minute at most. */
+    private static final Duration LONGEST_CHANGE = Duration.ofMinutes(4);
+
+    private final Cluster cluster;
+    private final World world;
+    private final Dice dice;
+    private final Requests requests;
+    private final Nemesis nemesis;
+    private boolean hasWavered;
+
+    Roster(Cluster cluster, Requests requests, Nemesis nemesis) {
+        this.nemesis = nemesis;
+        this.cluster = cluster;
+        this.requests = requests;
+        world = cluster.world();
+        dice = world.dice();
+    }
+
+    void change() {
+        Waits.sleep(dice.millis(1, 4000));
+        switch (dice.between(0, 5)) {
+            case 0 -> addASite();
+            case 1 -> weigh(join(dice.pick(cluster.founders().sites())));
+            case 2 -> retire(join(dice.pick(cluster.founders().sites())));
+            case 3 -> replaceDead(dice.pick(nemesis.doomed()));
+            default -> replace(dice.pick(cluster.machines()));
+        }
+    }
+
+    private void addASite() {
+        cluster.addMachine("d");
+        join("d");
+        world.count("fourth site");
+    }
+
+    private Machine join(String site) {
+        Machine newcomer = cluster.addMachine(site);
+        until("join", () -> roll().members().contains(newcomer.member()), () -> {});
+        world.count("node joined");
+        Waits.sleep(dice.millis(1, 6000));
+        return newcomer;
+    }
+
+    private void weigh(Machine node) {
+        double weight = dice.pick(List.of(0.5, 2.0));
+        until(
+                "weighing",
+                () -> roll().weight(node.member()) == weight,
+                () -> ask("weighing", node, members -> members.weigh(namesOf(node), weight)));
+    }
+
+    private void replaceDead(Machine node) {
+        node.stop(true);
+        replace(node);
+        world.count("dead node removed");
+    }
+
+    private void replace(Machine node) {
+        join(node.member().site());
+        retire(node);
+    }
+
+    private void retire(Machine node) {
+        if (dice.chance(0.2)) {
+            hasWavered = true;
+            ask("drain", node, members -> members.beginDrain(namesOf(node)));
+            Waits.sleep(dice.millis(100, 4000));
+            ask("resumption", node, members -> members.resume(namesOf(node)));
+        }
+        ask("drain", node, members -> members.drain(namesOf(node), ProgressListener.NONE));
+        // By now the other faults are mostly over.
+        Crew.forEach(List.<Runnable>of(nemesis::strikeAtLeave, () -> remove(node)), Runnable::run);
+        world.count("node left");
+        Waits.sleep(dice.millis(1, 5000));
+        node.stop(true);
+    }
+
+    private void remove(Machine node) {
+        until(
+                "removal",
+                () -> roll().hasLeft(node.member()),
+                () -> ask("removal", node, members -> {
+                    members.drain(namesOf(node), ProgressListener.NONE);
+                    members.remove(namesOf(node));
+                }));
+    }
+
+    /** A resumption that failed may yet take effect, and cancel the next drain. */
+    private void ask(String kind, Machine node, Consumer<Members> command) {
+        requests.make(
+                kind,
+                node.member(),
+                code -> code.exitStatus() == 3
+                        || (hasWavered && (code == ErrorCode.CANCELLED || code == ErrorCode.BAD_ARGUMENT)),
+                client -> command.accept(client.members()));
+    }
+
+    private void until(String what, BooleanSupplier isDone, Runnable attempt) {
+        for (Patience patience = new Patience(LONGEST_CHANGE); !isDone.getAsBoolean(); ) {
+            world.check(!patience.isOver(), "The %s never ends", what);
+            attempt.run();
+            Waits.sleep(Duration.ofMillis(500));
+        }
+    }
+
+    private Federation roll() {
+        return cluster.log().view().federation();
+    }
+
+    private static List<String> namesOf(Machine node) {
+        return List.of(node.member().name());
+    }
+}
