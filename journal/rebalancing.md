@@ -39,8 +39,9 @@ trusted and **the waits cannot**: they were as long after the growth as during i
 | load average | moved (target 15%) | across sites | took | p99 before | meanwhile | after | ratio (target 2) |
 |---|---|---|---|---|---|---|---|
 | 90 to 250 | 8.7% | 0 | 37 s | 5.7 s | 10.7 s | 13.0 s | 1.86 |
+| 155 to 255 | 9.2% | 0 | 27 s | 5.1 s | 4.7 s | 6.2 s | 0.92 |
 
-Each p99 is of about 400 jobs. No job failed, and all that were checked were right. The time includes starting the new nodes.
+Each p99 is of 250 to 450 jobs. No job failed, and all that were checked were right. The time includes starting the new nodes.
 The bound of 32 MB on their way to a node is a guess, which has not been compared with others.
 
 ## The copy rule when the size changes
