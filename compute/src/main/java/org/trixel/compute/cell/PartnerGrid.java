@@ -60,8 +60,26 @@ public final class PartnerGrid {
 
     private record TestedBlock(TestKey key, @Nullable Tested[] byStep) {}
 
-    /** Row bitmaps of a block at one step: the cells that the tile has, and those of them that passed a test. */
-    record Tested(long[] present, long[] passed) {}
+    /** The outcome of a test in one block at one step, so far. Owned cells are tested first, and often suffice. */
+    static final class Tested {
+        private final long[] passed = new long[GridPatch.ROWS];
+        private final @Nullable Part first;
+        /** This part and all the next have been tested. */
+        private @Nullable Part done;
+
+        private Tested(@Nullable Part first) {
+            this.first = first;
+        }
+
+        /** The row bitmap of the cells that have been tested. */
+        long[] present() {
+            return cellsOf(done);
+        }
+
+        long[] passed() {
+            return passed;
+        }
+    }
 
     private final Join join;
     private final Tile tile;
@@ -93,9 +111,13 @@ public final class PartnerGrid {
         this.tile = input.tile();
         List<Patch> patches = input.partners().getOrDefault(join.alias(), List.of());
         steps = new PartnerSteps(join.eligibility(), patches);
-        for (int number = 0; number < patches.size(); number++) {
-            GridPatch patch = (GridPatch) patches.get(number);
-            index(new Source(number, patch, new Footprint(patch).rows()));
+        int number = 0;
+        for (boolean owned : new boolean[] {true, false}) {
+            for (Patch patch : patches) {
+                if (patch.isOwned() == owned && patch instanceof GridPatch grid) {
+                    index(new Source(number++, grid, new Footprint(grid).rows()));
+                }
+            }
         }
     }
 
@@ -180,24 +202,30 @@ public final class PartnerGrid {
                     tests.get(new TestKey(block, test), key -> new TestedBlock(key, new Tested[steps.count()]));
         }
         if (found.byStep[step] == null) {
-            found.byStep[step] = test(block, step, test);
+            found.byStep[step] = new Tested(firstPart(block, step));
+            testMore(found.byStep[step], test);
         }
         return found.byStep[step];
     }
 
-    private Tested test(int block, int step, LayerTest test) {
-        Part first = firstPart(block, step);
-        Tested tested = new Tested(cellsOf(first), new long[GridPatch.ROWS]);
-        for (Part part = first; part != null; part = part.next) {
-            System.arraycopy(part.source.rows, 0, passed, 0, passed.length);
-            Layer layer = layerOf(part, test.layer());
-            layer.bitmaps(part.step, missing, nonZero);
-            test.narrow(layer, part.step, missing, nonZero, passed);
-            for (int row = 0; row < GridPatch.ROWS; row++) {
-                tested.passed[row] |= passed[row];
-            }
+    /** Tests one more of the block's patches. The caller lacks some cells, so it is a fault if there is none. */
+    void testMore(Tested tested, LayerTest test) {
+        Part part = tested.first;
+        if (part == tested.done) {
+            throw haloIsIncomplete();
         }
-        return tested;
+        while (part.next != tested.done) {
+            part = part.next;
+        }
+        long[] cells = tested.done == null ? tested.passed : passed;
+        System.arraycopy(part.source.rows, 0, cells, 0, cells.length);
+        Layer layer = layerOf(part, test.layer());
+        layer.bitmaps(part.step, missing, nonZero);
+        test.narrow(layer, part.step, missing, nonZero, cells);
+        for (int row = 0; cells == passed && row < GridPatch.ROWS; row++) {
+            tested.passed[row] |= cells[row];
+        }
+        tested.done = part;
     }
 
     private double[] decode(BlockKey key) {

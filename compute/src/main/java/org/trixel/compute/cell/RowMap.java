@@ -41,7 +41,9 @@ public final class RowMap {
         int firstRow;
         int endRow;
         /** The block's cells that were last found to hold the partners of all these. */
-        long @Nullable [] checked;
+        long @Nullable [] enough;
+        /** And those that were last found not to. */
+        long @Nullable [] tooFew;
 
         Link(Segment segment, int block, int firstRow) {
             this.segment = segment;
@@ -149,7 +151,9 @@ public final class RowMap {
                 }
             } else if (hasAny(link, cells)) {
                 PartnerGrid.Tested tested = partner.tested(link.block, step, test);
-                checkHalo(link, partner, tested.present());
+                while (!isCovered(link, tested.present())) {
+                    partner.testMore(tested, test);
+                }
                 narrow(link, tested.passed(), cells);
             }
         }
@@ -171,15 +175,18 @@ public final class RowMap {
         return false;
     }
 
-    private void checkHalo(Link link, PartnerGrid partner, long[] present) {
-        for (int row = link.firstRow; present != link.checked && row < link.endRow; row++) {
+    private boolean isCovered(Link link, long[] present) {
+        if (present == link.enough || present == link.tooFew) {
+            return present == link.enough;
+        }
+        for (int row = link.firstRow; row < link.endRow; row++) {
             if ((link.segment.expand(~present[rowsInBlock[row]]) & driving[row]) != 0) {
-                throw partner.haloIsIncomplete();
+                link.tooFew = present;
+                return false;
             }
         }
-        if (present != link.checked) {
-            link.checked = present;
-        }
+        link.enough = present;
+        return true;
     }
 
     /** Writes the partners' values for the cells of a row bitmap, in order and from index {@code at} on. */
@@ -187,8 +194,8 @@ public final class RowMap {
         for (Link link : links) {
             if (hasAny(link, cells)) {
                 boolean isMatched = link.block != OUTSIDE && step != PartnerGrid.NO_STEP;
-                if (isMatched) {
-                    checkHalo(link, partner, partner.cellsPresent(link.block, step));
+                if (isMatched && !isCovered(link, partner.cellsPresent(link.block, step))) {
+                    throw partner.haloIsIncomplete();
                 }
                 gather(link, isMatched ? partner.values(link.block, step, layer) : null, cells, values, at);
             }

@@ -30,7 +30,7 @@ public final class LayerTest {
     private final long[] asked = new long[Layer.WORDS];
     private final long[] passed = new long[Layer.WORDS];
     private final long[] stream = new long[Layer.WORDS];
-    private final int[] ranks = new int[RowBitmaps.LIST_LENGTH];
+    private final int[] places = new int[Program.LENGTH];
     private final double[] bounds = new double[2];
     private final double[] palette = new double[Layer.LARGEST_PALETTE];
     /** The palette that was last tested, which the next frame mostly has too, and the places in it that passed. */
@@ -138,13 +138,12 @@ public final class LayerTest {
         if (count == 0) {
             return;
         }
-        // Decoding in order costs about half as much a value as picking does.
-        boolean takesAll = 2 * count > RowBitmaps.count(nonZero);
+        // Decoding in order costs about a third as much a value as picking does.
+        boolean takesAll = 3 * count > RowBitmaps.count(nonZero);
         if (takesAll) {
             count = stored.nonZeros(step, values);
         } else {
-            RowBitmaps.listRanks(asked, nonZero, ranks);
-            stored.nonZeros(step, ranks, count, values, 0);
+            stored.pick(step, asked, nonZero, places, values, 0);
         }
         if (!allPass(count)) {
             retain(takesAll ? nonZero : asked, cells);

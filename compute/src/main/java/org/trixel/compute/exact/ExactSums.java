@@ -18,6 +18,8 @@ public final class ExactSums {
     /** Above this, the rounding error of a product is itself a float64. */
     private static final double LEAST_SAFE_PRODUCT = 0x1p-900;
 
+    private static final long LARGEST_SQUARED_COUNT = 1 << 26;
+
     private static final int HAS_LOW = 1;
     private static final int HAS_WIDE = 2;
 
@@ -51,31 +53,6 @@ public final class ExactSums {
         }
     }
 
-    /** As {@link #add} for each of a range of values, in registers. Skips NaN, and returns how many it added. */
-    public int addAll(int index, double[] values, int from, int to) {
-        double high = parts[2 * index];
-        double low = parts[2 * index + 1];
-        int count = to - from;
-        for (int i = from; i < to; i++) {
-            double value = values[i];
-            double newHigh = high + value;
-            double error = errorOfSum(high, value, newHigh);
-
-            double newLow = low + error;
-            if (errorOfSum(low, error, newLow) == 0) {
-                high = newHigh;
-                low = newLow;
-            } else if (Double.isNaN(value)) {
-                count--;
-            } else {
-                addWide(index, value, 1);
-            }
-        }
-        parts[2 * index] = high;
-        parts[2 * index + 1] = low;
-        return count;
-    }
-
     /** Adds each value to the sum at the same place in {@code indexes}, and counts it. Skips NaN and negative indexes. */
     public void addEach(int[] indexes, double[] values, int count, long[] counts) {
         if (count > 0 && values[0] == (float) values[0] && values[count / 2] == (float) values[count / 2]) {
@@ -84,6 +61,15 @@ public final class ExactSums {
         }
         for (int i = 0; i < count; i++) {
             addCounted(indexes[i], values[i], counts);
+        }
+    }
+
+    /** As {@link #addEach}, for finite values that are not counted. */
+    public void addTotals(int[] indexes, double[] values, int count) {
+        for (int i = 0; i < count; i++) {
+            if (indexes[i] >= 0) {
+                add(indexes[i], values[i]);
+            }
         }
     }
 
@@ -192,6 +178,33 @@ public final class ExactSums {
 
     /** The population variance of {@code count} values, rounded once; infinite if it is too large. */
     public static double variance(ExactSums values, ExactSums squares, int index, long count) {
+        double quick = values.isWide(index) || squares.isWide(index) || count > LARGEST_SQUARED_COUNT
+                ? Double.NaN
+                : quickVariance(values.parts[2 * index], values.parts[2 * index + 1], squares, index, (double) count);
+        return Double.isNaN(quick) ? plainVariance(values, squares, index, count) : quick;
+    }
+
+    /** Without big integers. NaN if two doubles cannot hold the numerator, or the quotient is too near a tie to tell. */
+    private static double quickVariance(double high, double low, ExactSums squares, int index, double count) {
+        ExactSums spread = new ExactSums(1);
+        spread.addProduct(0, count, squares.parts[2 * index]);
+        spread.addProduct(0, -high, high);
+        spread.addProduct(0, count, squares.parts[2 * index + 1]);
+        spread.addProduct(0, -high, low);
+        spread.addProduct(0, -high, low);
+        spread.addProduct(0, -low, low);
+        double divisor = count * count;
+        double quotient = spread.isWide(0) ? Double.NaN : spread.round(0) / divisor;
+        if (!(quotient > 0x1p-800 && quotient < 0x1p800)) {
+            return Double.NaN;
+        }
+        spread.addProduct(0, -quotient, divisor);
+        double rest = spread.round(0) / divisor;
+        double variance = quotient + rest * (1 - 0x1p-40);
+        return variance == quotient + rest * (1 + 0x1p-40) ? variance : Double.NaN;
+    }
+
+    private static double plainVariance(ExactSums values, ExactSums squares, int index, long count) {
         Dyadic sum = values.value(index);
         Dyadic spread = squares.value(index).times(count).plus(sum.times(sum).times(-1));
         return spread.roundDividedBy(BigInteger.valueOf(count).pow(2));

@@ -45,10 +45,25 @@ final class Batch {
 
     /** Takes the {@code count} cells of a row bitmap, and reads their values. */
     void add(GridStep at, long[] cells, int count) {
-        RowBitmaps.listPlaces(cells, places, size);
+        boolean hasPlaces = false;
         for (Program.Input input : stored) {
-            at.read((Expression.Value) input.expression(), cells, count, input.values(), size);
+            Expression.Value value = (Expression.Value) input.expression();
+            if (value.join() == Expression.Value.DRIVER) {
+                at.driver(value.layer()).read(cells, count, places, input.values(), size);
+                hasPlaces = true;
+            } else {
+                at.gather(value, cells, input.values(), size);
+            }
         }
+        if (!hasPlaces) {
+            RowBitmaps.listPlaces(cells, places, size);
+        }
+        size += count;
+    }
+
+    /** As {@link #add}, if the frame's is the only stored value, and is non-zero in all of the cells. */
+    void addNonZeros(DriverFrame frame, long[] cells, int count) {
+        frame.layer().pick(frame.step(), cells, frame.nonZero(), places, stored[0].values(), size);
         size += count;
     }
 

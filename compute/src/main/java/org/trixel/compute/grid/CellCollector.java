@@ -20,17 +20,29 @@ final class CellCollector implements Collector {
     @Override
     public void add(GridStep at, long[] cells) {
         int count = RowBitmaps.count(cells);
-        if (!batch.hasRoomFor(count)) {
-            flush(at.layout());
-        }
+        makeRoom(at.layout(), count);
         batch.add(at, cells, count);
     }
 
+    /** For expressions whose only stored value is the frame's, and {@code count} of its non-zero cells. */
+    void addNonZeros(GridLayout layout, DriverFrame frame, long[] cells, int count) {
+        makeRoom(layout, count);
+        batch.addNonZeros(frame, cells, count);
+    }
+
+    private void makeRoom(GridLayout layout, int count) {
+        if (!batch.hasRoomFor(count)) {
+            flush(layout);
+        }
+    }
+
     /** Adds counted cells, whose stored values are all the same. */
-    void addCounted(GridLayout layout, Classes classes, ClassCounts counts, double value, long[] scratch) {
-        flush(layout);
-        batch.addAlike(counts.drain(classes, batch.places(), scratch), value);
-        router.addRepeated(batch.places(), scratch, batch.evaluate(layout), feeds);
+    void addCounted(GridLayout layout, Classes.Grain grain, ClassCounts counts, double value, long[] scratch) {
+        if (!counts.isEmpty()) {
+            flush(layout);
+            batch.addAlike(counts.drain(layout.classes(grain), batch.places(), scratch), value);
+            router.addRepeated(batch.places(), scratch, batch.evaluate(layout), feeds);
+        }
     }
 
     @Override

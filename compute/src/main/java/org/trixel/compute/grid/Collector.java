@@ -18,18 +18,26 @@ interface Collector {
     /** Called before the layout or the period changes. */
     void flush(GridLayout layout);
 
-    /** One for each driver layer that is all that some arguments need besides the position, and one for the rest. */
+    /**
+     * One for each driver layer that is all that some arguments need besides the position, one for each product of a
+     * driver layer, and one for the rest.
+     */
     static List<Collector> of(List<ScanState.Target> targets, Router router) {
-        Map<Optional<Expression.Value>, List<ScanState.Target>> byLayer = new LinkedHashMap<>();
-        for (ScanState.Target target : targets) {
-            byLayer.computeIfAbsent(onlyDriverValue(target.argument()), _ -> new ArrayList<>())
-                    .add(target);
-        }
+        Map<Expression.Value, List<ScanState.Target>> byLayer = new LinkedHashMap<>();
         List<Collector> collectors = new ArrayList<>();
-        byLayer.forEach((value, served) -> collectors.add(
-                value.isPresent()
-                        ? new SparseCollector(value.get(), served, router)
-                        : new CellCollector(served, router)));
+        List<ScanState.Target> rest = new ArrayList<>();
+        for (ScanState.Target target : targets) {
+            Optional<Expression.Value> only = onlyDriverValue(target.argument());
+            if (only.isPresent()) {
+                byLayer.computeIfAbsent(only.get(), _ -> new ArrayList<>()).add(target);
+            } else {
+                ProductCollector.of(target, router).ifPresentOrElse(collectors::add, () -> rest.add(target));
+            }
+        }
+        byLayer.forEach((value, served) -> collectors.add(new SparseCollector(value, served, router)));
+        if (!rest.isEmpty()) {
+            collectors.add(new CellCollector(rest, router));
+        }
         return collectors;
     }
 

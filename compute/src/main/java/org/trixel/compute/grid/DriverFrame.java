@@ -3,6 +3,7 @@ package org.trixel.compute.grid;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.storage.codec.BlockBuffer;
 import org.trixel.storage.piece.GridPatch;
 import org.trixel.storage.piece.Layer;
 import org.trixel.storage.piece.Patch;
@@ -12,6 +13,7 @@ final class DriverFrame {
     private static final int NO_STEP = -1;
 
     private final int number;
+    private final BlockBuffer buffer = new BlockBuffer();
     private final long[] missing = new long[GridPatch.ROWS];
     private final long[] nonZero = new long[GridPatch.ROWS];
     private final long[] chosen = new long[GridPatch.ROWS];
@@ -30,7 +32,7 @@ final class DriverFrame {
 
     DriverFrame at(Patch patch, int step) {
         if (patch != this.patch) {
-            layer = patch.layer(number);
+            layer = patch.layer(number, buffer);
             this.patch = patch;
             this.step = NO_STEP;
         }
@@ -45,6 +47,10 @@ final class DriverFrame {
         return layer;
     }
 
+    int step() {
+        return step;
+    }
+
     long[] missing() {
         return missing;
     }
@@ -53,15 +59,26 @@ final class DriverFrame {
         return nonZero;
     }
 
-    /** Writes the values of the {@code count} cells of a row bitmap, in order and from index {@code at} on. */
-    void read(long[] cells, int count, double[] values, int at) {
+    /** Writes those of some cells that are zero, and returns whether there are any. */
+    boolean findZeros(long[] cells, long[] zeros) {
+        long any = 0;
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            zeros[row] = cells[row] & ~(missing[row] | nonZero[row]);
+            any |= zeros[row];
+        }
+        return any != 0;
+    }
+
+    /** Writes the places and values of the {@code count} cells of a row bitmap, in order and from index {@code at} on. */
+    void read(long[] cells, int count, int[] places, double[] values, int at) {
         int nonZeros = RowBitmaps.intersect(cells, nonZero, chosen);
         if (nonZeros == count) {
-            readNonZeros(count, values, at);
+            layer.pick(step, chosen, nonZero, places, values, at);
             return;
         }
+        RowBitmaps.listPlaces(cells, places, at);
         Arrays.fill(values, at, at + count, 0);
-        readNonZeros(nonZeros, decoded, 0);
+        layer.pick(step, chosen, nonZero, ranks, decoded, 0);
         RowBitmaps.listRanks(chosen, cells, ranks);
         for (int i = 0; i < nonZeros; i++) {
             values[at + ranks[i]] = decoded[i];
@@ -72,15 +89,6 @@ final class DriverFrame {
             for (int i = 0; i < missings; i++) {
                 values[at + ranks[i]] = Double.NaN;
             }
-        }
-    }
-
-    private void readNonZeros(int count, double[] values, int at) {
-        if (Arrays.equals(chosen, nonZero)) {
-            System.arraycopy(decoded, 0, values, at, layer.nonZeros(step, decoded));
-        } else {
-            RowBitmaps.listRanks(chosen, nonZero, ranks);
-            layer.nonZeros(step, ranks, count, values, at);
         }
     }
 }

@@ -60,13 +60,15 @@ record GridPlacement(long[] inChunk, Members members, int bandStarts) {
         int[] sheet = new int[GridPatch.MAX_CELLS];
         long[] inChunk = new long[GridPatch.ROWS];
         long columns = 0;
-        for (int row = 0, member = 0; row < GridPatch.ROWS; row++) {
+        int member = 0;
+        for (int row = 0; row < GridPatch.ROWS; row++) {
             int first = row * GridPatch.COLUMNS;
             if ((bandStarts >>> row & 1) == 0) {
                 System.arraycopy(sheet, first - GridPatch.COLUMNS, sheet, first, GridPatch.COLUMNS);
             } else {
                 columns = 0;
-                for (int column = 0; groupRows[row] != OUTSIDE && column < GridPatch.COLUMNS; column++) {
+                for (long left = columnsOfBand(rows, groupRows, row); left != 0; left &= left - 1) {
+                    int column = Long.numberOfTrailingZeros(left);
                     long group = (long) groupRows[row] * groupsInARow + groupColumns[column];
                     if (groupColumns[column] != OUTSIDE && chunk.holdsSpace(group)) {
                         member += member == 0 || groups[member] != group ? 1 : 0;
@@ -78,7 +80,15 @@ record GridPlacement(long[] inChunk, Members members, int bandStarts) {
             }
             inChunk[row] = rows[row] & columns;
         }
-        return new GridPlacement(inChunk, new Members(List.of(sheet), groups), bandStarts);
+        return new GridPlacement(inChunk, new Members(List.of(sheet), Arrays.copyOf(groups, member + 1)), bandStarts);
+    }
+
+    private static long columnsOfBand(long[] rows, int[] groupRows, int first) {
+        long columns = 0;
+        for (int row = first; row < GridPatch.ROWS && groupRows[row] == groupRows[first]; row++) {
+            columns |= rows[row];
+        }
+        return groupRows[first] == OUTSIDE ? 0 : columns;
     }
 
     /** A bit for the first index, and for each that differs from the one before. */

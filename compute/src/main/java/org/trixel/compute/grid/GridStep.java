@@ -45,10 +45,9 @@ final class GridStep {
         this.patch = patch;
     }
 
-    /** Lets go of the layers and the partners' caches, since a scan may wait long for its next tile. */
+    /** Lets go of the partners' caches, since a scan may wait long for its next tile. */
     void leaveTile() {
         partners = List.of();
-        Arrays.fill(frames, null);
     }
 
     void moveTo(int step, long time) {
@@ -88,13 +87,9 @@ final class GridStep {
         }
     }
 
-    /** Writes a stored value for each of the {@code count} cells of a row bitmap, from index {@code at} on. */
-    void read(Expression.Value value, long[] cells, int count, double[] values, int at) {
+    /** Writes a partner's value for each cell of a row bitmap, from index {@code at} on. */
+    void gather(Expression.Value value, long[] cells, double[] values, int at) {
         int join = value.join();
-        if (join == Expression.Value.DRIVER) {
-            driver(value.layer()).read(cells, count, values, at);
-        } else {
-            layout.rowMap(join).gather(partners.get(join), partnerSteps[join], value.layer(), cells, values, at);
-        }
+        layout.rowMap(join).gather(partners.get(join), partnerSteps[join], value.layer(), cells, values, at);
     }
 }

@@ -6,10 +6,10 @@ import org.trixel.compute.eval.Dependencies;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.Router;
 import org.trixel.compute.scan.ScanState;
+import org.trixel.compute.state.Moments;
 import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.UnaryOperator;
-import org.trixel.storage.piece.GridPatch;
 import org.trixel.storage.piece.Layer;
 import org.trixel.storage.piece.Patch;
 
@@ -24,6 +24,7 @@ final class SparseCollector implements Collector {
     private final Classes.Grain grain;
     private final ClassCounts zeros = new ClassCounts();
     private final @Nullable ClassCounts missings;
+    private final @Nullable DenseTotals totals;
 
     private final long[] chosen = new long[Layer.WORDS];
     private final long[] times = new long[Patch.MAX_CELLS];
@@ -35,6 +36,11 @@ final class SparseCollector implements Collector {
         cells = new CellCollector(targets, router);
         grain = Classes.Grain.of(Dependencies.of(arguments));
         missings = arguments.stream().allMatch(this::isMissingWithValue) ? null : new ClassCounts();
+        totals = arguments.equals(List.of(value))
+                        && targets.getFirst().state() instanceof Moments state
+                        && state.takesTotals()
+                ? new DenseTotals(state, router, times)
+                : null;
     }
 
     /** True only if the expression is missing wherever the value is. */
@@ -52,20 +58,14 @@ final class SparseCollector implements Collector {
     @Override
     public void add(GridStep at, long[] kept) {
         DriverFrame frame = at.driver(value.layer());
-        long[] missing = frame.missing();
-        long[] nonZero = frame.nonZero();
-        if (RowBitmaps.intersect(kept, nonZero, chosen) > 0) {
-            cells.add(at, chosen);
+        int count = RowBitmaps.intersect(kept, frame.nonZero(), chosen);
+        if (count > 0 && (totals == null || !totals.add(at.layout(), frame, chosen, count))) {
+            cells.addNonZeros(at.layout(), frame, chosen, count);
         }
-        long anyZeros = 0;
-        for (int row = 0; row < GridPatch.ROWS; row++) {
-            chosen[row] = kept[row] & ~(missing[row] | nonZero[row]);
-            anyZeros |= chosen[row];
-        }
-        if (anyZeros != 0) {
+        if (frame.findZeros(kept, chosen)) {
             count(at.layout(), zeros, 0);
         }
-        if (missings != null && RowBitmaps.intersect(kept, missing, chosen) > 0) {
+        if (missings != null && RowBitmaps.intersect(kept, frame.missing(), chosen) > 0) {
             count(at.layout(), missings, Double.NaN);
         }
     }
@@ -73,22 +73,19 @@ final class SparseCollector implements Collector {
     private void count(GridLayout layout, ClassCounts counts, double repeated) {
         counts.add(chosen);
         if (counts.isFull()) {
-            flush(layout, counts, repeated);
+            cells.addCounted(layout, grain, counts, repeated, times);
         }
     }
 
     @Override
     public void flush(GridLayout layout) {
         cells.flush(layout);
-        flush(layout, zeros, 0);
+        cells.addCounted(layout, grain, zeros, 0, times);
         if (missings != null) {
-            flush(layout, missings, Double.NaN);
+            cells.addCounted(layout, grain, missings, Double.NaN, times);
         }
-    }
-
-    private void flush(GridLayout layout, ClassCounts counts, double repeated) {
-        if (!counts.isEmpty()) {
-            cells.addCounted(layout, layout.classes(grain), counts, repeated, times);
+        if (totals != null) {
+            totals.flush(layout);
         }
     }
 }

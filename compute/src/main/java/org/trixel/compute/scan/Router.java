@@ -2,12 +2,13 @@ package org.trixel.compute.scan;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.trixel.compute.eval.Program;
 import org.trixel.compute.state.GroupState;
 import org.trixel.storage.piece.Patch;
 
-/** Takes the values of a patch's cells to the states of their groups. A group gets a slot only when a cell reaches it. */
+/** Takes the values of a patch's cells to the states of their groups. */
 public final class Router {
     /** A state, and the array where a program leaves its values. */
     public record Feed(GroupState state, double[] values) {
@@ -27,6 +28,7 @@ public final class Router {
     private int[] slotOfMember = {};
     private Members members;
     private int period;
+    private boolean knowsAllSlots;
 
     public Router(ScanState state) {
         this.state = state;
@@ -36,6 +38,7 @@ public final class Router {
     public void enter(Members members, int period) {
         this.members = members;
         this.period = period;
+        knowsAllSlots = false;
         int count = members.groups().length;
         if (slotOfMember.length < count) {
             slotOfMember = new int[count];
@@ -68,13 +71,37 @@ public final class Router {
         }
     }
 
-    private void findSlots(int[] sheet, int[] cells, int count) {
-        int[] known = slotOfMember;
-        int[] found = slots;
-        for (int i = 0; i < count; i++) {
-            int slot = known[sheet[cells[i]]];
-            found[i] = slot == UNKNOWN ? slotOf(sheet[cells[i]]) : slot;
+    /** Gives an action the slot of each of some cells, once for each sheet. */
+    public void withSlots(int[] cells, int count, Consumer<int[]> action) {
+        for (int[] sheet : members.sheets()) {
+            findSlots(sheet, cells, count);
+            action.accept(slots);
         }
+    }
+
+    private void findSlots(int[] sheet, int[] cells, int count) {
+        if (count >= members.groups().length && !state.chunk().isSparse()) {
+            findAllSlots();
+        }
+        int[] found = slots;
+        if (knowsAllSlots) {
+            int[] known = slotOfMember;
+            for (int i = 0; i < count; i++) {
+                found[i] = known[sheet[cells[i]]];
+            }
+        } else {
+            for (int i = 0; i < count; i++) {
+                found[i] = slotOf(sheet[cells[i]]);
+            }
+        }
+    }
+
+    /** A loop that calls nothing is twice as fast, which is worth a few empty slots where slots cannot run out. */
+    private void findAllSlots() {
+        for (int member = 1; !knowsAllSlots && member < members.groups().length; member++) {
+            slotOf(member);
+        }
+        knowsAllSlots = true;
     }
 
     private int slotOf(int member) {

@@ -11,7 +11,7 @@ import org.trixel.job.group.Chunk;
 public final class GroupTable {
     private final Chunk chunk;
     private final IntConsumer grow;
-    private final LongIndex keys = new LongIndex();
+    private final KeyNumbers keys;
     private int capacity;
 
     /** Calls {@code grow} with a larger capacity before it hands out a slot beyond the last one. */
@@ -21,6 +21,7 @@ public final class GroupTable {
         }
         this.chunk = chunk;
         this.grow = grow;
+        keys = chunk.isSparse() ? new LongIndex() : new PagedIndex(mostGroups(chunk));
     }
 
     /** How many groups of a chunk may have a slot. */

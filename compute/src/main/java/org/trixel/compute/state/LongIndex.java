@@ -3,7 +3,7 @@ package org.trixel.compute.state;
 import java.util.Arrays;
 
 /** Numbers distinct longs from 0, in the order in which they are added, without boxing them. Not thread-safe. */
-public final class LongIndex {
+public final class LongIndex implements KeyNumbers {
     public static final int ABSENT = -1;
 
     private long[] keys = new long[8];
@@ -12,20 +12,22 @@ public final class LongIndex {
 
     private int size;
 
+    @Override
     public int size() {
         return size;
     }
 
+    @Override
     public long key(int number) {
         return keys[number];
     }
 
-    /** The key's number, or {@link #ABSENT}. */
+    @Override
     public int find(long key) {
         return table[placeOf(key)] - 1;
     }
 
-    /** The key's number, which is new if the key is. */
+    @Override
     public int add(long key) {
         int place = placeOf(key);
         if (table[place] != 0) {
@@ -56,6 +58,7 @@ public final class LongIndex {
         }
     }
 
+    @Override
     public long bytesHeld() {
         return 64 + (long) Long.BYTES * keys.length + (long) Integer.BYTES * table.length;
     }

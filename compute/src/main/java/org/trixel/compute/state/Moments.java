@@ -89,6 +89,35 @@ public final class Moments implements GroupState {
         }
     }
 
+    /** Whether counts, sums and squares are all that it needs, so that they may be added apart. */
+    public boolean takesTotals() {
+        return !hasMin && !hasMax;
+    }
+
+    public boolean needsSums() {
+        return hasSum;
+    }
+
+    public boolean needsSquares() {
+        return hasSquares;
+    }
+
+    public void addCounts(int[] slots, long[] more, int count) {
+        for (int i = 0; i < count; i++) {
+            if (slots[i] != NO_SLOT) {
+                counts[slots[i]] += more[i];
+            }
+        }
+    }
+
+    public void addSums(int[] slots, double[] more, int count) {
+        sums.addTotals(slots, more, count);
+    }
+
+    public void addSquares(int[] slots, double[] more, int count) {
+        squares.addTotals(slots, more, count);
+    }
+
     private void countEach(int[] slots, double[] values, int count) {
         for (int i = 0; i < count; i++) {
             if (slots[i] != NO_SLOT && !Double.isNaN(values[i])) {

@@ -40,8 +40,13 @@ class ExactSumsTest {
                 if (random.nextBoolean()) {
                     sums.add(part, value);
                 } else {
-                    assertThat(sums.addAll(part, new double[] {1, Double.NaN, value, 1}, 1, 3))
-                            .isEqualTo(1);
+                    long[] counts = new long[4];
+                    sums.addEach(
+                            new int[] {-1, part, part, -1},
+                            new double[] {1, value, i % 2 == 0 ? 0 : Double.NaN, 1},
+                            4,
+                            counts);
+                    assertThat(counts[part]).isEqualTo(2 - i % 2);
                 }
                 squares.addProduct(part, value, value);
                 sum = sum.add(new BigDecimal(value));

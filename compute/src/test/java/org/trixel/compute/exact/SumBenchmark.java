@@ -55,9 +55,9 @@ public final class SumBenchmark {
             ExactSums sums = new ExactSums(SUMS);
             for (int i = 0; i < LENGTH; i++) sums.add(slots[i], values[i]);
         });
-        ways.put("run by run", values -> {
+        ways.put("in batches", values -> {
             ExactSums sums = new ExactSums(SUMS);
-            for (int i = 0; i < LENGTH; i += 10) sums.addAll(slots[i], values, i, i + 10);
+            sums.addEach(slots, values, LENGTH, new long[SUMS]);
         });
         return ways;
     }

@@ -18,4 +18,20 @@ public final class Bits {
             bit += Long.bitCount(mask);
         }
     }
+
+    /** Undoes {@link #deposit}. The stream needs a word to spare. */
+    public static void extract(long[] rows, long[] places, long[] stream) {
+        long word = 0;
+        int bit = 0;
+        for (int row = 0; row < WORDS; row++) {
+            long bits = Long.compress(rows[row], places[row]);
+            int next = bit + Long.bitCount(places[row]);
+            word |= bits << bit;
+            stream[bit >> 6] = word;
+            long isFull = (bit >> 6) - (next >> 6);
+            word = word & ~isFull | bits >>> 1 >>> ~bit;
+            bit = next;
+        }
+        stream[bit >> 6] = word;
+    }
 }

@@ -36,17 +36,26 @@ public final class Block {
 
     /** Checks the checksum alone. */
     public static void verify(byte[] block) {
-        Damage.check(block.length >= TRAILER_BYTES, "a block has no trailer");
-        int checked = block.length - Integer.BYTES;
+        verify(block, block.length);
+    }
+
+    private static void verify(byte[] block, int length) {
+        Damage.check(length >= TRAILER_BYTES, "a block has no trailer");
+        int checked = length - Integer.BYTES;
         Damage.checkChecksum("block", Bytes.intAt(block, checked), Bytes.checksum(block, 0, checked));
     }
 
     /** Verifies a block and returns its content. */
     public static ByteReader open(byte[] block) {
-        verify(block);
-        int size = block.length - TRAILER_BYTES;
+        return open(new BlockBuffer(block));
+    }
+
+    static ByteReader open(BlockBuffer buffer) {
+        byte[] block = buffer.stored();
+        verify(block, buffer.length());
+        int size = buffer.length() - TRAILER_BYTES;
         int length = Bytes.intAt(block, size);
-        return length == 0 ? new ByteReader(block, 0, size) : decompress(block, size, length);
+        return length == 0 ? new ByteReader(block, 0, size) : decompress(buffer, size, length);
     }
 
     private static byte[] withTrailer(byte[] body, int size, int decompressedLength) {
@@ -56,10 +65,10 @@ public final class Block {
         return block;
     }
 
-    private static ByteReader decompress(byte[] block, int size, int length) {
+    private static ByteReader decompress(BlockBuffer buffer, int size, int length) {
         Damage.check(length > 0 && length <= MAX_BYTES, "a block is too long");
-        byte[] content = new byte[length + TRAILER_BYTES];
-        Compression.decompress(block, size, content, length);
+        byte[] content = buffer.content(length + TRAILER_BYTES);
+        Compression.decompress(buffer.stored(), size, content, length);
         return new ByteReader(content, 0, length);
     }
 }

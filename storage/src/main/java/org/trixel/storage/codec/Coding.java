@@ -75,11 +75,7 @@ enum Coding {
                     numbers[i] = toMultiple(codes.get(i));
                 }
             }
-            case FLOAT32 -> {
-                for (int i = 0; i < distinct; i++) {
-                    numbers[i] = toFloat(codes.get(i));
-                }
-            }
+            case FLOAT32 -> decodeFloats(codes, distinct, numbers);
             case FLOAT64 -> {
                 for (int i = 0; i < distinct; i++) {
                     numbers[i] = toDouble(codes.get(i));
@@ -91,30 +87,60 @@ enum Coding {
         }
     }
 
-    /** Decodes only the codes at some indexes. */
-    void decode(PackedCodes codes, int[] indexes, int count, double[] numbers, int at) {
-        switch (this) {
-            case INTEGER -> {
-                for (int i = 0; i < count; i++) {
-                    numbers[at + i] = (double) codes.get(indexes[i]);
-                }
-            }
-            case BINARY_FRACTIONS, TENTHS, HUNDREDTHS, THOUSANDTHS, TEN_THOUSANDTHS -> {
-                for (int i = 0; i < count; i++) {
-                    numbers[at + i] = toMultiple(codes.get(indexes[i]));
-                }
-            }
-            case FLOAT32 -> {
-                for (int i = 0; i < count; i++) {
-                    numbers[at + i] = toFloat(codes.get(indexes[i]));
-                }
-            }
-            case FLOAT64 -> {
-                for (int i = 0; i < count; i++) {
-                    numbers[at + i] = toDouble(codes.get(indexes[i]));
-                }
-            }
+    private static void decodeFloats(PackedCodes codes, int count, double[] numbers) {
+        int pairs = codes.comeInPairs() ? count / 2 : 0;
+        long lanes = (codes.mask() << codes.shift()) * 0x100000001L;
+        long bases = codes.base() * 0x100000001L;
+        for (int pair = 0; pair < pairs; pair++) {
+            long two = codes.pair(pair, lanes) + bases;
+            numbers[2 * pair] = toFloat(two);
+            numbers[2 * pair + 1] = toFloat(two >>> Integer.SIZE);
         }
+        for (int i = 2 * pairs; i < count; i++) {
+            numbers[i] = toFloat(codes.get(i));
+        }
+    }
+
+    /**
+     * Decodes the codes of some of a bitmap's cells, which have one each, and lists those cells' bit numbers. Both are
+     * written from index {@code at} on. Returns the index after the last.
+     */
+    int pick(PackedCodes codes, long[] chosen, long[] coded, int[] firstRanks, int[] places, double[] numbers, int at) {
+        // Which words have any is too random to branch on, so they are listed first.
+        int words = 0;
+        for (int word = 0, rank = 0; word < Bits.WORDS; word++) {
+            words |= (int) ((chosen[word] | -chosen[word]) >>> 63) << word;
+            firstRanks[word] = rank;
+            rank += Long.bitCount(coded[word]);
+        }
+        for (; words != 0; words &= words - 1) {
+            int word = Integer.numberOfTrailingZeros(words);
+            int rank = firstRanks[word];
+            at = this == FLOAT32
+                    ? pickFloats(codes, rank, chosen[word], coded[word], word * Long.SIZE, places, numbers, at)
+                    : pickAny(codes, rank, chosen[word], coded[word], word * Long.SIZE, places, numbers, at);
+        }
+        return at;
+    }
+
+    private static int pickFloats(
+            PackedCodes codes, int rank, long chosen, long coded, int first, int[] places, double[] numbers, int at) {
+        long ranks = Long.compress(chosen, coded);
+        for (; chosen != 0; chosen &= chosen - 1, ranks &= ranks - 1, at++) {
+            places[at] = first + Long.numberOfTrailingZeros(chosen);
+            numbers[at] = toFloat(codes.get(rank + Long.numberOfTrailingZeros(ranks)));
+        }
+        return at;
+    }
+
+    private int pickAny(
+            PackedCodes codes, int rank, long chosen, long coded, int first, int[] places, double[] numbers, int at) {
+        long ranks = Long.compress(chosen, coded);
+        for (; chosen != 0; chosen &= chosen - 1, ranks &= ranks - 1, at++) {
+            places[at] = first + Long.numberOfTrailingZeros(chosen);
+            numbers[at] = numberOf(codes.get(rank + Long.numberOfTrailingZeros(ranks)));
+        }
+        return at;
     }
 
     double numberOf(long code) {
@@ -142,20 +168,17 @@ enum Coding {
         }
     }
 
-    /** Only if it {@link #givesFloats}. */
-    void decode(PackedCodes codes, int count, float[] numbers) {
-        int distinct = codes.areAllEqual() ? Math.min(1, count) : count;
-        if (this == FLOAT32) {
-            for (int i = 0; i < distinct; i++) {
-                numbers[i] = toFloat(codes.get(i));
-            }
-        } else {
-            for (int i = 0; i < distinct; i++) {
-                numbers[i] = toMultiple(codes.get(i));
-            }
+    /** A power of two that divides the numbers of all the codes. Only if it {@link #givesFloats}. */
+    double quantum(PackedCodes codes) {
+        if (this == INTEGER) {
+            return 1;
         }
-        if (distinct < count) {
-            Arrays.fill(numbers, 1, count, numbers[0]);
+        return Math.ulp(this == FLOAT32 ? toFloat(codes.base()) : toMultiple(Math.max(1, codes.base())));
+    }
+
+    void toMultiples(int[] codes, int count, float[] numbers) {
+        for (int i = 0; i < count; i++) {
+            numbers[i] = (float) (codes[i] * unit);
         }
     }
 

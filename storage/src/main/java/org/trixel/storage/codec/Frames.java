@@ -10,11 +10,13 @@ import org.trixel.model.cells.Packing;
 public final class Frames {
     private static final int FORM_MASK = (1 << Bitmaps.FORM_BITS) - 1;
 
+    private final BlockBuffer block;
     private final byte[] bytes;
     private final int[] starts;
     private final int cells;
     private final long[] missing;
     private final long[] nonZero;
+    private final int[] firstRanks = new int[Bits.WORDS];
 
     private int current = -1;
     private boolean hasMissing;
@@ -25,6 +27,11 @@ public final class Frames {
 
     /** Verifies the block's checksum. */
     public Frames(byte[] block, int frameCount, int cells) {
+        this(new BlockBuffer(block), frameCount, cells);
+    }
+
+    public Frames(BlockBuffer block, int frameCount, int cells) {
+        this.block = block;
         ByteReader in = Block.open(block);
         int[] lengths = new int[frameCount];
         for (int frame = 0; frame < frameCount; frame++) {
@@ -80,8 +87,9 @@ public final class Frames {
         return packing;
     }
 
-    public boolean isFloat32() {
-        return packing == null && coding.givesFloats(codes);
+    /** A power of two that divides every value, or 0 unless they can be had as {@link #floats}. */
+    public double floatQuantum() {
+        return packing == null && coding.givesFloats(codes) && codes.comeInPairs() ? coding.quantum(codes) : 0;
     }
 
     public boolean hasMissing() {
@@ -98,10 +106,9 @@ public final class Frames {
         return nonZeros;
     }
 
-    /** Each rank must be less than the number of non-zeros. */
-    public void nonZeros(int[] ranks, int count, double[] values, int at) {
-        coding.decode(codes, ranks, count, values, at);
-        unpack(values, at, at + count);
+    /** {@code coded} is the non-zero bitmap in any layout that keeps the cells' order, and holds the chosen ones. */
+    public void pick(long[] chosen, long[] coded, int[] places, double[] values, int at) {
+        unpack(values, at, coding.pick(codes, chosen, coded, firstRanks, places, values, at));
     }
 
     public int nonZeroCount() {
@@ -140,9 +147,10 @@ public final class Frames {
         }
     }
 
-    public int nonZeros(float[] values) {
-        checkState(isFloat32(), "These values need float64");
-        coding.decode(codes, nonZeros, values);
+    /** Writes each non-zero value, or +0 if its bit in a stream of {@link Bits} is clear. */
+    public int floats(long[] kept, float[] values) {
+        checkState(floatQuantum() > 0, "These values cannot be had as floats");
+        block.floats().decode(coding, codes, nonZeros, kept, values);
         return nonZeros;
     }
 
@@ -154,7 +162,7 @@ public final class Frames {
         }
         // Spread the non-zeros from the last one down: none moves to a lower index, so none is overwritten unread.
         Arrays.fill(values, left, cells, 0);
-        for (int word = nonZero.length - 1; word >= 0; word--) {
+        for (int word = Bitmaps.words(cells) - 1; word >= 0; word--) {
             for (long bits = Long.reverse(nonZero[word]); bits != 0; bits &= bits - 1) {
                 double value = values[--left];
                 values[left] = 0;
@@ -185,7 +193,7 @@ public final class Frames {
 
     private void checkBitmapsAreDisjoint() {
         long both = 0;
-        for (int word = 0; word < missing.length; word++) {
+        for (int word = Bitmaps.words(cells) - 1; word >= 0; word--) {
             both |= missing[word] & nonZero[word];
         }
         Damage.check(both == 0, "a missing cell has a value");

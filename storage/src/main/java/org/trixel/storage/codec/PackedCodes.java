@@ -8,6 +8,7 @@ record PackedCodes(byte[] bytes, int start, long base, int shift, int width) {
     static final PackedCodes NONE = new PackedCodes(new byte[Long.BYTES], 0, 0, 0, 0);
 
     static final int WIDEST_MATCHED = 4;
+    private static final int WIDEST_PAIRED = 29;
 
     /** By width, the lowest bit of each offset that {@link #match} takes from a word. */
     private static final long[] LOWEST_BITS = {0, -1, 0x5555555555555555L, 0x249249249249L, 0x1111111111111111L};
@@ -63,6 +64,17 @@ record PackedCodes(byte[] bytes, int start, long base, int shift, int width) {
     long get(int index) {
         int bit = index * width;
         return base + (((Bytes.longAt(bytes, start + (bit >>> 3)) >>> (bit & 7)) & mask()) << shift);
+    }
+
+    /** Whether any two offsets from an even index fit in one loaded word, and each, shifted, in 31 bits. */
+    boolean comeInPairs() {
+        return width <= WIDEST_PAIRED && width + shift < Integer.SIZE;
+    }
+
+    /** Deposits offsets {@code 2 * pair} and the next, which may be undefined, at the bits of {@code lanes}. */
+    long pair(int pair, long lanes) {
+        int bit = 2 * width * pair;
+        return Long.expand(Bytes.longAt(bytes, start + (bit >>> 3)) >>> (bit & 7), lanes);
     }
 
     /** The largest offset. */

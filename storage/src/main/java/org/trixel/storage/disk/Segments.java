@@ -109,7 +109,11 @@ final class Segments implements AutoCloseable {
     }
 
     byte[] read(int segment, long offset, int length) throws IOException {
-        byte[] bytes = new byte[length];
+        return read(segment, offset, length, new byte[length]);
+    }
+
+    /** Fills the start of an array, and returns that array. */
+    byte[] read(int segment, long offset, int length, byte[] bytes) throws IOException {
         for (int done = 0; done < length; ) {
             ByteBuffer slice = ByteBuffer.wrap(bytes, done, Math.min(length - done, MAX_READ_BYTES));
             int count = readSome(segment, slice, offset + done);

@@ -36,13 +36,12 @@ final class StoredBytes implements PieceBytes {
     }
 
     @Override
-    public byte[] read(int offset, int length) {
+    public void read(int offset, int length, byte[] into) {
         Objects.checkFromIndexSize(offset, length, length());
         while (true) {
             Location location = record.location();
-            Optional<byte[]> bytes = readUnlessMoved(segments, location, RecordHeader.BYTES + offset, length);
-            if (bytes.isPresent()) {
-                return bytes.get();
+            if (readUnlessMoved(segments, location, RecordHeader.BYTES + offset, length, into)) {
+                return;
             }
             // A rim that was built again may have the same cells in another order.
             record = locate(segments, inventory, record.key())
@@ -57,9 +56,9 @@ final class StoredBytes implements PieceBytes {
     private static Optional<RecordHeader> locate(Segments segments, Inventory inventory, byte[] key) {
         for (Optional<Location> found = inventory.find(key); found.isPresent(); found = inventory.find(key)) {
             Location location = found.get();
-            Optional<byte[]> header = readUnlessMoved(segments, location, 0, RecordHeader.BYTES);
-            if (header.isPresent()) {
-                return Optional.of(RecordHeader.decode(header.get(), location.segment(), location.offset())
+            byte[] header = new byte[RecordHeader.BYTES];
+            if (readUnlessMoved(segments, location, 0, header.length, header)) {
+                return Optional.of(RecordHeader.decode(header, location.segment(), location.offset())
                         .filter(record -> Arrays.equals(record.key(), key)
                                 && record.location().equals(location))
                         .orElseThrow(() -> damage(segments, location, "its record is not there")));
@@ -69,12 +68,13 @@ final class StoredBytes implements PieceBytes {
     }
 
     /** A segment that the store itself has deleted is no damage: to say so would get the moved piece discarded. */
-    private static Optional<byte[]> readUnlessMoved(Segments segments, Location location, long offset, int length) {
+    private static boolean readUnlessMoved(Segments segments, Location location, long offset, int length, byte[] into) {
         try {
-            return Optional.of(segments.read(location.segment(), location.offset() + offset, length));
+            segments.read(location.segment(), location.offset() + offset, length, into);
+            return true;
         } catch (IOException e) {
             if (segments.wasDeleted(location.segment())) {
-                return Optional.empty();
+                return false;
             }
             if (e instanceof FileSystemException && !(e instanceof NoSuchFileException)) {
                 // A file that cannot be opened for now, for want of descriptors say, is no reason to discard a piece.

@@ -21,8 +21,11 @@ public interface Layer {
     /** Writes the values of the cells in the non-zero bitmap, in order and from index 0 on, and returns their number. */
     int nonZeros(int step, double[] values);
 
-    /** Writes from index {@code at} on only those at the first {@code count} of some places in that order. */
-    void nonZeros(int step, int[] ranks, int count, double[] values, int at);
+    /**
+     * Writes the values of some cells of the step's non-zero bitmap, and the numbers of their bits there, in order and
+     * from index {@code at} on.
+     */
+    void pick(int step, long[] chosen, long[] nonZero, int[] places, double[] values, int at);
 
     /** Writes a number that no non-zero value lies below and one that none lies above, or NaN. Reads no value. */
     void bound(int step, double[] bounds);
@@ -42,9 +45,9 @@ public interface Layer {
     /** False only if no cell in a step's non-zero bitmap compares equal to zero, as minus zero does. */
     boolean mayHideZeros(int step);
 
-    /** Whether a step's values are known to be exactly representable as float32. */
-    boolean isFloat32(int step);
+    /** A power of two that divides each of a step's values, or 0 unless they can be had as {@link #floats}. */
+    double floatQuantum(int step);
 
-    /** As {@link #nonZeros(int, double[])}, for a step that {@link #isFloat32}. */
-    int nonZeros(int step, float[] values);
+    /** As {@link #nonZeros}, but writes +0 for each value whose bit is clear in {@code kept}, which has one for each. */
+    int floats(int step, long[] kept, float[] values);
 }

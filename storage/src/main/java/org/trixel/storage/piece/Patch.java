@@ -4,6 +4,7 @@ import org.trixel.mesh.Box;
 import org.trixel.model.cells.Unit;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.time.TimeRange;
+import org.trixel.storage.codec.BlockBuffer;
 
 /**
  * Cells of one piece that lie close together, at one or more steps: the grain at which values are read and checked.
@@ -43,5 +44,10 @@ public sealed interface Patch permits GridPatch, PointPatch {
     long time(int step, int cell);
 
     /** Reads a layer and verifies its checksum; throws {@link ErrorCode#CORRUPT_DATA} if it is damaged. */
-    Layer layer(int layer);
+    default Layer layer(int layer) {
+        return layer(layer, new BlockBuffer());
+    }
+
+    /** The layer is of use only until the buffer takes another. */
+    Layer layer(int layer, BlockBuffer buffer);
 }

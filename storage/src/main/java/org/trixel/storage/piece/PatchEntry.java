@@ -2,6 +2,7 @@ package org.trixel.storage.piece;
 
 import java.util.List;
 import org.trixel.storage.codec.Block;
+import org.trixel.storage.codec.BlockBuffer;
 import org.trixel.storage.codec.ByteReader;
 import org.trixel.storage.codec.ByteWriter;
 import org.trixel.storage.codec.Damage;
@@ -26,6 +27,11 @@ record PatchEntry(boolean isOwned, Shape shape, int steps, int[] blockStarts) {
 
     byte[] readBlock(PieceBytes bytes, int block) {
         return bytes.read(blockStarts[block], blockStarts[block + 1] - blockStarts[block]);
+    }
+
+    void readBlock(PieceBytes bytes, int block, BlockBuffer buffer) {
+        int length = blockStarts[block + 1] - blockStarts[block];
+        bytes.read(blockStarts[block], length, buffer.take(length));
     }
 
     static void write(EncodedPatch patch, int steps, ByteWriter out) {

@@ -1,6 +1,5 @@
 package org.trixel.storage.piece;
 
-import java.util.Arrays;
 import java.util.Objects;
 import org.trixel.model.error.ErrorCode;
 
@@ -8,8 +7,16 @@ import org.trixel.model.error.ErrorCode;
 public interface PieceBytes {
     int length();
 
-    /** Returns a fresh array. Throws {@link ErrorCode#CORRUPT_DATA} if those bytes are lost or cannot be read. */
-    byte[] read(int offset, int length);
+    /** Fills the start of an array. Throws {@link ErrorCode#CORRUPT_DATA} if those bytes are lost or cannot be read. */
+    void read(int offset, int length, byte[] into);
+
+    /** Returns a fresh array. */
+    default byte[] read(int offset, int length) {
+        Objects.checkFromIndexSize(offset, length, length());
+        byte[] bytes = new byte[length];
+        read(offset, length, bytes);
+        return bytes;
+    }
 
     default byte[] readAll() {
         return read(0, length());
@@ -23,9 +30,8 @@ public interface PieceBytes {
             }
 
             @Override
-            public byte[] read(int offset, int length) {
-                Objects.checkFromIndexSize(offset, length, bytes.length);
-                return Arrays.copyOfRange(bytes, offset, offset + length);
+            public void read(int offset, int length, byte[] into) {
+                System.arraycopy(bytes, offset, into, 0, length);
             }
         };
     }

@@ -1,6 +1,7 @@
 package org.trixel.storage.piece;
 
 import java.util.Arrays;
+import org.trixel.storage.codec.BlockBuffer;
 import org.trixel.storage.codec.Frames;
 
 /** A layer whose block has been read and verified. */
@@ -9,7 +10,7 @@ final class StoredLayer implements Layer {
     private final Frames frames;
     private final int[] frameOfStep;
 
-    StoredLayer(Shape shape, VisibleSteps steps, byte[] block) {
+    StoredLayer(Shape shape, VisibleSteps steps, BlockBuffer block) {
         this.shape = shape;
         this.frames = new Frames(block, steps.frameCount(), shape.cellCount());
         this.frameOfStep = steps.frames();
@@ -43,8 +44,8 @@ final class StoredLayer implements Layer {
     }
 
     @Override
-    public void nonZeros(int step, int[] ranks, int count, double[] values, int at) {
-        at(step).nonZeros(ranks, count, values, at);
+    public void pick(int step, long[] chosen, long[] nonZero, int[] places, double[] values, int at) {
+        at(step).pick(chosen, nonZero, places, values, at);
     }
 
     @Override
@@ -68,13 +69,13 @@ final class StoredLayer implements Layer {
     }
 
     @Override
-    public boolean isFloat32(int step) {
-        return at(step).isFloat32();
+    public double floatQuantum(int step) {
+        return at(step).floatQuantum();
     }
 
     @Override
-    public int nonZeros(int step, float[] values) {
-        return at(step).nonZeros(values);
+    public int floats(int step, long[] kept, float[] values) {
+        return at(step).floats(kept, values);
     }
 
     private Frames at(int step) {

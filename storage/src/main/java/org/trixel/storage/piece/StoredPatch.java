@@ -1,6 +1,7 @@
 package org.trixel.storage.piece;
 
 import org.trixel.model.cells.Unit;
+import org.trixel.storage.codec.BlockBuffer;
 
 /** What both kinds of {@link Patch} do alike. */
 abstract class StoredPatch {
@@ -34,8 +35,8 @@ abstract class StoredPatch {
         return steps.entries().get(step).index();
     }
 
-    public Layer layer(int layer) {
-        return new StoredLayer(
-                entry.shape(), steps, entry.readBlock(bytes, entry.shape().leadingBlocks() + layer));
+    public Layer layer(int layer, BlockBuffer buffer) {
+        entry.readBlock(bytes, entry.shape().leadingBlocks() + layer, buffer);
+        return new StoredLayer(entry.shape(), steps, buffer);
     }
 }

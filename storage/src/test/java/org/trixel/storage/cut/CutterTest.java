@@ -102,9 +102,9 @@ class CutterTest {
             }
 
             @Override
-            public byte[] read(int offset, int length) {
+            public void read(int offset, int length, byte[] into) {
                 read.addAndGet(length);
-                return PieceBytes.of(piece).read(offset, length);
+                PieceBytes.of(piece).read(offset, length, into);
             }
         };
         Piece.open(counted)

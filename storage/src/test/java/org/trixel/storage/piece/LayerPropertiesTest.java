@@ -11,6 +11,8 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.trixel.model.cells.Values;
 import org.trixel.model.time.TimeRange;
+import org.trixel.storage.codec.Bits;
+import org.trixel.storage.codec.BlockBuffer;
 import org.trixel.storage.codec.FrameEncoder;
 import org.trixel.storage.cut.RandomValues;
 
@@ -29,17 +31,82 @@ class LayerPropertiesTest {
         layer.decode(0, decoded);
         assertThat(Arrays.mismatch(decoded, expected)).isEqualTo(-1);
         assertThat(Arrays.mismatch(fromSparseView(layer, shape), expected)).isEqualTo(-1);
-        if (layer.isFloat32(0)) {
-            float[] narrow = new float[count];
-            double[] wide = new double[count];
-            assertThat(layer.nonZeros(0, narrow)).isEqualTo(layer.nonZeros(0, wide));
+        double[] nonZeros = Arrays.stream(expected)
+                .filter(value -> !Double.isNaN(value) && Double.doubleToRawLongBits(value) != 0)
+                .toArray();
+        checkBounds(layer, nonZeros);
+        checkPalette(layer, nonZeros, random.nextInt());
+        checkPickAndFloats(layer, nonZeros, random);
+    }
+
+    private static void checkBounds(Layer layer, double[] nonZeros) {
+        double[] bounds = new double[2];
+        layer.bound(0, bounds);
+        double quantum = layer.floatQuantum(0);
+        assertThat(Arrays.stream(nonZeros).filter(value -> value < bounds[0] || value > bounds[1]))
+                .isEmpty();
+        assertThat(Arrays.stream(nonZeros).filter(value -> quantum > 0 && value % quantum != 0))
+                .isEmpty();
+    }
+
+    private static void checkPalette(Layer layer, double[] nonZeros, int anySet) {
+        double[] palette = new double[Layer.LARGEST_PALETTE];
+        int size = layer.palette(0, palette);
+        if (size > 1) {
+            int chosen = anySet & (1 << size) - 1;
+            long[] stream = new long[Layer.WORDS];
+            layer.match(0, chosen, stream);
+            for (int i = 0; i < nonZeros.length; i++) {
+                long places = isSet(stream, i) ? chosen : ~chosen;
+                double value = nonZeros[i];
+                assertThat(IntStream.range(0, size)
+                                .anyMatch(place -> (places >> place & 1) != 0 && palette[place] == value))
+                        .isTrue();
+            }
+        }
+    }
+
+    private static void checkPickAndFloats(Layer layer, double[] nonZeros, Random random) {
+        long[] nonZero = new long[Layer.WORDS];
+        layer.bitmaps(0, new long[Layer.WORDS], nonZero);
+        long[] chosen = Arrays.stream(nonZero)
+                .map(word -> random.nextInt(4) == 0 ? word & random.nextLong() : word)
+                .toArray();
+        int[] allPlaces = IntStream.range(0, Patch.MAX_CELLS)
+                .filter(place -> isSet(nonZero, place))
+                .toArray();
+        int[] ranks = IntStream.range(0, nonZeros.length)
+                .filter(rank -> isSet(chosen, allPlaces[rank]))
+                .toArray();
+
+        int[] places = new int[ranks.length];
+        double[] picked = new double[ranks.length];
+        layer.pick(0, chosen, nonZero, places, picked, 0);
+        assertThat(places)
+                .isEqualTo(Arrays.stream(ranks).map(rank -> allPlaces[rank]).toArray());
+        assertThat(Arrays.mismatch(
+                        picked,
+                        Arrays.stream(ranks).mapToDouble(rank -> nonZeros[rank]).toArray()))
+                .isEqualTo(-1);
+
+        if (layer.floatQuantum(0) > 0) {
+            long[] kept = new long[Layer.WORDS + 1];
+            Bits.extract(chosen, nonZero, kept);
+            float[] floats = new float[nonZeros.length];
+            layer.floats(0, kept, floats);
+            double[] expected = new double[nonZeros.length];
+            Arrays.stream(ranks).forEach(rank -> expected[rank] = nonZeros[rank]);
             assertThat(Arrays.mismatch(
-                            IntStream.range(0, count)
-                                    .mapToDouble(i -> narrow[i])
+                            IntStream.range(0, floats.length)
+                                    .mapToDouble(i -> floats[i])
                                     .toArray(),
-                            wide))
+                            expected))
                     .isEqualTo(-1);
         }
+    }
+
+    private static boolean isSet(long[] bits, int bit) {
+        return (bits[bit / Long.SIZE] >>> bit & 1) != 0;
     }
 
     private static double[] fromSparseView(Layer layer, GridShape shape) {
@@ -71,7 +138,7 @@ class LayerPropertiesTest {
         assertThat((double) frame.length)
                 .isLessThanOrEqualTo(FrameEncoder.MAX_OVERHEAD_BYTES + count * FrameEncoder.MAX_BYTES_PER_CELL);
         VisibleSteps steps = new VisibleSteps(List.of(), new int[] {0}, 1, TimeRange.ALWAYS);
-        return new StoredLayer(shape, steps, FrameEncoder.seal(List.of(frame)));
+        return new StoredLayer(shape, steps, new BlockBuffer(FrameEncoder.seal(List.of(frame))));
     }
 
     private static GridShape randomShape(Random random) {

@@ -41,8 +41,8 @@ final class SamplePieces {
         for (int step = 0; step < patch.stepCount(); step++) {
             layer.decode(step, new double[patch.cellCount()]);
             layer.bitmaps(step, new long[Layer.WORDS], new long[Layer.WORDS]);
-            if (layer.isFloat32(step)) {
-                layer.nonZeros(step, new float[patch.cellCount()]);
+            if (layer.floatQuantum(step) > 0) {
+                layer.floats(step, new long[Layer.WORDS], new float[patch.cellCount()]);
             }
         }
     }

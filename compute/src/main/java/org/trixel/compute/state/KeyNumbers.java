@@ -1,0 +1,16 @@
+package org.trixel.compute.state;
+
+/** Numbers distinct keys from 0, in the order in which they are added. Not thread-safe. */
+sealed interface KeyNumbers permits LongIndex, PagedIndex {
+    int size();
+
+    long key(int number);
+
+    /** The key's number, or {@link LongIndex#ABSENT}. */
+    int find(long key);
+
+    /** The key's number, which is new if the key is. */
+    int add(long key);
+
+    long bytesHeld();
+}

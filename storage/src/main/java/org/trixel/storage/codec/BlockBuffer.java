@@ -1,0 +1,56 @@
+package org.trixel.storage.codec;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Memory for one block after another, which stays in the processor's cache as fresh arrays would not. Whatever was read
+ * from it is void once it takes the next block. Not thread-safe.
+ */
+public final class BlockBuffer {
+    private byte[] stored;
+    private int length;
+    private byte[] content = {};
+    private @Nullable FloatDecoder floats;
+
+    public BlockBuffer() {
+        this(new byte[0]);
+    }
+
+    /** Takes a block over. */
+    public BlockBuffer(byte[] block) {
+        stored = block;
+        length = block.length;
+    }
+
+    /** Returns the array whose start the caller is to fill with the next block. */
+    public byte[] take(int length) {
+        this.length = length;
+        stored = withRoom(stored, length);
+        return stored;
+    }
+
+    byte[] stored() {
+        return stored;
+    }
+
+    int length() {
+        return length;
+    }
+
+    /** An array to decompress into. */
+    byte[] content(int length) {
+        content = withRoom(content, length);
+        return content;
+    }
+
+    FloatDecoder floats() {
+        if (floats == null) {
+            floats = new FloatDecoder();
+        }
+        return floats;
+    }
+
+    private static byte[] withRoom(byte[] bytes, int length) {
+        return bytes.length >= length ? bytes : new byte[Math.max(length, 2 * bytes.length)];
+    }
+}
