@@ -32,7 +32,7 @@ public final class HourlyYear {
     private final GridProduct hourly;
     private final Consumer<String> progress;
 
-    /** @param storedBytes of all copies, as the nodes count them */
+    /** @param storedBytes of all copies, with the dead records that disks have not yet given back */
     public record Layout(long storedBytes, Scans.Pair globalScan, Scans.Pair pointSeries) {}
 
     /** @param writeAmplification the bytes that compaction wrote, over those that were ingested */

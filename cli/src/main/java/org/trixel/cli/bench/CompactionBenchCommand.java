@@ -47,7 +47,7 @@ public final class CompactionBenchCommand extends StagedCommand {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "--repeats must be above 0.");
         }
         ArchiveSpec rain = new ArchiveSpec(1, degrees, days, 1, 10, 0);
-        ClusterSpec spec = shape.applyTo(ClusterSpec.DEFAULT);
+        ClusterSpec spec = shape.applyTo(ClusterSpec.of(3, 1));
         try (ScratchCluster scratch = stage("Starting a local federation", () -> new ScratchCluster(output, spec));
                 TrixelClient client = scratch.cluster().client(scratch.cluster().nodes(), TIMEOUT)) {
             HourlyYear.Report report;
