@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 import org.trixel.cli.bench.BenchCommand;
-import org.trixel.cli.bench.CompactionBenchCommand;
 import org.trixel.cli.bench.DemoCommand;
 import org.trixel.cli.command.Context;
 import org.trixel.cli.dataset.DatasetCommand;
@@ -81,8 +80,7 @@ final class TrixelCommand implements Context {
             RunCommand.class,
             SubmitCommand.class,
             ResultCommand.class,
-            BenchCommand.class,
-            CompactionBenchCommand.class);
+            BenchCommand.class);
 
     @Option(
             names = {"-h", "--help"},

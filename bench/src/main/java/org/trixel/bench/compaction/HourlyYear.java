@@ -66,7 +66,8 @@ public final class HourlyYear {
         Stopwatch ingesting = new Stopwatch();
         long ingests = loadHourly();
         double ingestSeconds = ingesting.elapsed().toNanos() / 1e9;
-        Layout before = measure(bulkBytes, repeats);
+        // These scans are slow, and no target is set for them.
+        Layout before = measure(bulkBytes, Math.ceilDiv(repeats, 3));
         progress.accept("Compacting");
         client.compaction(CompactionSettings.newBuilder()
                 .setEnabled(true)

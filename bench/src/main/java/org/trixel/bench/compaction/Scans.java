@@ -20,9 +20,11 @@ import org.trixel.model.result.ResultSink;
 import org.trixel.model.time.Calendar;
 import org.trixel.protocol.rpc.Stopwatch;
 
-/** Times a job on two datasets that hold the same cells. They take turns, so that a busy machine slows both alike. */
+/**
+ * Times a job on two datasets that hold the same cells. They take turns, so that a busy machine slows both alike,
+ * and a third as many runs go before to warm up.
+ */
 public record Scans(TrixelClient client, GridProduct bulk, GridProduct hourly, int repeats) {
-    private static final int WARM_UPS = 3;
     /** A series takes so little time that it needs more runs, to warm up and to be steady. */
     private static final int SERIES_RUNS = 4;
 
@@ -41,7 +43,7 @@ public record Scans(TrixelClient client, GridProduct bulk, GridProduct hourly, i
         List<Double> ofBulk = new ArrayList<>();
         List<Double> ofHourly = new ArrayList<>();
         Set<Map<Long, List<Double>>> answers = new HashSet<>();
-        for (int run = -WARM_UPS * factor; run < repeats * factor; run++) {
+        for (int run = -Math.ceilDiv(repeats, 3) * factor; run < repeats * factor; run++) {
             double first = seconds(bulk, shape, answers);
             double second = seconds(hourly, shape, answers);
             if (run >= 0) {

@@ -41,7 +41,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "bench",
         sortOptions = false,
-        subcommands = {SkewCommand.class, CatalogCommand.class, GrowthBenchCommand.class},
+        subcommands = {SkewCommand.class, CompactionBench.class, CatalogCommand.class, GrowthBenchCommand.class},
         description = {
             "Loads synthetic data, times the main job and the mix, and checks the answers.",
             "It uses the federation in TRIXEL_URL, or else starts and stops a local one.",

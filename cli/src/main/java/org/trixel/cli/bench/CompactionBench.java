@@ -20,10 +20,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
-        name = "bench-compaction",
+        name = "compaction",
         sortOptions = false,
         description = "Compares scans of a year ingested hour by hour, before and after compaction, with a bulk load.")
-public final class CompactionBenchCommand extends StagedCommand {
+public final class CompactionBench extends StagedCommand {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     @Option(names = "--days", paramLabel = "N", description = "Of hourly rain (default: 365).")
