@@ -5,7 +5,7 @@ import threading
 import time
 from pathlib import Path
 
-WRITES = ("ingest", "delete")
+WRITES = ("ingest", "delete", "dataset drop")
 ANSWERS = ("run", "result")
 
 # Clients' `--timeout`, as by default. So it is also how long a covered fault may stop all progress.
@@ -72,6 +72,11 @@ def version_of(command):
     return reply.get("snapshot", reply.get("version"))
 
 
+def has_expired(command):
+    """Whether a job was refused where retention is short. `checker/retention` judges if it was old enough."""
+    return command["status"] == 2 and command.get("may_expire", False) and not command["bad"]
+
+
 def of_unknown_outcome(commands):
     """The writes that may or may not have committed. One that was refused must have changed nothing."""
     return [each for each in commands if each["kind"] in WRITES and each["status"] not in (0, 2) and not each["bad"]]
@@ -85,10 +90,15 @@ def unclaimed_versions(commands):
 
 
 def must_succeed(command, faults):
-    """Whether a command was owed success: it was patient, and no fault went too far or took the client's own site."""
+    """Whether a command was owed success: it was patient, and no fault went too far or took the client's own site.
+
+    One that `waits` for the map to change is owed it only without faults, since the copy rule may hold it up.
+    """
     if command["bad"] or command["timeout"] < PATIENT_SECONDS or command.get("kill_after"):
         return False
     meanwhile = [fault for fault in faults if overlap(command, fault)]
+    if meanwhile and command.get("waits"):
+        return False
     return all(fault["covered"] and command["site"] not in fault["sites"] for fault in meanwhile)
 
 

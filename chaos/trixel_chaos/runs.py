@@ -4,25 +4,34 @@ import time
 
 from harness.cluster import Cluster
 
-from .faults import Injector, draw_schedule
+from .faults import AIMED_KINDS, KINDS, Injector, draw_schedule
 from .history import History
+from .reshaping import Operators, cluster_options
 from .workload import Federation, Workload
 
 
-def on_a_local_cluster(folder, seed, rounds, kinds=None):
+def on_a_local_cluster(folder, seed, mode, rounds=None, kinds=None, **links):
+    """`links` are options of `cluster up`."""
+    every_kind = KINDS if mode == "fixed" else KINDS + AIMED_KINDS
+    rounds = rounds or len(kinds or every_kind)
     history = History(folder)
-    with Cluster(folder / "cluster", round_trip_ms=[10, 20, 30]) as cluster:
+    with Cluster(folder / "cluster", round_trip_ms=[10, 20, 30], **links, **cluster_options(mode)) as cluster:
         sites = {site: cluster.names(site) for site in cluster.sites()}
         urls = {site: [cluster.node(name)["url"] for name in names] for site, names in sites.items()}
         federation = Federation(cluster.env()["TRIXEL_TOKEN"], [node["url"] for node in cluster.nodes()], urls)
         workload = Workload(federation, history, seed)
-        injector = Injector(cluster, history, workload.await_full_replication)
+        operators = Operators(mode, workload, cluster)
+        injector = Injector(cluster, history, workload.await_full_replication, operators.machines)
         if not (workload.load() and workload.await_full_replication()):
             return
-        with workload.running():
-            recovered = injector.play(draw_schedule(seed, sites, rounds, kinds))
-        workload.audit(every_node_is_up=recovered)
+        with workload.running(operators.routines()):
+            recovered = injector.play(draw_schedule(seed, sites, rounds, kinds, every_kind))
         if recovered:
+            operators.settle()
+        workload.audit(every_node_is_up=recovered)
+        if recovered and mode == "collecting":
+            operators.drop_everything()
+        elif recovered:
             injector.destroy_every_copy()
             workload.ask_for_lost_data()
 

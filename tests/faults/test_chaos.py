@@ -1,4 +1,4 @@
-"""A short run of `./trixel chaos`, with one fault of each main sort."""
+"""A short run of `./trixel chaos`, with one fault of each main sort, while tiles are split and nodes replaced."""
 
 from harness.cluster import trixel
 

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from ..history import of_type, read
-from . import contents, errors, liveness, order, saved
+from . import contents, errors, liveness, order, reshaping, retention, saved
 
 
 def check(folder, faults_file=None):
@@ -17,6 +17,8 @@ def check(folder, faults_file=None):
         *saved.violations(events),
         *errors.violations(folder, commands),
         *liveness.violations(events),
+        *reshaping.violations(events),
+        *retention.violations(events),
     ]
 
 

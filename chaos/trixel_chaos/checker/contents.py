@@ -1,12 +1,14 @@
 """What the versions held and what the answers said, also where lost data hides which write a version holds.
 
 Blame is lifted only if one guess at the hidden writes makes every answer of the run right. It is still a guess, so the
-verdict is `cannot-tell`; and the run has broken `saved` in any case, since a version could not be read back.
+verdict is `cannot-tell`; and the run has broken `saved` in any case, since a version could not be read back. Versions
+that have expired are the exception: nobody can read them, so a guess that fits is all that can be asked for.
 """
 
 from itertools import islice
 
 from . import answers
+from .saved import expired_censuses
 from .timeline import Timeline
 from .violation import Violation
 
@@ -24,7 +26,9 @@ def violations(folder, commands):
     likeliest_to_fail_first = [each for each, _ in sorted(of_answers, key=lambda pair: not pair[1])]
     for guesses in islice(_guesses(timeline.hidden), _MOST_GUESSES):
         if _fits(folder, likeliest_to_fail_first, Timeline(folder, commands, guesses)):
-            return [each for each in found if each not in blame] + [_cannot_tell(each, guesses) for each in blame]
+            expired = {version for _, version in expired_censuses(commands)}
+            doubts = [] if guesses.keys() <= expired else [_cannot_tell(each, guesses) for each in blame]
+            return [each for each in found if each not in blame] + doubts
     return found
 
 

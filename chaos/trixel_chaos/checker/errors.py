@@ -2,6 +2,7 @@
 
 import re
 
+from ..history import has_expired
 from .violation import Violation, describe
 
 
@@ -25,7 +26,7 @@ def _wrong_status(command):
     """Faults can only make something unreachable, which is status 3."""
     if command["status"] == "hung":
         return "ignored its timeout"
-    if command["status"] not in (2 if command["bad"] else 0, 3):
+    if command["status"] not in (2 if command["bad"] else 0, 3) and not has_expired(command):
         return f"exited with {command['status']} for {'bad' if command['bad'] else 'good'} input"
     return None
 

@@ -1,6 +1,6 @@
 """That work goes on through covered faults, and that the federation mends itself."""
 
-from ..history import PATIENT_SECONDS, made_progress, must_succeed, of_type, overlap, succeeded
+from ..history import PATIENT_SECONDS, has_expired, made_progress, must_succeed, of_type, overlap, succeeded
 from .errors import message
 from .violation import Violation, describe
 
@@ -8,12 +8,17 @@ from .violation import Violation, describe
 def violations(events):
     commands, faults = of_type(events, "command"), of_type(events, "fault")
     for command in commands:
-        if command["status"] != 0 and must_succeed(command, faults):
+        if command["status"] != 0 and must_succeed(command, faults) and not _came_too_late(command):
             during = [fault["kind"] for fault in faults if overlap(command, fault)] or "no fault"
             yield Violation("goes-on", f"{describe(command)} failed during {during}: {message(command)}")
     for fault in faults:
         yield from _during(fault, commands)
     yield from _recoveries(events)
+
+
+def _came_too_late(command):
+    """A job at the newest version cannot: it is renewed for as long as it runs."""
+    return has_expired(command) and command["snapshot"] is not None
 
 
 def _during(fault, commands):
@@ -23,17 +28,25 @@ def _during(fault, commands):
     if fault["kind"].startswith(("kill", "freeze", "wipe")):
         for status in succeeded(commands, "status"):
             down = status["reply"]["nodes_down"]
-            if start < status["began"] and status["ended"] < end and down < len(fault["nodes"]):
+            victims = set(fault["nodes"]) - _removed(commands, status["ended"])
+            if start < status["began"] and status["ended"] < end and down < len(victims):
                 yield Violation("status", f"{describe(status)} counted only {down} nodes down during {name}")
 
 
+def _removed(commands, time):
+    """The nodes that may have left by then."""
+    return {each["node"] for each in commands if each["kind"] == "member remove" and each["began"] < time}
+
+
 def _recoveries(events):
+    commands = of_type(events, "command")
     for each in of_type(events, "recovery"):
         if not each["recovered"]:
             seconds = each["ended"] - each["began"]
             yield Violation("recovers", f"not whole after {seconds:.0f} s; the last status is #{each['status']}")
     for each in of_type(events, "start"):
-        if each["status"] != 0:
+        if each["status"] != 0 and each["node"] not in _removed(commands, each["ended"]):
             yield Violation("recovers", f"#{each['id']} {each['node']} did not start: {each['stderr'][-300:]}")
     for each in of_type(events, "death"):
-        yield Violation("recovers", f"#{each['id']} {each['node']} is dead, though no fault keeps it so")
+        if each["node"] not in _removed(commands, each["ended"]):
+            yield Violation("recovers", f"#{each['id']} {each['node']} is dead, though no fault keeps it so")

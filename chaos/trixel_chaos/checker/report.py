@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 
 from ..history import must_succeed, of_type, of_unknown_outcome, overlap, succeeded, unclaimed_versions
+from . import reshaping, retention
 
 _AFTERMATH_SECONDS = 30
 _SHOWN_OF_EACH_CHECK = 5
@@ -11,7 +12,14 @@ _SHOWN_OF_EACH_CHECK = 5
 
 def report(events, violations):
     commands, faults = of_type(events, "command"), of_type(events, "fault")
-    return "\n".join([*_counts(commands), "", *_latencies(commands, faults), "", *_verdict(violations)])
+    counts = [*_counts(commands), *_changes(events, commands)]
+    return "\n".join([*counts, "", *_latencies(commands, faults), "", *_verdict(violations)])
+
+
+def _changes(events, commands):
+    for event, checker in (("reshaping", reshaping), ("retention", retention)):
+        if of_type(events, event):
+            yield "  " + "; ".join(f"{what}: {count}" for what, count in checker.counts(commands).items())
 
 
 def _counts(commands):
@@ -20,7 +28,7 @@ def _counts(commands):
         outcomes[command["kind"]][str(command["status"])] += 1
     yield "commands, by exit status"
     for kind, counts in sorted(outcomes.items()):
-        yield f"  {kind:16}" + ", ".join(f"{status}: {count}" for status, count in sorted(counts.items()))
+        yield f"  {kind:20}" + ", ".join(f"{status}: {count}" for status, count in sorted(counts.items()))
     unknown, unclaimed = len(of_unknown_outcome(commands)), len(unclaimed_versions(commands))
     yield f"  {unknown} writes of unknown outcome; {unclaimed} versions that no acknowledgement named"
 
@@ -35,12 +43,12 @@ def _latencies(commands, faults):
         window = {"began": fault["injected"], "ended": min([fault["injected"] + _AFTERMATH_SECONDS, *later])}
         groups[fault["kind"]] += [run for run in runs if overlap(run, window)]
         mending[fault["kind"]].append(fault["ended"] - fault["healing"])
-    yield f"{'seconds for a job, after':26}  faults  jobs failed    p50    p99    max  to mend"
+    yield f"{'seconds for a job, after':34}  faults  jobs failed    p50    p99    max  to mend"
     for kind, group in groups.items():
         seconds = sorted(run["ended"] - run["began"] for run in group) or [math.nan]
         ranks = "".join(f"{seconds[math.ceil(q * len(seconds)) - 1]:7.1f}" for q in (0.5, 0.99, 1))
         failed = len(group) - len(succeeded(group, "run"))
-        yield f"  {kind:24}{len(mending[kind]):8}{len(group):6}{failed:7}{ranks}{max(mending[kind], default=0):9.1f}"
+        yield f"  {kind:32}{len(mending[kind]):8}{len(group):6}{failed:7}{ranks}{max(mending[kind], default=0):9.1f}"
 
 
 def _verdict(violations):

@@ -18,13 +18,14 @@ from .violation import Violation, describe
 class Timeline:
     def __init__(self, folder, commands, guesses=None):
         self.folder, self.archive, self.violations = folder, Archive(), []
-        self._sightings, self._unknown = Sightings(commands), of_unknown_outcome(commands)
+        self._sightings, self._unknown = Sightings(commands), _may_matter(of_unknown_outcome(commands))
         self._censuses = [each for each in succeeded(commands, "run") if "census" in each]
         self._suspects, self._datasets_in_doubt = {}, set()
         self.hidden = {}  # For each hidden version, the writes that it may hold, newest first.
-        for each in succeeded(commands, "dataset create"):
-            # No answer depends on a halo, and clients keep within the one that was acknowledged.
-            self.archive.create(each["dataset"], folder / each["like"], halo_km=20_000, halo_time="100d")
+        self._likes = {each["dataset"]: each["like"] for each in succeeded(commands, "dataset create")}
+        self._dropped = []  # The version of each drop, the name, and the dataset as it was.
+        for name in self._likes:
+            self._create(self.archive, name)
         writes = [(version_of(each), each) for each in succeeded(commands, *WRITES) if not each["bad"]]
         unclaimed = [(version, None) for version in unclaimed_versions(commands)]
         for version, write in sorted(writes + unclaimed, key=lambda pair: pair[0]):
@@ -37,9 +38,25 @@ class Timeline:
         self._check_each_committed_once()
 
     def answer(self, job, snapshot):
-        return self.archive.run(self.folder / job, min(snapshot, self.archive.version))
+        archive = copy(self.archive)
+        dropped_since = {name: dataset for version, name, dataset in reversed(self._dropped) if version > snapshot}
+        archive.datasets = archive.datasets | dropped_since
+        return archive.run(self.folder / job, min(snapshot, archive.version))
+
+    def _create(self, archive, name):
+        """No answer depends on a halo, and clients keep within the one that was acknowledged."""
+        archive.create(name, self.folder / self._likes[name], halo_km=20_000, halo_time="100d")
+
+    def _drop(self, name, version):
+        """The name's next dataset is made at once, empty. Jobs in between are `bad`, and must be refused."""
+        if name in self._likes:
+            self._dropped.append((version, name, self.archive.datasets.pop(name)))
+            self._create(self.archive, name)
 
     def _replay(self, write, version):
+        if write["kind"] == "dataset drop":
+            self._drop(write["dataset"], version)
+            return
         receipt = self._apply(self.archive, write, version)
         if any(write["reply"].get(key) != value for key, value in receipt.items()):
             self.violations.append(Violation("receipt", f"{describe(write)} got {write['reply']}, not {receipt}"))
@@ -108,3 +125,8 @@ class Timeline:
         for version, writes in self._suspects.items():
             if not assign(version, set()):
                 self.violations.append(Violation("atomic", f"write {writes} committed again as version {version}"))
+
+
+def _may_matter(writes):
+    """A transient dataset is never read again after a write to it has failed."""
+    return [each for each in writes if each["kind"] != "dataset drop" and not each.get("transient")]

@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 import time
+from contextlib import suppress
 from dataclasses import asdict
 from pathlib import Path
 from random import Random
@@ -12,22 +13,24 @@ from harness.cluster import concurrently, trixel
 
 from ..history import PATIENT_SECONDS, made_progress, must_succeed, now, succeeded
 from . import disks
+from .aim import take_aim
+from .victims import Victims
 
 _LEAST_HOLD_SECONDS = 10
 
 
 class Injector:
-    """`await_full_replication` returns whether the federation got there."""
+    """`await_full_replication` returns whether the federation got there. No node is added under `machines`."""
 
-    def __init__(self, cluster, history, await_full_replication):
+    def __init__(self, cluster, history, await_full_replication, machines):
         self.cluster, self.history = cluster, history
         self.await_full_replication = await_full_replication
+        self.machines, self._victims = machines, Victims(cluster)
 
     def play(self, schedule):
         """Stops at a fault that the federation does not recover from, since any further one would go too far."""
         rolled_back = {name for fault in schedule if fault.kind.startswith("roll-back") for name in fault.nodes}
-        for name in sorted(rolled_back):
-            self._copy_disk(name, "first")
+        self._copy_new_disks(sorted(rolled_back))
         self._await_progress(now(), [])
         return all(self._play(fault) for fault in schedule)
 
@@ -37,8 +40,18 @@ class Injector:
             disks.zero_all(self._disk(name) / disks.PIECES)
 
     def _play(self, fault):
+        cue = take_aim(self.history, fault.moment, self.machines)
+        try:
+            recovered = self._harm_and_heal(self._victims.of(fault), cue)
+        finally:
+            self.machines.release()
+        if recovered:
+            self._await_progress(now(), [])
+        return recovered
+
+    def _harm_and_heal(self, fault, cue):
         print(f"chaos: {fault.kind} {' '.join(fault.nodes) or fault.cuts}", file=sys.stderr, flush=True)
-        event = self.history.begin({"event": "fault", **asdict(fault)})
+        event = self.history.begin({"event": "fault", **asdict(fault), "cue": cue})
         marks = {"damage": self._inject(fault, Random(fault.seed)), "injected": now()}
         if not fault.brief:
             self._hold(event)
@@ -48,24 +61,22 @@ class Injector:
         recovered = self.await_full_replication()
         self.history.end(event, **marks)
         self._note_deaths()
-        if recovered:
-            self._await_progress(now(), [])
         return recovered
 
     def _inject(self, fault, random):
         """Returns a description of any damage to files."""
         match fault.kind.split(":")[0]:
             case "kill":
-                self._strike(fault.nodes, signal.SIGKILL)
+                self._strike(fault, signal.SIGKILL)
                 self.cluster.kill(*fault.nodes)
             case "freeze":
-                self._strike(fault.nodes, signal.SIGSTOP)
+                self._strike(fault, signal.SIGSTOP)
             case "wipe":
-                self._strike(fault.nodes, signal.SIGKILL)
+                self._strike(fault, signal.SIGKILL)
                 self.cluster.wipe(*fault.nodes)
             case "wipe-in-outage":
                 self._work_without(fault.absent)
-                self._strike(fault.nodes, signal.SIGKILL)
+                self._strike(fault, signal.SIGKILL)
                 self.cluster.wipe(*fault.nodes)
             case "roll-back":
                 return self._roll_back(fault.nodes, random.choice(["first", "recent", "recent"]))
@@ -86,18 +97,20 @@ class Injector:
         self._await_progress(now(), [])
         time.sleep(2 * _LEAST_HOLD_SECONDS)
 
-    def _strike(self, names, number):
-        """Signals the nodes all at once, just after an ingest is acknowledged, when it is likeliest to be lost."""
+    def _strike(self, fault, number):
+        """Signals the nodes all at once: now if aimed, else just after an ingest is acknowledged and easily lost."""
 
         def acknowledged():
             return len(succeeded(self.history.commands(), "ingest"))
 
-        pids = [self.cluster.node(name)["pid"] for name in names if self.cluster.is_running(name)]
+        pids = [self.cluster.node(name)["pid"] for name in fault.nodes if self.cluster.is_running(name)]
         before, deadline = acknowledged(), now() + PATIENT_SECONDS
-        while acknowledged() == before and now() < deadline:
+        while not fault.moment and acknowledged() == before and now() < deadline:
             time.sleep(0.005)
         for pid in pids:
-            os.kill(pid, number)
+            # A node that has just been removed stops by itself.
+            with suppress(ProcessLookupError):
+                os.kill(pid, number)
 
     def _heal(self, fault):
         match fault.kind.split(":")[0]:
@@ -125,6 +138,7 @@ class Injector:
             time.sleep(0.2)
 
     def _roll_back(self, names, age):
+        self._copy_new_disks(names)
         if age == "recent":
             for name in names:
                 self._copy_disk(name, age)
@@ -133,6 +147,11 @@ class Injector:
         for name in names:
             disks.replace(self._disk(name), self._copy(name, age))
         return [f"back to the {age} copy"]
+
+    def _copy_new_disks(self, names):
+        for name in names:
+            if not self._copy(name, "first").exists():
+                self._copy_disk(name, "first")
 
     def _copy_disk(self, name, age):
         """Of a frozen node, so the copy is what a crash at that moment would have left."""

@@ -25,6 +25,21 @@ KINDS = (
     "partition:site-mute",
     "partition:site-deaf",
 )
+# Each strikes at a step of a reshaping; `aim.py` has the moments.
+AIMED_KINDS = (
+    "kill:leader@split-begun",
+    "freeze:leader@split-pending",
+    "wipe:site+2@split-pending",
+    "wipe:site+2@split-switched",
+    "kill:all@split-switched",
+    "wipe:site+movers@joined",
+    "kill:leader@drain-begun",
+    "wipe:leader@drain-pending",
+    "kill:all@drain-pending",
+    "wipe:site+movers@drain-pending",
+    "wipe:site+movers@drain-switched",
+    "wipe:site+movers@removed",
+)
 
 
 @dataclass
@@ -43,18 +58,26 @@ class Fault:
     covered: bool = True
     brief: bool = False
 
+    @property
+    def scope(self):
+        return self.kind.partition("@")[0].split(":")[1]
 
-def draw_schedule(seed, sites, rounds, kinds=None):
+    @property
+    def moment(self):
+        return self.kind.partition("@")[2]
+
+
+def draw_schedule(seed, sites, rounds, kinds=None, every_kind=KINDS):
     """`sites` gives each site's nodes. Kinds that are given come in their order; otherwise all, shuffled."""
     random = Random(f"{seed}-faults")
     order = []
     while len(order) < rounds:
-        order += kinds or random.sample(KINDS, len(KINDS))
+        order += kinds or random.sample(every_kind, len(every_kind))
     return [fault for kind in order[:rounds] for fault in _draw(kind, sites, random)]
 
 
 def _draw(kind, sites, random):
-    action, scope = kind.split(":")
+    action, scope = kind.partition("@")[0].split(":")
     targets = {"partition": _cuts, "wipe-in-outage": _victims_in_outage}.get(action, _victims)(scope, sites, random)
     # A node that is back at once, before the others have missed it, has races of its own.
     brief = action in ("kill", "wipe", "roll-back") and random.random() < 0.3
@@ -76,6 +99,9 @@ def _victims(scope, sites, random):
             return {"nodes": sites[site] + random.sample(random.choice([others, second]), 2), "sites": [site]}
         case "most":
             return {"nodes": random.sample(everyone, len(everyone) * 2 // 3), "covered": False}
+        case "leader" | "site+movers":
+            # Known only when the fault comes.
+            return {}
         case "all":
             return {"nodes": everyone, "covered": False}
     raise ValueError(f"no such scope: {scope}")

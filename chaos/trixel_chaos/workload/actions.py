@@ -7,7 +7,7 @@ from random import Random
 import numpy as np
 import yaml
 
-from ..history import version_of
+from ..history import now, version_of
 from . import jobs
 from .data import datasets
 
@@ -15,7 +15,7 @@ EARLIER_FILE = b"an earlier result"
 
 
 class Shared:
-    """What the clients of one run know together."""
+    """What the clients of one run know together. `keep_jobs` is in seconds, and set only if retention is short."""
 
     def __init__(self, commands, suffix):
         self.commands, self.folder = commands, commands.history.folder
@@ -23,6 +23,7 @@ class Shared:
         self.numbers = itertools.count(1)
         self.versions, self.submissions = [], []
         self.ingest_seconds = 2.0
+        self.keep_jobs = None
         for name in ("inputs", "jobs", "results"):
             (self.folder / name).mkdir()
 
@@ -36,15 +37,15 @@ class Client:
     def colleague(self):
         return Client(self.shared, f"{self.name}'s colleague", Random(self.random.getrandbits(64)), self.route)
 
-    def create(self, dataset):
+    def create(self, dataset, **details):
         (like,) = self._files(dataset, [0])
         options = ["--like", like, "--halo-km", dataset.halo_km]
-        return self._call("dataset create", dataset.name, *options, dataset=dataset.name, like=like)
+        return self.call("dataset create", dataset.name, *options, dataset=dataset.name, like=like, **details)
 
     def alter(self):
         dataset = self.random.choice(self.shared.datasets)
         km, minutes = dataset.halo_km + 15, dataset.halo_minutes + 3
-        if self._call("dataset alter", dataset.name, "--halo-km", km, "--halo-time", f"{minutes}m")["status"] == 0:
+        if self.call("dataset alter", dataset.name, "--halo-km", km, "--halo-time", f"{minutes}m")["status"] == 0:
             dataset.halo_km, dataset.halo_minutes = km, minutes
 
     def ingest(self, dataset=None, units=None, **details):
@@ -69,6 +70,9 @@ class Client:
         options = ["--time", *what["time"]] if "time" in what else ["--granule", what["granule"]]
         self._write("delete", dataset, units, *options, what=what)
 
+    def drop(self, name):
+        return self.call("dataset drop", name, "--yes", dataset=name, units=[])
+
     def run(self, job=None, snapshot=None, **details):
         path = self._job_file(job)
         pin = [] if snapshot is None else ["--snapshot", snapshot]
@@ -77,21 +81,31 @@ class Client:
     def run_in_the_past(self):
         self.run(snapshot=self.random.choice(self.shared.versions))
 
-    def submit(self):
-        path = self._job_file()
-        done = self._call("submit", path, job=path, snapshot=None)
-        if done["status"] == 0:
+    def run_in_the_near_past(self):
+        self.run(snapshot=self.random.choice(self.shared.versions[-6:]))
+
+    def submit(self, job=None, private=False):
+        path = self._job_file(job)
+        done = self.call("submit", path, job=path, snapshot=None)
+        if done["status"] == 0 and not private:
             self.shared.submissions.append(done)
+        return done
 
     def result(self, submission=None):
         """Of anyone's job, recent or old, fetched already or not."""
         known = self.shared.submissions
         if submission or known:
             submission = submission or self.random.choice(known[-self.random.choice([1, 1, len(known)]) :])
-            self._fetch("result", submission["reply"]["job"], job=submission["job"], snapshot=version_of(submission))
+            details = {"job": submission["job"], "snapshot": version_of(submission), "submitted": submission["began"]}
+            self._fetch("result", submission["reply"]["job"], **details)
+
+    def result_at_the_last_moment(self):
+        """Of the oldest job that must still be kept."""
+        kept = (each for each in self.shared.submissions if now() - each["began"] < 0.8 * self.shared.keep_jobs)
+        self.result(next(kept, None))
 
     def status(self):
-        return self._call("status")
+        return self.call("status")
 
     def ask_wrongly(self):
         match self.random.randrange(3):
@@ -102,8 +116,11 @@ class Client:
             case 2:
                 self._fetch("result", uuid.UUID(int=self.random.getrandbits(128), version=4), bad=True)
 
+    def call(self, kind, *arguments, **details):
+        return self.shared.commands.call(self.route(self.random), kind, *arguments, client=self.name, **details)
+
     def _write(self, kind, dataset, units, *arguments, **details):
-        done = self._call(kind, dataset.name, *arguments, dataset=dataset.name, units=list(units), **details)
+        done = self.call(kind, dataset.name, *arguments, dataset=dataset.name, units=list(units), **details)
         if done["status"] == 0:
             self.shared.versions.append(version_of(done))
         return done
@@ -114,10 +131,8 @@ class Client:
         if existed:
             (self.shared.folder / output).write_bytes(EARLIER_FILE)
         before = EARLIER_FILE.decode() if existed else None
-        return self._call(kind, *arguments, "-o", output, output=output, output_before=before, **details)
-
-    def _call(self, kind, *arguments, **details):
-        return self.shared.commands.call(self.route(self.random), kind, *arguments, client=self.name, **details)
+        details["may_expire"] = self.shared.keep_jobs is not None
+        return self.call(kind, *arguments, "-o", output, output=output, output_before=before, **details)
 
     def _files(self, dataset, units):
         folder = self.shared.folder / "inputs" / str(next(self.shared.numbers))

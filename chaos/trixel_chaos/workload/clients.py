@@ -31,6 +31,8 @@ _RESIDENT = {
     Client.status: 1,
 }
 _IMPATIENT = {Client.die_in_ingest: 5, Client.ingest: 2, Client.delete: 1, Client.run: 4, Client.ask_wrongly: 2}
+# Takes the impatient client's place where retention is short: the audit would come too late for its writes.
+_LATECOMER = {Client.submit: 2, Client.result_at_the_last_moment: 3, Client.run_in_the_near_past: 2, Client.result: 1}
 
 
 class Workload:
@@ -55,10 +57,11 @@ class Workload:
         return self._operator.status()["status"] == 0 and all(concurrently(fill, self.shared.datasets))
 
     @contextmanager
-    def running(self):
-        clients = self._clients()
-        with ThreadPoolExecutor(len(clients)) as pool:
-            futures = [pool.submit(self._keep_busy, *each) for each in clients]
+    def running(self, others=()):
+        """`others` are routines to run beside the clients, which end once `stopping` is set."""
+        routines = [*(partial(self._keep_busy, *each) for each in self._clients()), *others]
+        with ThreadPoolExecutor(len(routines)) as pool:
+            futures = [pool.submit(routine) for routine in routines]
             try:
                 yield
             finally:
@@ -87,10 +90,12 @@ class Workload:
         federation = self.federation
         routes = {site: partial(federation.one_site, site) for site in federation.sites}
         routes = routes or dict.fromkeys("abc", federation.any_node)
+        impatient = self.client("impatient", partial(federation.one_node, timeout=_IMPATIENT_SECONDS)), _IMPATIENT
+        latecomer = self.client("latecomer", federation.any_node), _LATECOMER
         return [
             (self.client("writer", federation.any_node), _WRITER),
             (self.client("reader", federation.any_node), _READER),
-            (self.client("impatient", partial(federation.one_node, timeout=_IMPATIENT_SECONDS)), _IMPATIENT),
+            latecomer if self.shared.keep_jobs else impatient,
             *((self.client(f"resident-{name}", route), _RESIDENT) for name, route in routes.items()),
         ]
 

@@ -30,11 +30,16 @@ class Federation:
     urls: list[str]
     sites: dict[str, list[str]]
 
+    def meet(self, nodes):
+        """From now on clients know these nodes of `cluster.json`, and no others."""
+        self.sites = {site: [node["url"] for node in nodes if node["site"] == site] for site in self.sites}
+        self.urls = [node["url"] for node in nodes]
+
     def any_node(self, random):
-        return Route(tuple(random.sample(self.urls, len(self.urls))))
+        return Route(_shuffled(self.urls, random))
 
     def one_site(self, site, random):
-        return Route(tuple(random.sample(self.sites[site], len(self.sites[site]))), site)
+        return Route(_shuffled(self.sites[site], random), site)
 
     def one_node(self, random, timeout=PATIENT_SECONDS):
         url = random.choice(self.urls)
@@ -48,9 +53,11 @@ class Commands:
     def call(self, route, kind, *arguments, **details):
         """Returns the record. `kind` is the command's name, and paths are relative to the history's folder.
 
-        Details are recorded too. `bad` marks input that must be refused; `kill_after` kills the client.
+        Details are recorded too. `bad` marks input that must be refused; `kill_after` kills the client; a
+        `local` command takes no timeout.
         """
-        arguments = [*kind.split(), *map(str, arguments), "--timeout", f"{route.timeout}s", "--json"]
+        timeout = [] if details.get("local") else ["--timeout", f"{route.timeout}s"]
+        arguments = [*kind.split(), *map(str, arguments), *timeout, "--json"]
         sent = {"arguments": arguments, "urls": route.urls, "site": route.site, "timeout": route.timeout}
         event = self.history.begin({"event": "command", "kind": kind, **sent, "bad": False, **details})
         return self.history.end(event, **self.execute(event))
@@ -76,6 +83,10 @@ class Commands:
             stdout, stderr = process.communicate()
             status = "killed" if kill_after else "hung"
         return {"status": status, "reply": _parsed(stdout), "stderr": stderr[-2000:]}
+
+
+def _shuffled(urls, random):
+    return tuple(random.sample(urls, len(urls)))
 
 
 def _parsed(stdout):

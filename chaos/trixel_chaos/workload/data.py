@@ -100,6 +100,20 @@ class Swath(Dataset):
         return write_swath(folder / f"granule-{unit}.nc", lat, lon, times, _values(random, shape))
 
 
+@dataclass
+class Storm(Swath):
+    """Each granule makes the tiles where it falls hot. Only operators add it to the others."""
+
+    units = range(4)
+
+    def _granule(self, folder, unit, random):
+        shape = (80, 80)
+        lat = random.uniform(-85, 85) + random.uniform(-4, 4, shape)
+        lon = random.uniform(-180, 180) + random.uniform(-4, 4, shape)
+        times = random.choice(HOURS) + np.linspace(-1, 1, shape[0])
+        return write_swath(folder / f"granule-{unit}.nc", lat, lon, times, _values(random, shape))
+
+
 def _axes(degrees):
     return (np.arange(-end + degrees / 2, end, degrees) for end in (90, 180))
 

@@ -26,7 +26,7 @@ def draw(datasets, random):
     return job | ({"group": group} if group else {})
 
 
-def _joins(rain, cloud, orbit, monthly, relief):
+def _joins(rain, cloud, orbit, monthly, relief, *storms):
     def to_the_edge_of(dataset, **join):
         return {"dataset": dataset.name, "km": dataset.halo_km, "within": f"{dataset.halo_minutes}m", **join}
 
@@ -42,4 +42,6 @@ def _joins(rain, cloud, orbit, monthly, relief):
         (orbit, to_the_edge_of(monthly, match="nearest", km=monthly.halo_km + 900, within="bounds")),
         (monthly, {"dataset": relief.name, "match": "cell"}),
         (rain, {"dataset": relief.name, "match": "radius", "km": relief.halo_km, "reduce": "sum"}),
+        *((storm, {"dataset": rain.name, "match": "cell", "within": "1h"}) for storm in storms),
+        *((rain, to_the_edge_of(storm, match="radius", reduce="sum")) for storm in storms),
     ]

@@ -1,0 +1,51 @@
+"""A schedule names the founders. This finds who stands in their places when the fault comes."""
+
+import re
+from collections import Counter
+from dataclasses import replace
+from pathlib import Path
+from random import Random
+
+from . import disks
+
+
+class Victims:
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self._founders = {site: cluster.names(site) for site in cluster.sites()}
+        self._places = {name: name for name in cluster.names()}
+
+    def of(self, fault):
+        self._pass_on_places()
+        random = Random(fault.seed)
+        match fault.scope:
+            case "leader":
+                return replace(fault, nodes=[self._leader()])
+            case "site+movers":
+                changing = max(self._founders, key=lambda site: len(self.cluster.names(site)))
+                site = random.choice([each for each in self._founders if each != changing])
+                movers = random.sample(self.cluster.names(changing), 2)
+                return replace(fault, nodes=self.cluster.names(site) + movers, sites=[site])
+        return replace(fault, nodes=self._present(fault.nodes), absent=self._present(fault.absent))
+
+    def _present(self, names):
+        """All of a site's founders stand for all its nodes."""
+        whole = [site for site, founders in self._founders.items() if set(founders) <= set(names)]
+        newcomers = [name for site in whole for name in self.cluster.names(site)]
+        return list(dict.fromkeys([self._places[name] for name in names] + newcomers))
+
+    def _pass_on_places(self):
+        for site, founders in self._founders.items():
+            present = self.cluster.names(site)
+            for founder in founders:
+                if self._places[founder] not in present:
+                    self._places[founder] = next(name for name in present if name not in self._places.values())
+
+    def _leader(self):
+        """No command names it. It has the most votes of the latest term, in the files that Ratis keeps."""
+        votes = Counter()
+        for node in self.cluster.nodes():
+            for path in Path(node["dir"], disks.CATALOG).glob("raft/*/*/current/raft-meta"):
+                if vote := re.search(r"term=(\d+)\s+votedFor=(\S+)_", path.read_text()):
+                    votes[int(vote[1]), vote[2]] += 1
+        return max(votes, key=lambda vote: (vote[0], votes[vote]))[1]

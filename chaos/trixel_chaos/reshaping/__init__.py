@@ -1,0 +1,5 @@
+"""Operators who keep changing a local federation's shape, and record what they send and get."""
+
+from .operators import MODES, Operators, cluster_options
+
+__all__ = ["MODES", "Operators", "cluster_options"]
