@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 from contextlib import suppress
@@ -9,7 +10,7 @@ from dataclasses import dataclass
 
 from harness.cluster import REPOSITORY
 
-from ..history import PATIENT_SECONDS
+from ..history import PATIENT_SECONDS, now
 
 # A command that is still running this long after its timeout is killed, and recorded as hung.
 GRACE_SECONDS = 120
@@ -75,7 +76,7 @@ class Commands:
             start_new_session=True,
         )
         try:
-            stdout, stderr = process.communicate(timeout=kill_after or command["timeout"] + GRACE_SECONDS)
+            stdout, stderr = _await_end(process, command)
             status = process.returncode
         except subprocess.TimeoutExpired:
             with suppress(ProcessLookupError):
@@ -83,6 +84,23 @@ class Commands:
             stdout, stderr = process.communicate()
             status = "killed" if kill_after else "hung"
         return {"status": status, "reply": _parsed(stdout), "stderr": stderr[-2000:]}
+
+
+def _await_end(process, command):
+    """A timeout bounds only the time without progress. A drain can outlast several faults, and prints how far it is."""
+    seconds = command.get("kill_after") or command["timeout"] + GRACE_SECONDS
+    if command["kind"] != "member drain":
+        return process.communicate(timeout=seconds)
+    furthest, deadline = 0, now() + seconds
+    while True:
+        try:
+            return process.communicate(timeout=1)
+        except subprocess.TimeoutExpired as waiting:
+            percent = max(map(int, re.findall(rb"(\d+)%", waiting.stderr or b"")), default=0)
+            if percent > furthest:
+                furthest, deadline = percent, now() + seconds
+            elif now() > deadline:
+                raise
 
 
 def _shuffled(urls, random):
