@@ -3,7 +3,7 @@
 import math
 from collections import Counter, defaultdict
 
-from ..history import must_succeed, of_type, of_unknown_outcome, overlap, succeeded, unclaimed_versions
+from ..history import has_expired, must_succeed, of_type, of_unknown_outcome, overlap, succeeded, unclaimed_versions
 from . import reshaping, retention
 
 _AFTERMATH_SECONDS = 30
@@ -36,6 +36,7 @@ def _counts(commands):
 def _latencies(commands, faults):
     """Of the runs that were owed success, from a fault until the next or for 30 s. It includes the client's start."""
     runs = [each for each in commands if each["kind"] == "run" and must_succeed(each, faults)]
+    runs = [each for each in runs if not has_expired(each)]
     groups = defaultdict(list, {"no fault": [run for run in runs if not any(overlap(run, each) for each in faults)]})
     mending = defaultdict(list)
     for fault in faults:
