@@ -86,8 +86,56 @@ At `53cf448`, seeds 1 to 10,000 were clean: 291 million steps in 356 s, in eight
 acknowledged changes, 3,959 batches of long steps with a stand-in, and 10,981 checked results that found partners by bounds.
 They were clean again at `be7dd4a`, which changed how repair is scheduled: 276 million steps in 262 s.
 
+## Growth
+
+Splits, moves, members, compaction, collection and drops joined the schedules in `61640e8` and `7d12891`. The old check,
+"enough disks have the piece", no longer meant much: copies now lie around that are about to be swept. Two things replace it.
+
+- **Only copies that must be kept count**, leaf by leaf. A step that releases copies on proof must meet the rule but for
+  losses that the catalog cannot know of. Any other step must take nothing away.
+- **The cells of every promised version are read from the disks**, and held against the model. The oracle keeps its own
+  account of what is promised, by the true time. A wrong merge thus shows at its entry, whether or not a job reads it.
+
+It found two bugs:
+
+1. **A restarted node removed pieces that it held** (`925cb22`, `SweeperTest`). A crash can leave a node's copy of the catalog
+   older than its pieces. The sweeper judged the children of a split by the map from before it, and both holders at a
+   site removed theirs. "A view that is behind only keeps a piece longer" had been true while the map never changed.
+   The sweeper now goes by the map only once the node has caught up. One of the first 18 schedules.
+2. **A forgotten job came back at another version** (`794d56f`, `CollectionTest`), confirmed by a late repeat of its
+   submission. A fetch then gave the wrong snapshot. It takes a retention shorter than a message's delay. The catalog now
+   remembers such ids for twelve hours. One of 400 schedules.
+
+Bugs were planted one at a time, around `7d12891`, and seeds 1 to 100 played:
+
+| planted | seeds that fail | as |
+|---|---|---|
+| A switch makes no loans of later batches | 3 | too few copies at a switch |
+| Proofs are honoured after a restart | 3 | too few copies at a switch, or at a leave |
+| Proofs are honoured from before the map changed | 1 | a false proof |
+| The sweeper ignores `Removals` | 1 | a false proof |
+| The sweeper does not wait to catch up (bug 1) | 1 | too few copies at a removal |
+| A node leaves without proofs | 1 | too few copies at the leave |
+| Children are not filled from the same site | 26 | a piece on a link between sites |
+| A merge loses a hide | 13 | wrong cells in a version |
+| A merge skips the check of receipts | 15 | too few copies at the merge |
+| The horizon ignores jobs | 26 | collected too soon |
+| A drop ignores jobs | 4 | collected too soon |
+| Forgotten ids may be confirmed again (bug 2) | **0** | |
+
+Several are caught by one seed in a hundred, so the usual 300 may miss them. The last is left to its own test.
+
+With both fixes, 2,916 schedules were clean on `288a27d` with the simulation of `7d12891`: 129 million steps. They held
+3,691 splits (831 nested), 4,995 switches of moves, 441 joins, 295 leaves, 7,984 batches merged, 6,072 collected, and 3,555
+faults at the steps of those. Some 3,300 more were clean at earlier commits. **The run of 10,000 was not finished**: the
+machine was shared, at a load of 100 to 300 on 32 cores, and gave about three schedules a second. The usual 300 took 247 s
+there, in three JVMs; they have not been timed on a quiet machine.
+
 ## Wrong guesses
 
+- We set the splitter's floor to a few hundred bytes, and took automatic splits for covered. A count showed that none
+  happened in 300 schedules: pieces here are mostly header, so no division would pay.
+- The first check for uncollected batches took one without cells of its own for garbage. It held halo cells.
 - We expected a few dozen cells never to reach a parallel stream. They did, and one schedule in eight was not
   repeatable. The scheduler now fails a schedule in which a foreign thread wakes one of ours.
 - Random faults missed the replaced disk's receipts in 200 schedules. That race now has a fault of its own, and six faults
@@ -104,4 +152,6 @@ They were clean again at `be7dd4a`, which changed how repair is scheduled: 276 m
 - Threads switch only where they block, so a data race between two plain statements goes unseen.
 - Raw cells are recognised by the sender's own label, not by their bytes.
 - A way of storing cells that the workload lacks goes untested: curvilinear grids and further dimensions, at present.
+- The splitter never chooses a split. No fault lasts the two minutes after which the steward cancels a change; the
+  schedules cancel by hand. The copy rule never rises, and seats pass by a stand-in for Raft.
 - Data is destroyed only within the promise. What happens beyond it is not simulated.
