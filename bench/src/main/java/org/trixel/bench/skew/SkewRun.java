@@ -27,6 +27,7 @@ import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.MapReply;
 import org.trixel.protocol.v1.SelectionProto;
 import org.trixel.protocol.v1.SplittingProto;
@@ -70,7 +71,14 @@ public final class SkewRun {
     public SkewReport run(Path evidence) throws IOException {
         checkUnused();
         SplittingProto settings = map(1).getSplitting();
+        CompactionSettings compaction = clients.of(0)
+                .compaction(CompactionSettings.getDefaultInstance())
+                .getSettings();
         try {
+            // It would change bytes and times too, at a moment of its own.
+            clients.of(0)
+                    .compaction(
+                            CompactionSettings.newBuilder().setEnabled(false).build());
             tiles.setSplitting(SplittingProto.newBuilder().setOn(false).build());
             load();
             round();
@@ -87,6 +95,7 @@ public final class SkewRun {
                     new Checker(evidence).check(runner.latestAnswers(), jobs.size()));
         } finally {
             tiles.setSplitting(settings);
+            clients.of(0).compaction(compaction);
         }
     }
 
