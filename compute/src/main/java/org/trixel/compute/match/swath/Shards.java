@@ -23,6 +23,12 @@ import org.trixel.storage.piece.Patch;
 final class Shards {
     private static final int MOST_CELLS = 1 << 16;
 
+    /**
+     * Down to this size, passes that no search wants together are kept apart. In a small tile they lie on top of each
+     * other, and a search would wade through the cells of all.
+     */
+    private static final int FEW_CELLS = 1 << 12;
+
     /** A shard of more patches than this is quicker to search than to rule out. */
     private static final int MOST_PATCHES_TESTED = 256;
 
@@ -75,7 +81,7 @@ final class Shards {
 
     private void split(List<Placed> placed) {
         long cells = placed.stream().mapToLong(each -> each.patch.cellCount()).sum();
-        if (cells <= MOST_CELLS) {
+        if (cells <= FEW_CELLS || (cells <= MOST_CELLS && !spansWindows(placed))) {
             List<Patch> patches = placed.stream().map(Placed::patch).toList();
             TimeRange times =
                     patches.stream().map(Patch::times).reduce(TimeRange::span).orElseThrow();
@@ -91,12 +97,16 @@ final class Shards {
     }
 
     private int axisToSplit(List<Placed> placed) {
-        if (spread(placed, Placed.TIME) > (double) windowMillis()) {
+        if (spansWindows(placed)) {
             return Placed.TIME;
         }
         return Stream.of(0, 1, 2)
                 .max(Comparator.comparingDouble(axis -> spread(placed, axis)))
                 .orElseThrow();
+    }
+
+    private boolean spansWindows(List<Placed> placed) {
+        return spread(placed, Placed.TIME) > (double) windowMillis();
     }
 
     private static double spread(List<Placed> placed, int axis) {
