@@ -35,7 +35,7 @@ public final class SkewedArchive {
         long start = FIRST_SEASON + seed * (STORMS + 2) * StormSector.STORM_MILLIS;
         times = new TimeRange(start, start + STORMS * StormSector.STORM_MILLIS);
         double km = 1 / Math.sqrt(scale);
-        imager = swath("imager", 0, Duration.ZERO, () -> new Orbit(34 * km));
+        imager = swath("imager", 0, Duration.ZERO, () -> new Orbit(38 * km));
         sounder = swath("sounder", 85 * km, LAG, () -> new Orbit(85 * km));
         ice = swath("ice", 0, Duration.ZERO, () -> new ArcticPasses(new Orbit(8 * km)));
         storm = swath("storm", 0, Duration.ZERO, () -> new StormSector(start, 7 * km));
