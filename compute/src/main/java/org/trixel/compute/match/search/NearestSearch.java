@@ -92,7 +92,7 @@ public final class NearestSearch extends Search {
         for (int next = 0; next < chords.length; next++) {
             double gap = buckets.leastChord(vectors, next);
             // A row on a pole is one query, and a costly one: every cell of the next row ties.
-            if (gap <= needed(next) && !repeatsPrevious(next)) {
+            if (gap <= needed(next) && mayWant(next, buckets.times()) && !repeatsPrevious(next)) {
                 resume(next);
                 if (gap > halfSide || !scanSquare(buckets, halfSide) || needed(next) > halfSide) {
                     unsettled.set(next);

@@ -1,6 +1,7 @@
 package org.trixel.compute.match.search;
 
 import org.jspecify.annotations.Nullable;
+import org.trixel.model.time.TimeRange;
 
 /**
  * Cells sorted into square buckets of less than one cell each, row by row, on the coordinate plane in which they spread
@@ -24,6 +25,7 @@ public final class PointBuckets {
     private final int rows;
     private final int[] starts;
     private final Points points;
+    private final TimeRange times;
     private @Nullable PointTree tree;
 
     /** @param windowMillis how long a period the searches will ask for; it affects only their speed */
@@ -47,6 +49,7 @@ public final class PointBuckets {
         rows = (int) (height * perSide) + 1;
         starts = new int[columns * rows + 2];
         points = unsorted.arranged(sortIntoBuckets(unsorted));
+        times = timesOf(points);
     }
 
     /** With room for the tree. */
@@ -63,6 +66,10 @@ public final class PointBuckets {
 
     Points points() {
         return points;
+    }
+
+    TimeRange times() {
+        return times;
     }
 
     double side() {
@@ -95,6 +102,16 @@ public final class PointBuckets {
     /** A bucket's first place. The column may be one past the last. */
     int start(int row, int column) {
         return starts[row * columns + column];
+    }
+
+    private static TimeRange timesOf(Points points) {
+        long first = Long.MAX_VALUE;
+        long last = Long.MIN_VALUE;
+        for (int place = 0; place < points.size(); place++) {
+            first = Math.min(first, points.time(place));
+            last = Math.max(last, points.time(place));
+        }
+        return new TimeRange(first, last + 1);
     }
 
     private double spread(int axis) {

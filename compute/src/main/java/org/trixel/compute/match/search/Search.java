@@ -1,6 +1,7 @@
 package org.trixel.compute.match.search;
 
 import org.trixel.job.join.Eligibility;
+import org.trixel.model.time.TimeRange;
 
 /** What searches share: the query in hand, and the chords that leave no doubt about it. */
 abstract sealed class Search permits NearestSearch, RadiusSearch {
@@ -51,6 +52,11 @@ abstract sealed class Search permits NearestSearch, RadiusSearch {
 
     final boolean repeatsPrevious(int query) {
         return query > 0 && queries.isSamePlace(query, query - 1) && times[query] == times[query - 1];
+    }
+
+    /** Whether any of some times is eligible for a query, which need not be the one in hand. */
+    final boolean mayWant(int query, TimeRange cellTimes) {
+        return within.earliest(times[query]) < cellTimes.end() && within.latest(times[query]) >= cellTimes.start();
     }
 
     final boolean isEligible(long cellTime) {

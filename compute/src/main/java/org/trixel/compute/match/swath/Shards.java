@@ -7,6 +7,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.match.search.CellGroup;
 import org.trixel.job.join.Eligibility;
 import org.trixel.mesh.Box;
@@ -23,20 +24,18 @@ import org.trixel.storage.piece.Patch;
 final class Shards {
     private static final int MOST_CELLS = 1 << 16;
 
-    /**
-     * Down to this size, passes that no search wants together are kept apart. In a small tile they lie on top of each
-     * other, and a search would wade through the cells of all.
-     */
-    private static final int FEW_CELLS = 1 << 12;
+    private static final int FEW_CELLS = 256;
 
     /** A shard of more patches than this is quicker to search than to rule out. */
     private static final int MOST_PATCHES_TESTED = 256;
 
     private final Eligibility.Within within;
     private final long reachMillimetres;
-    private final List<Shard> shards = new ArrayList<>();
+    private final int fewestCells;
+    private final List<Part> all;
 
-    private record Shard(CellGroup cells, TimeRange times) {}
+    /** A shard, or else two halves. */
+    private record Part(TimeRange times, @Nullable CellGroup shard, List<Part> halves) {}
 
     private record Placed(Patch patch, double[] coordinates) {
         static final int TIME = 3;
@@ -50,12 +49,26 @@ final class Shards {
         }
     }
 
+    /** For an index that tells times apart. */
     Shards(List<Patch> patches, Eligibility.Within within, long reachMillimetres) {
+        this(patches, within, reachMillimetres, MOST_CELLS);
+    }
+
+    private Shards(List<Patch> patches, Eligibility.Within within, long reachMillimetres, int fewestCells) {
         this.within = within;
         this.reachMillimetres = reachMillimetres;
-        if (!patches.isEmpty()) {
-            split(patches.stream().map(Placed::of).toList());
-        }
+        this.fewestCells = fewestCells;
+        all = patches.isEmpty()
+                ? List.of()
+                : List.of(split(patches.stream().map(Placed::of).toList()));
+    }
+
+    /**
+     * For an index by place alone. Passes that no search wants together are kept apart: the smaller the tile, the more
+     * of them would share a shard, and each search would wade through the cells of all.
+     */
+    static Shards byPass(List<Patch> patches, Eligibility.Within within, long reachMillimetres) {
+        return new Shards(patches, within, reachMillimetres, FEW_CELLS);
     }
 
     long windowMillis() {
@@ -71,29 +84,39 @@ final class Shards {
         Box reached = Cover.around(driver.extent(), reachMillimetres);
         Predicate<Patch> isNear =
                 patch -> patch.times().overlaps(eligible) && patch.extent().overlaps(reached);
-        return shards.stream()
-                .filter(shard -> shard.times.overlaps(eligible))
-                .map(Shard::cells)
-                .filter(cells -> cells.patches().size() > MOST_PATCHES_TESTED
-                        || cells.patches().stream().anyMatch(isNear))
-                .toList();
+        List<CellGroup> near = new ArrayList<>();
+        collect(all, eligible, near);
+        near.removeIf(cells -> cells.patches().size() <= MOST_PATCHES_TESTED
+                && cells.patches().stream().noneMatch(isNear));
+        return near;
     }
 
-    private void split(List<Placed> placed) {
+    private static void collect(List<Part> parts, TimeRange times, List<CellGroup> found) {
+        for (Part part : parts) {
+            if (part.times.overlaps(times)) {
+                if (part.shard != null) {
+                    found.add(part.shard);
+                }
+                collect(part.halves, times, found);
+            }
+        }
+    }
+
+    private Part split(List<Placed> placed) {
         long cells = placed.stream().mapToLong(each -> each.patch.cellCount()).sum();
-        if (cells <= FEW_CELLS || (cells <= MOST_CELLS && !spansWindows(placed))) {
+        if (cells <= fewestCells || (cells <= MOST_CELLS && !spansWindows(placed))) {
             List<Patch> patches = placed.stream().map(Placed::patch).toList();
             TimeRange times =
                     patches.stream().map(Patch::times).reduce(TimeRange::span).orElseThrow();
-            shards.add(new Shard(CellGroup.ofSwath(patches), times));
-            return;
+            return new Part(times, CellGroup.ofSwath(patches), List.of());
         }
         int axis = axisToSplit(placed);
         List<Placed> sorted = placed.stream()
                 .sorted(Comparator.comparingDouble(each -> each.coordinates[axis]))
                 .toList();
-        split(sorted.subList(0, sorted.size() / 2));
-        split(sorted.subList(sorted.size() / 2, sorted.size()));
+        Part first = split(sorted.subList(0, sorted.size() / 2));
+        Part second = split(sorted.subList(sorted.size() / 2, sorted.size()));
+        return new Part(first.times.span(second.times), null, List.of(first, second));
     }
 
     private int axisToSplit(List<Placed> placed) {

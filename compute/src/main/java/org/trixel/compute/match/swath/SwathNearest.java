@@ -25,7 +25,7 @@ public final class SwathNearest implements Matcher {
         this.within = (Eligibility.Within) join.eligibility();
         this.millimetres = millimetres;
         this.layers = join.layers();
-        shards = new Shards(partners, within, millimetres);
+        shards = Shards.byPass(partners, within, millimetres);
         decoded = new Memo<>(
                 32,
                 values -> Arrays.stream(values)
