@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.trixel.mesh.Box;
 import org.trixel.mesh.Cover;
 import org.trixel.mesh.Htm;
 import org.trixel.mesh.Trixel;
@@ -16,8 +18,11 @@ final class CellSample {
     /** A child has a piece for each of its parent's, even an empty one. */
     private static final long BYTES_AN_EMPTY_PIECE = 100;
 
-    /** @param halo its batch's */
-    record Cell(int latitude, int longitude, long time, Halo halo) {}
+    /** The halo is its batch's; the extent and times are its patch's. */
+    record Cell(int latitude, int longitude, long time, Halo halo, Box extent, TimeRange times) {}
+
+    /** Every so many cells' patches tell how patches would be cut. */
+    private static final int PATCH_STRIDE = 16;
 
     private final Tile tile;
     private final long bytes;
@@ -58,7 +63,20 @@ final class CellSample {
                 bytes,
                 Arrays.stream(counts)
                         .mapToObj(count -> headers + Math.round(count * bytesACell))
-                        .toList());
+                        .toList(),
+                slices(children));
+    }
+
+    private double slices(List<Tile> children) {
+        return IntStream.iterate(0, index -> index < cells.size(), index -> index + PATCH_STRIDE)
+                .mapToObj(cells::get)
+                .mapToLong(cell -> children.stream()
+                        .filter(child ->
+                                child.period().overlaps(cell.times()) && Cover.mayTouch(child.trixel(), cell.extent()))
+                        .count())
+                .map(count -> Math.max(count, 1))
+                .average()
+                .orElse(1);
     }
 
     /** The finer trixels that would keep a cell, numbered from 0 within the tile's. */

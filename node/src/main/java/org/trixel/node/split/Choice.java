@@ -16,6 +16,8 @@ final class Choice {
 
     // Costs are in shares of the tile's bytes, as growth is.
     private static final double COST_A_CHILD = 0.002;
+    /** Slivers of patches take more bytes and more time a cell: see journal/hot-tiles.md. */
+    private static final double COST_A_SLICE = 0.2;
     /** A child that is still too large will be copied again, and is a job's slowest part until then. */
     private static final double COST_A_DOUBLING = 0.3;
     /** Parts in time do not spread a job about one moment, and lengthen a series' list of tiles. */
@@ -36,6 +38,7 @@ final class Choice {
         double doublings = Math.log(Math.max(1, (double) forecast.largest() / childBytes)) / Math.log(2);
         return forecast.growth()
                 + COST_A_CHILD * forecast.children().size()
+                + COST_A_SLICE * (forecast.slices() - 1)
                 + COST_A_DOUBLING * doublings
                 + (forecast.division().parts() > 1 ? COST_OF_TIME : 0);
     }

@@ -91,7 +91,8 @@ final class Divider {
                             .mapToObj(index -> new Forecast(
                                     divisions.get(index),
                                     reply.getBytes(),
-                                    reply.getDivisions(index).getBytesList()))
+                                    reply.getDivisions(index).getBytesList(),
+                                    reply.getDivisions(index).getSlices()))
                             .toList())
                     .filter(_ -> reply.getBytes() > 0);
         } catch (TrixelException _) {

@@ -8,13 +8,14 @@ import java.util.List;
  *
  * @param bytes of the tile
  * @param children the bytes of each, halos included
+ * @param slices among how many children a patch would be cut, on average
  */
-record Forecast(Division division, long bytes, List<Long> children) {
+record Forecast(Division division, long bytes, List<Long> children, double slices) {
 
     /** For a tile that is empty, or whose holders do not say. */
     static Forecast even(Division division, long bytes) {
         int count = division.parts() << 2 * division.levels();
-        return new Forecast(division, bytes, Collections.nCopies(count, bytes / count));
+        return new Forecast(division, bytes, Collections.nCopies(count, bytes / count), 1);
     }
 
     long largest() {

@@ -49,7 +49,9 @@ public final class Scales {
                 cpu.upkeep(),
                 request.getDivisionsCount(),
                 index -> sample.forecast(Division.of(request.getDivisions(index))),
-                (forecast, _) -> reply.addDivisionsBuilder().addAllBytes(forecast.children()));
+                (forecast, _) -> reply.addDivisionsBuilder()
+                        .addAllBytes(forecast.children())
+                        .setSlices(forecast.slices()));
         return reply.build();
     }
 
@@ -108,6 +110,7 @@ public final class Scales {
     private static CellSample.Cell anyCell(Patch patch, Halo halo, SplittableRandom random) {
         int cell = random.nextInt(patch.cellCount());
         long time = patch.time(random.nextInt(patch.stepCount()), cell);
-        return new CellSample.Cell(patch.latitude(cell), patch.longitude(cell), time, halo);
+        return new CellSample.Cell(
+                patch.latitude(cell), patch.longitude(cell), time, halo, patch.extent(), patch.times());
     }
 }

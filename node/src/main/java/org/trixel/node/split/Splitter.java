@@ -2,6 +2,7 @@ package org.trixel.node.split;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ public final class Splitter implements Planner {
     /** Parent and children are both stored until the switch. A round copies this much of all that is held, at most. */
     private static final double ROOM_A_ROUND = 0.25;
 
+    private static final Duration BETWEEN_TRIES = Duration.ofMinutes(15);
     private static final int MOST_REMEMBERED = 10_000;
 
     private final CatalogView catalog;
@@ -30,6 +32,12 @@ public final class Splitter implements Planner {
     /** The bytes that tiles had when no division helped. They are weighed again when they have grown by half. */
     private final Cache<Tile, Long> indivisible =
             CacheBuilder.newBuilder().maximumSize(MOST_REMEMBERED).build();
+
+    /** One of these that is hot again has had its split cancelled. Trying at once would copy in vain, round after round. */
+    private final Cache<Tile, Boolean> begun = CacheBuilder.newBuilder()
+            .maximumSize(MOST_REMEMBERED)
+            .expireAfterWrite(BETWEEN_TRIES)
+            .build();
 
     private Activity seen = new Activity(-1, 0, 0);
     private boolean isAtRest;
@@ -58,16 +66,19 @@ public final class Splitter implements Planner {
     private void round(TileMap map, Splitting settings) {
         long logIndex = catalog.index();
         Survey survey = divider.survey(map);
-        List<Hot> hot = affordable(HotTiles.find(survey, settings), map, survey);
+        List<Hot> found = HotTiles.find(survey, settings);
+        List<Hot> hot = affordable(found, map, survey);
         Activity now = new Activity(
                 logIndex,
                 bytesOf(survey),
                 survey.nodes().values().stream()
                         .mapToDouble(NodeHeat::getScanSeconds)
                         .sum());
-        isAtRest = hot.isEmpty() && now.equals(seen);
+        isAtRest = now.equals(seen) && found.stream().allMatch(this::isIndivisible);
         seen = now;
-        divider.begin(plans(hot, map), survey);
+        List<Placement.Plan> plans = plans(hot, map);
+        divider.begin(plans, survey);
+        plans.forEach(plan -> begun.put(plan.heat().tile(), true));
     }
 
     private List<Hot> affordable(List<Hot> all, TileMap map, Survey survey) {
@@ -75,9 +86,10 @@ public final class Splitter implements Planner {
         double room = ROOM_A_ROUND * bytesOf(survey);
         for (Hot hot : all) {
             Tile tile = hot.heat().tile();
-            Long tried = indivisible.getIfPresent(tile);
-            boolean isFree = map.isLeaf(tile) && !map.moves().containsKey(map.slotOf(tile));
-            if (isFree && (tried == null || hot.heat().bytes() > 1.5 * tried)) {
+            boolean isFree = begun.getIfPresent(tile) == null
+                    && map.isLeaf(tile)
+                    && !map.moves().containsKey(map.slotOf(tile));
+            if (isFree && !isIndivisible(hot)) {
                 room -= hot.heat().bytes() * map.holders(tile).size();
                 if (chosen.size() == Divider.MOST_AT_ONCE || (room < 0 && !chosen.isEmpty())) {
                     break;
@@ -86,6 +98,11 @@ public final class Splitter implements Planner {
             }
         }
         return chosen;
+    }
+
+    private boolean isIndivisible(Hot hot) {
+        Long tried = indivisible.getIfPresent(hot.heat().tile());
+        return tried != null && hot.heat().bytes() <= 1.5 * tried;
     }
 
     private List<Placement.Plan> plans(List<Hot> tiles, TileMap map) {

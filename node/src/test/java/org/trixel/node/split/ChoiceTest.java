@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.trixel.mesh.Box;
 import org.trixel.mesh.Distance;
 import org.trixel.mesh.Htm;
 import org.trixel.mesh.Trixel;
@@ -42,26 +43,36 @@ class ChoiceTest {
     }
 
     @Test
+    void wherePatchesWouldBeCutToSliversTimeIsSplit() {
+        Supplier<Cell> coarse = () -> {
+            Cell cell = anywhere(TROPICAL, AN_HOUR);
+            return inPatch(cell.latitude(), cell.longitude(), cell.time(), AN_HOUR, 8_000_000);
+        };
+
+        assertThat(choose(TROPICAL, 3, coarse)).contains(new Division(0, 4));
+    }
+
+    @Test
     void atAPoleTimeIsSplit() {
         Supplier<Cell> converging =
-                () -> new Cell(90_000_000 - random.nextInt(2_000_000), random.nextInt(90_000_000), anyTime(), AN_HOUR);
+                () -> cell(90_000_000 - random.nextInt(2_000_000), random.nextInt(90_000_000), anyTime(), AN_HOUR);
 
         assertThat(choose(POLAR, 3, converging)).contains(new Division(0, 4));
     }
 
     @Test
     void aBuoyIsSplitInTimeUntilItsHaloWouldDominate() {
-        Supplier<Cell> buoy = () -> new Cell(20_000_000, 30_000_000, anyTime(), AN_HOUR);
+        Supplier<Cell> buoy = () -> cell(20_000_000, 30_000_000, anyTime(), AN_HOUR);
         Tile brief = new Tile(TROPICAL.trixel(), new TimeRange(0, Calendar.HOUR_MILLIS));
 
         assertThat(choose(TROPICAL, 3, buoy)).contains(new Division(0, 4));
-        assertThat(choose(brief, 3, () -> new Cell(20_000_000, 30_000_000, random.nextLong(3_600_000), AN_HOUR)))
+        assertThat(choose(brief, 3, () -> cell(20_000_000, 30_000_000, random.nextLong(3_600_000), AN_HOUR)))
                 .isEmpty();
     }
 
     @Test
     void cellsAtOnePlaceAndTimeAreNeverSplit() {
-        assertThat(choose(TROPICAL, 50, () -> new Cell(20_000_000, 30_000_000, 12_345_678, Halo.NONE)))
+        assertThat(choose(TROPICAL, 50, () -> cell(20_000_000, 30_000_000, 12_345_678, Halo.NONE)))
                 .isEmpty();
     }
 
@@ -80,11 +91,21 @@ class ChoiceTest {
     }
 
     private Cell anywhere(Tile tile, Halo halo) {
-        return Stream.generate(() -> new Cell(random.nextInt(60_000_000), random.nextInt(90_000_000), anyTime(), halo))
+        return Stream.generate(() -> cell(random.nextInt(60_000_000), random.nextInt(90_000_000), anyTime(), halo))
                 .filter(cell ->
                         Htm.trixelOf(cell.latitude(), cell.longitude(), 2).equals(tile.trixel()))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** In a patch of its own. */
+    private static Cell cell(int latitude, int longitude, long time, Halo halo) {
+        return inPatch(latitude, longitude, time, halo, 1);
+    }
+
+    private static Cell inPatch(int latitude, int longitude, long time, Halo halo, int side) {
+        Box extent = new Box(latitude - side, latitude, longitude, longitude + side);
+        return new Cell(latitude, longitude, time, halo, extent, new TimeRange(time, time + 1));
     }
 
     private long anyTime() {
