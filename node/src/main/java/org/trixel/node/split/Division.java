@@ -8,9 +8,6 @@ import org.trixel.protocol.v1.DivisionProto;
 
 /** A way to split a tile: into 4^{@code levels} trixels, times {@code parts} equal periods. */
 record Division(int levels, int parts) {
-    /** An alternative to measure: "space" or "time" alone, or "hashed" slots. */
-    static final String TRIAL = System.getenv().getOrDefault("TRIXEL_TRIAL", "");
-
     private static final int MOST_CHILDREN = 64;
 
     /** Those that an automatic split chooses from. None, if the tile is as small as tiles get. */
@@ -24,8 +21,6 @@ record Division(int levels, int parts) {
                 divisions.add(new Division(levels, parts));
             }
         }
-        divisions.removeIf(division ->
-                (TRIAL.equals("space") && division.parts > 1) || (TRIAL.equals("time") && division.levels > 0));
         return divisions;
     }
 

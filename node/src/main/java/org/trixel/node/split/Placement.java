@@ -94,9 +94,7 @@ final class Placement {
                 .forEachOrdered(child -> {
                     // Many slots have the same holders. Starting elsewhere each time spreads children over them.
                     int first = Math.floorMod((tile.hashCode() + child) * 0x9E3779B1, allowed.length);
-                    slots[child] = Division.TRIAL.equals("hashed")
-                            ? allowed[Math.floorMod(tile.hashCode() * 0x9E3779B1 + child, allowed.length)]
-                            : cheapest(allowed, first, cost, shares[child] * SPREAD * fairSpread(tile));
+                    slots[child] = cheapest(allowed, first, cost, shares[child] * SPREAD * fairSpread(tile));
                     charge(slots[child], plan.heat(), shares[child]);
                 });
         return new Split(tile, forecast.division().levels(), forecast.division().parts(), List.of(slots), true);
