@@ -100,6 +100,12 @@ public final class SkewRun {
     }
 
     private void checkUnused() {
+        if (clients.of(0).datasets().stream()
+                .anyMatch(info -> !info.dataset().name().matches("(bench|skew)\\d+_.*"))) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "This benchmark lowers the floors of splitting, which could split your datasets' tiles for good. Use a federation without them.");
+        }
         if (map(1).getNodesList().stream().anyMatch(node -> node.getHeat().getBytes() > 0)) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
