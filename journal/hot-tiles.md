@@ -25,7 +25,7 @@ nodes together, and less well for one. **Wall times say little**: the same unspl
 | **Either, by halos and slivers** | 889 | 1,642 | 1.12 | 1.18 | 0.80 | 0.10 | 2.27 | 0.28 |
 | The same, with hashed slots | 889 | 1,641 | 1.20 | 1.21 | 0.84 | 0.11 | 2.32 | 0.29 |
 
-Fullest and busiest are multiples of the median node. Commit `` has the alternatives, behind `TRIXEL_TRIAL`; it also
+Fullest and busiest are multiples of the median node. Commit `a23f571` has the alternatives, behind `TRIXEL_TRIAL`; it also
 chooses by halos alone. The chosen policy made 31 splits in 40 s while jobs ran, for 11% more bytes. Its jobs, off and on:
 
 | job | wall s | busiest node's CPU s | all nodes' CPU s | target: 3 times |
