@@ -1,5 +1,7 @@
 package org.trixel.bench.scan;
 
+import com.google.common.collect.Maps;
+
 import com.google.common.collect.ImmutableMap;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -47,7 +49,7 @@ public final class ScanBenchmark {
     private static final String DAILY = "degrees: 1, time: day";
     private static final String CLEAR = "cloud.mask == 0";
     private static final String MEAN = "mean(rain.rate)";
-    private static final String WARMTH = "mean(temperature.air)";
+    private static final String WARMTH = "mean(dense.air)";
     private static final int DAYS = Integer.getInteger("days", 4);
     private static final long FILE_MILLIS = Integer.getInteger("hoursPerFile", 24 * DAYS) * Calendar.HOUR_MILLIS;
     private static final Tiling TILING =
@@ -69,12 +71,15 @@ public final class ScanBenchmark {
             .put("hourly", new Task("rain", CLEAR, "degrees: 1, time: hour", MEAN))
             .put("whole", new Task("rain", CLEAR, "time: year", MEAN))
             .put("trixels", new Task("rain", CLEAR, "trixel: 6, time: day", MEAN))
-            .put("dense masked", new Task("temperature", CLEAR, DAILY, WARMTH))
+            .put("dense masked", new Task("dense", CLEAR, DAILY, WARMTH))
             .put(
                     "dense thresholds",
-                    new Task("temperature", "cloud.mask <= 1 and temperature.air < 300", DAILY, WARMTH))
-            .put("dense", new Task("temperature", "1", DAILY, WARMTH))
-            .put("dense std", new Task("temperature", "1", DAILY, "std(temperature.air)"))
+                    new Task("dense", "cloud.mask <= 1 and dense.air < 300", DAILY, WARMTH))
+            .put("dense", new Task("dense", "1", DAILY, WARMTH))
+            .put("dense std", new Task("dense", "1", DAILY, "std(dense.air)"))
+            .put("dense arithmetic", new Task("dense", CLEAR, DAILY, "mean(dense.air - 273.15)"))
+            .put("dense max", new Task("dense", CLEAR, DAILY, "max(dense.air)"))
+            .put("coarse dense masked", new Task("temperature", CLEAR, DAILY, "mean(temperature.air)"))
             .put("finer partner", new Task("temperature", "rain.rate > 0", DAILY, "mean(rain.rate)"))
             .put("quantile", new Task("rain", CLEAR, DAILY, "quantile(rain.rate, 0.95)"))
             .put("dense quantile", new Task("temperature", CLEAR, DAILY, "quantile(temperature.air, 0.5)"))
@@ -91,9 +96,13 @@ public final class ScanBenchmark {
             this(driver, where, group, List.of(entries));
         }
 
+        boolean uses(String dataset) {
+            return (driver + where + entries).contains(dataset);
+        }
+
         String text(TimeRange times, Collection<String> datasets) {
             String joins = datasets.stream()
-                    .filter(name -> (where + entries).contains(name) && !name.equals(driver))
+                    .filter(name -> uses(name) && !name.equals(driver))
                     .map(name -> name + ": {match: cell, within: 30m}")
                     .collect(Collectors.joining(", "));
             String compute = IntStream.range(0, entries.size())
@@ -113,19 +122,16 @@ public final class ScanBenchmark {
         long start = Math.ceilDiv(archive.times().start(), TILING.bucketMillis()) * TILING.bucketMillis();
         TimeRange times = new TimeRange(start, start + DAYS * Calendar.DAY_MILLIS);
         ScanBenchmark benchmark = new ScanBenchmark();
-        Stream.of(archive.rain(), archive.cloud(), archive.temperature())
+        String pattern = arguments.length > 0 ? arguments[0] : ".*";
+        Map<String, Task> tasks = Maps.filterKeys(TASKS, name -> name.matches(pattern));
+        Stream.of(archive.rain(), archive.cloud(), archive.temperature(), archive.dense())
+                .filter(product -> tasks.values().stream().anyMatch(task -> task.uses(product.name())))
                 .parallel()
                 .forEach(product -> benchmark.ingest(product, times));
-        String pattern = arguments.length > 0 ? arguments[0] : ".*";
         Map<String, List<Run>> runs = new LinkedHashMap<>();
         for (int round = 0; round < Integer.getInteger("rounds", 7); round++) {
-            TASKS.forEach((name, task) -> {
-                if (name.matches(pattern)) {
-                    String text = task.text(times, benchmark.datasets.keySet());
-                    runs.computeIfAbsent(name, _ -> new ArrayList<>())
-                            .add(benchmark.run(text, !name.startsWith("far")));
-                }
-            });
+            tasks.forEach((name, task) -> runs.computeIfAbsent(name, _ -> new ArrayList<>())
+                    .add(benchmark.run(task.text(times, benchmark.datasets.keySet()), !name.startsWith("far"))));
         }
         runs.forEach(ScanBenchmark::report);
     }

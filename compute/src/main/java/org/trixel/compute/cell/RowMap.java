@@ -1,5 +1,7 @@
 package org.trixel.compute.cell;
 
+import java.util.stream.DoubleStream;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import org.trixel.storage.piece.GridPatch;
  */
 public final class RowMap {
     private static final int OUTSIDE = -1;
+    private static final double[] UNMATCHED = DoubleStream.generate(() -> Double.NaN).limit(GridPatch.MAX_CELLS).toArray();
 
     /**
      * Neighbouring driving columns whose partner columns rise within one block, or are all outside the partner's grid.
@@ -69,7 +72,7 @@ public final class RowMap {
         for (int row = 0; row < GridPatch.ROWS; row++) {
             int partnerRow = extents.rowOf(latitudes[row]);
             blockRows[row] = partnerRow < 0 ? OUTSIDE : PartnerGrid.blockOf(grid, partnerRow, 0);
-            rowsInBlock[row] = partnerRow % GridPatch.ROWS;
+            rowsInBlock[row] = Math.max(0, partnerRow) % GridPatch.ROWS;
             changes += row == 0 || blockRows[row] != blockRows[row - 1] ? 1 : 0;
         }
         int[] blockColumns = new int[GridPatch.COLUMNS];
@@ -197,20 +200,23 @@ public final class RowMap {
                 if (isMatched && !isCovered(link, partner.cellsPresent(link.block, step))) {
                     throw partner.haloIsIncomplete();
                 }
-                gather(link, isMatched ? partner.values(link.block, step, layer) : null, cells, values, at);
+                gather(link, isMatched ? partner.values(link.block, step, layer) : UNMATCHED, cells, values, at);
             }
         }
     }
 
-    private void gather(Link link, double @Nullable [] block, long[] cells, double[] values, int rowStart) {
+    private void gather(Link link, double[] block, long[] cells, double[] values, int rowStart) {
         long columns = link.segment.columns;
         long before = Long.lowestOneBit(columns) - 1;
-        for (int row = 0; row < link.endRow; rowStart += Long.bitCount(cells[row++])) {
-            long asked = row < link.firstRow ? 0 : cells[row] & columns;
+        for (int row = 0; row < link.firstRow; row++) {
+            rowStart += Long.bitCount(cells[row]);
+        }
+        int[] columnOf = columnsInBlock;
+        for (int row = link.firstRow; row < link.endRow; rowStart += Long.bitCount(cells[row++])) {
             int at = rowStart + Long.bitCount(cells[row] & before);
-            for (int start = rowsInBlock[row] * GridPatch.COLUMNS; asked != 0; asked &= asked - 1) {
-                values[at++] =
-                        block == null ? Double.NaN : block[start + columnsInBlock[Long.numberOfTrailingZeros(asked)]];
+            int start = rowsInBlock[row] * GridPatch.COLUMNS;
+            for (long asked = cells[row] & columns; asked != 0; asked &= asked - 1) {
+                values[at++] = block[start + columnOf[Long.numberOfTrailingZeros(asked)]];
             }
         }
     }

@@ -67,7 +67,7 @@ public final class ExactSums {
     /** As {@link #addEach}, for finite values that are not counted. */
     public void addTotals(int[] indexes, double[] values, int count) {
         for (int i = 0; i < count; i++) {
-            if (indexes[i] >= 0) {
+            if (indexes[i] >= 0 && !addsToHigh(parts, indexes[i], values[i])) {
                 add(indexes[i], values[i]);
             }
         }
@@ -78,19 +78,24 @@ public final class ExactSums {
         double[] parts = this.parts;
         for (int i = 0; i < count; i++) {
             int index = indexes[i];
-            if (index >= 0) {
-                double high = parts[2 * index];
-                double value = values[i];
-                double sum = high + value;
-                // Taking away the larger term never rounds, so one of these tests sees any error.
-                if (sum - high == value && sum - value == high) {
-                    parts[2 * index] = sum;
-                    counts[index]++;
-                } else {
-                    addCounted(index, value, counts);
-                }
+            if (index >= 0 && addsToHigh(parts, index, values[i])) {
+                counts[index]++;
+            } else {
+                addCounted(index, values[i], counts);
             }
         }
+    }
+
+    /** Adds a value to a high part, unless that would round. */
+    private static boolean addsToHigh(double[] parts, int index, double value) {
+        double high = parts[2 * index];
+        double sum = high + value;
+        // Taking away the larger term never rounds, so one of these tests sees any error.
+        if (sum - high == value && sum - value == high) {
+            parts[2 * index] = sum;
+            return true;
+        }
+        return false;
     }
 
     private void addCounted(int index, double value, long[] counts) {

@@ -17,9 +17,12 @@ import org.trixel.storage.piece.Layer;
  */
 final class DenseTotals {
     /** Below this share of the non-zeros, or this number, it is quicker to pick the kept values one by one. */
-    private static final int LEAST_SHARE = 6;
+    private static final int LEAST_SHARE = 16;
 
     private static final int FEWEST_CELLS = 32;
+    /** After a period with this many steps alike, the next is taken from its first step on. */
+    private static final int FEWEST_STEPS = 3;
+
     private static final double FINEST_QUANTUM = 0x1p-48;
     /** Adding this multiple of a power of two, and taking it away again, rounds to a multiple of 2^-47 of that power. */
     private static final double SPLITTER = 0x1.8p5;
@@ -39,6 +42,7 @@ final class DenseTotals {
     private final int[] places = new int[RowBitmaps.LIST_LENGTH];
     private final long[] times;
     private int cellCount;
+    private int stepsAlike;
     private double ceiling;
 
     /** @param times scratch space for a count for each cell */
@@ -59,6 +63,7 @@ final class DenseTotals {
             cellCount = 0;
             return false;
         }
+        stepsAlike++;
         if (cellCount == 0) {
             cellCount = RowBitmaps.count(cells);
         }
@@ -108,7 +113,10 @@ final class DenseTotals {
     /** Called before the layout or the period changes. */
     void flush(GridLayout layout) {
         drain(layout);
-        Arrays.fill(cells, 0);
+        if (stepsAlike < FEWEST_STEPS) {
+            Arrays.fill(cells, 0);
+        }
+        stepsAlike = 0;
     }
 
     private void drain(GridLayout layout) {

@@ -44,7 +44,7 @@ final class Bitmaps {
                 full |= 1 << word;
             } else if (bitmap[word] != 0) {
                 mixed |= 1 << word;
-                edgesBytes += 1 + Integer.bitCount(nonZeroBytes(edges(bitmap[word])));
+                edgesBytes += 1 + Integer.bitCount(Bytes.nonZeroBytes(edges(bitmap[word])));
             }
         }
         if (mixed == 0 && (full == 0 || Integer.bitCount(full) == words)) {
@@ -90,7 +90,7 @@ final class Bitmaps {
         out.writeInt(mixed);
         for (; mixed != 0; mixed &= mixed - 1) {
             long edges = edges(bitmap[Integer.numberOfTrailingZeros(mixed)]);
-            int present = nonZeroBytes(edges);
+            int present = Bytes.nonZeroBytes(edges);
             out.writeByte(present);
             out.writeLowBytes(Long.compress(edges, BYTE_MASKS[present]), Integer.bitCount(present));
         }
@@ -120,12 +120,6 @@ final class Bitmaps {
 
     private static long edges(long word) {
         return word ^ word << 1;
-    }
-
-    /** Bit {@code i} is set if byte {@code i} is not zero. */
-    private static int nonZeroBytes(long word) {
-        long lowSeven = 0x7F7F7F7F7F7F7F7FL;
-        return (int) Long.compress(((word & lowSeven) + lowSeven) | word, ~lowSeven);
     }
 
     private static long allOf(int word, int cells) {

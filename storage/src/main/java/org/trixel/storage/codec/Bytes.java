@@ -28,6 +28,12 @@ public final class Bytes {
         LONGS.set(bytes, offset, value);
     }
 
+    /** Bit {@code i} is set if byte {@code i} is not zero. */
+    static int nonZeroBytes(long word) {
+        long lowSeven = 0x7F7F7F7F7F7F7F7FL;
+        return (int) Long.compress(((word & lowSeven) + lowSeven) | word, ~lowSeven);
+    }
+
     public static int checksum(byte[] bytes, int offset, int length) {
         CRC32C crc = new CRC32C();
         crc.update(bytes, offset, length);
