@@ -1,8 +1,7 @@
 package org.trixel.bench.scan;
 
-import com.google.common.collect.Maps;
-
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -72,9 +71,7 @@ public final class ScanBenchmark {
             .put("whole", new Task("rain", CLEAR, "time: year", MEAN))
             .put("trixels", new Task("rain", CLEAR, "trixel: 6, time: day", MEAN))
             .put("dense masked", new Task("dense", CLEAR, DAILY, WARMTH))
-            .put(
-                    "dense thresholds",
-                    new Task("dense", "cloud.mask <= 1 and dense.air < 300", DAILY, WARMTH))
+            .put("dense thresholds", new Task("dense", "cloud.mask <= 1 and dense.air < 300", DAILY, WARMTH))
             .put("dense", new Task("dense", "1", DAILY, WARMTH))
             .put("dense std", new Task("dense", "1", DAILY, "std(dense.air)"))
             .put("dense arithmetic", new Task("dense", CLEAR, DAILY, "mean(dense.air - 273.15)"))

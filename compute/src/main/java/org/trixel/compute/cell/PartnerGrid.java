@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.TileInput;
 import org.trixel.compute.eval.LayerTest;
+import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.state.LongIndex;
 import org.trixel.job.Job;
 import org.trixel.job.join.Join;
@@ -101,6 +102,7 @@ public final class PartnerGrid {
     private final long[] nonZero = new long[GridPatch.ROWS];
     private final long[] passed = new long[GridPatch.ROWS];
     private final double[] decoded = new double[Patch.MAX_CELLS];
+    private @Nullable CellPicker picker;
 
     public PartnerGrid(Job job, Join join, TileInput input) {
         long share = CACHE_BYTES / Math.max(2, job.joins().size());
@@ -181,9 +183,23 @@ public final class PartnerGrid {
         return nearbyValues[place];
     }
 
-    /** The row bitmap of the block's cells that the tile has. */
-    long[] cellsPresent(int block, int step) {
-        return cellsOf(firstPart(block, step));
+    /** By offset, but only for the cells of a row bitmap, and only until the next call. */
+    double[] pick(int block, int step, int layer, long[] cells) {
+        if (picker == null) {
+            picker = new CellPicker();
+        }
+        int left = RowBitmaps.count(cells);
+        for (Part part = firstPart(block, step); left > 0; part = part.next) {
+            if (part == null) {
+                throw haloIsIncomplete();
+            }
+            int count = RowBitmaps.intersect(cells, part.source.rows, passed);
+            if (count > 0) {
+                picker.pick(layerOf(part, layer), part.step, passed);
+                left -= count;
+            }
+        }
+        return picker.block();
     }
 
     double present(double value) {

@@ -1,9 +1,8 @@
 package org.trixel.compute.cell;
 
-import java.util.stream.DoubleStream;
-
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.LayerTest;
 import org.trixel.job.join.Join;
@@ -17,7 +16,8 @@ import org.trixel.storage.piece.GridPatch;
  */
 public final class RowMap {
     private static final int OUTSIDE = -1;
-    private static final double[] UNMATCHED = DoubleStream.generate(() -> Double.NaN).limit(GridPatch.MAX_CELLS).toArray();
+    private static final double[] UNMATCHED =
+            DoubleStream.generate(() -> Double.NaN).limit(GridPatch.MAX_CELLS).toArray();
 
     /**
      * Neighbouring driving columns whose partner columns rise within one block, or are all outside the partner's grid.
@@ -34,6 +34,13 @@ public final class RowMap {
         long expand(long partnerRow) {
             long packed = Long.compress(partnerRow, used);
             return Long.expand(packed, ends) - Long.expand(packed, starts);
+        }
+
+        /** The partner columns of some driving ones. Adding ones to a run carries any of its bits into its last. */
+        long contract(long drivingRow) {
+            long lasts = ends >>> 1 | Long.highestOneBit(columns);
+            long rest = columns & ~lasts;
+            return Long.expand(Long.compress((drivingRow & rest) + rest | drivingRow, lasts), used);
         }
     }
 
@@ -197,12 +204,18 @@ public final class RowMap {
         for (Link link : links) {
             if (hasAny(link, cells)) {
                 boolean isMatched = link.block != OUTSIDE && step != PartnerGrid.NO_STEP;
-                if (isMatched && !isCovered(link, partner.cellsPresent(link.block, step))) {
-                    throw partner.haloIsIncomplete();
-                }
-                gather(link, isMatched ? partner.values(link.block, step, layer) : UNMATCHED, cells, values, at);
+                double[] block = isMatched ? partner.pick(link.block, step, layer, partnersOf(link, cells)) : UNMATCHED;
+                gather(link, block, cells, values, at);
             }
         }
+    }
+
+    private long[] partnersOf(Link link, long[] cells) {
+        long[] partners = new long[GridPatch.ROWS];
+        for (int row = link.firstRow; row < link.endRow; row++) {
+            partners[rowsInBlock[row]] |= link.segment.contract(cells[row]);
+        }
+        return partners;
     }
 
     private void gather(Link link, double[] block, long[] cells, double[] values, int rowStart) {

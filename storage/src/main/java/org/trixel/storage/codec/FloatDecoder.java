@@ -1,12 +1,11 @@
 package org.trixel.storage.codec;
 
-import java.util.stream.LongStream;
-import java.util.Arrays;
-
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.FloatBuffer;
 import java.nio.IntBuffer;
+import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
  * Decodes codes to float32, two at a time: one load and one bit deposit put both offsets in the halves of a word, which
