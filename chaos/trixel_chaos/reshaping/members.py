@@ -27,6 +27,8 @@ class Members:
             leaver = self.random.choice(self.cluster.names(site)[:-1])
             if not (self._drain(leaver) and self._remove(leaver)):
                 return
+            # Lets a fault that was aimed at the removal take `machines` first.
+            time.sleep(0.5)
 
     def _join(self, site):
         options = ["--dir", self.cluster.folder, "--site", site, "--weight", self.random.choice([1, 1, 2])]
