@@ -121,6 +121,7 @@ public final class Services implements AutoCloseable {
                 _ -> Pong.newBuilder()
                         .setReady(catalog.isReady())
                         .setSite(network.self().site())
+                        .setLagNanos(network.lag().toNanos())
                         .build());
         routes.unary(ClientsGrpc.getStatusMethod(), _ -> census.status());
         routes.unary(

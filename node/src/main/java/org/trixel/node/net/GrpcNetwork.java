@@ -49,6 +49,10 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     /** Says which calls have a channel of their own. The others share one socket to each node with the catalog. */
     public interface Lanes {
         Optional<Channel> channelFor(Member to, MethodDescriptor<?, ?> method);
+
+        default Duration lag() {
+            return Duration.ZERO;
+        }
     }
 
     /** @param repairBytesPerSecond what this whole site may send to another for repairs */
@@ -68,6 +72,11 @@ public final class GrpcNetwork implements Network, AutoCloseable {
 
     public void use(Lanes lanes) {
         this.lanes = lanes;
+    }
+
+    @Override
+    public Duration lag() {
+        return lanes.lag();
     }
 
     @Override

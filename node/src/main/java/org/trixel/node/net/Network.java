@@ -1,6 +1,7 @@
 package org.trixel.node.net;
 
 import io.grpc.MethodDescriptor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,6 +19,11 @@ public interface Network {
     boolean isSuspect(Member member);
 
     LinkBudget linkBudget();
+
+    /** What a shortage of processors at this node adds to a round trip, of late. */
+    default Duration lag() {
+        return Duration.ZERO;
+    }
 
     default <Q, R> R call(Member to, MethodDescriptor<Q, R> method, Q request) {
         List<R> replies = new ArrayList<>();

@@ -12,7 +12,8 @@ import java.util.function.Supplier;
 
 /**
  * This node's share of the link to one other site. No one knows what the link can carry, nor what the site's other nodes
- * send. But all of them see its queue, as the round trip's excess over the shortest of late. Thread-safe.
+ * send. But all of them see its queue, as the round trip's excess over the shortest of late, less
+ * what busy machines add. Thread-safe.
  */
 final class Link {
     /** A round lasts from one ping to the next. */
@@ -26,6 +27,8 @@ final class Link {
     private static final Duration MEMORY = Duration.ofSeconds(30);
     /** A busy machine delays some pings, and a full link all of them. */
     private static final int ROUNDS_TO_BELIEVE = 4;
+    /** Only the least delayed pings are believed, and they met less than the mean lag. */
+    private static final double LAG_SHARE = 0.75;
 
     private record Sample(long atNanos, long roundTripNanos) {}
 
@@ -76,13 +79,15 @@ final class Link {
         isPinging = false;
     }
 
-    synchronized void answered() {
+    /** Takes the {@link Lag} of each end. Each did half of the work that a ping to itself takes. */
+    synchronized void answered(Duration lagHere, Duration lagThere) {
+        long lagNanos = (long) (LAG_SHARE * lagHere.plus(lagThere).toNanos() / 2);
         long now = clock.get().toNanos();
         long roundTrip = now - pingedAtNanos;
         shortest.removeIf(old -> old.roundTripNanos >= roundTrip || now - old.atNanos > MEMORY.toNanos());
         shortest.add(new Sample(now, roundTrip));
         usualNanos = shortest.getFirst().roundTripNanos;
-        queueNanos = roundTrip - usualNanos;
+        queueNanos = Math.max(0, roundTrip - usualNanos - lagNanos);
         lastQueues.add(queueNanos);
         long standing = Collections.min(lastQueues);
         throttles.values().forEach(throttle -> throttle.adjust(standing, stretch(standing), queueNanos));

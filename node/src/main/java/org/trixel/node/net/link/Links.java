@@ -5,6 +5,7 @@ import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.node.net.GrpcNetwork;
 import org.trixel.node.net.Routes;
 import org.trixel.node.net.ServedCall;
+import org.trixel.protocol.rpc.Connection;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.LinksGrpc;
@@ -33,6 +35,8 @@ public final class Links implements GrpcNetwork.Lanes, AutoCloseable {
     private final Supplier<Federation> federation;
     private final Member self;
     private final Dialer dialer;
+    private final Connection toSelf;
+    private final Lag lag;
     private final Map<String, Link> links = new ConcurrentHashMap<>();
     private final List<Probe> probes = new CopyOnWriteArrayList<>();
     private final Map<Socket, Dialer.Line> sockets = new ConcurrentHashMap<>();
@@ -41,6 +45,8 @@ public final class Links implements GrpcNetwork.Lanes, AutoCloseable {
         this.federation = federation;
         this.self = self;
         this.dialer = dialer;
+        toSelf = new Connection(self.name(), self.host(), self.port(), dialer, () -> {});
+        lag = new Lag(new Stopwatch()::elapsed, toSelf::pingAnew);
         // A link's usual round trip is best learnt before anything fills it.
         federation.get().sites().forEach(this::linkTo);
     }
@@ -62,6 +68,11 @@ public final class Links implements GrpcNetwork.Lanes, AutoCloseable {
                 }
             };
         });
+    }
+
+    @Override
+    public Duration lag() {
+        return links.isEmpty() ? Duration.ZERO : lag.read();
     }
 
     /** Answers a call that came through another site's {@link #channelFor}. */
@@ -95,7 +106,7 @@ public final class Links implements GrpcNetwork.Lanes, AutoCloseable {
         }
         return Optional.of(links.computeIfAbsent(site, _ -> {
             Link link = new Link(new Stopwatch()::elapsed);
-            probes.add(new Probe(() -> federation.get().membersAt(site), link, dialer));
+            probes.add(new Probe(() -> federation.get().membersAt(site), link, lag, dialer));
             return link;
         }));
     }
@@ -103,6 +114,7 @@ public final class Links implements GrpcNetwork.Lanes, AutoCloseable {
     @Override
     public void close() {
         probes.forEach(Probe::close);
+        toSelf.close();
         sockets.values().forEach(Dialer.Line::close);
     }
 }

@@ -1,5 +1,6 @@
 package org.trixel.node.net.link;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,14 +24,16 @@ final class Probe implements AutoCloseable {
 
     private final Supplier<List<Member>> site;
     private final Link link;
+    private final Lag lag;
     private final Dialer dialer;
     private final Map<Member, Connection> connections = new HashMap<>();
     private final Thread thread;
     private int firstAsked;
 
-    Probe(Supplier<List<Member>> site, Link link, Dialer dialer) {
+    Probe(Supplier<List<Member>> site, Link link, Lag lag, Dialer dialer) {
         this.site = site;
         this.link = link;
+        this.lag = lag;
         this.dialer = dialer;
         firstAsked = ThreadLocalRandom.current().nextInt(1 << 16);
         thread = Thread.startVirtualThread(this::run);
@@ -59,11 +62,12 @@ final class Probe implements AutoCloseable {
                     .pingAnew()
                     .thenAccept(answers::add);
         }
-        if (Waits.poll(answers, Link.LONGEST_ROUND) == null) {
+        Pong first = Waits.poll(answers, Link.LONGEST_ROUND);
+        if (first == null) {
             link.unanswered();
             firstAsked = (firstAsked + NODES_ASKED) % Math.max(1, nodes.size());
         } else {
-            link.answered();
+            link.answered(lag.read(), Duration.ofNanos(first.getLagNanos()));
         }
     }
 

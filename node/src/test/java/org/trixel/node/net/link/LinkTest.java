@@ -81,6 +81,21 @@ class LinkTest {
         assertThat(share(ingests)).isGreaterThan(0.8);
     }
 
+    @Test
+    void machinesWithoutAFreeProcessorFillTheLinkAndStillKeepTheOrder() {
+        link.starveMachines(Duration.ofMillis(40));
+        Outcome outcome = start(repairs);
+        assertThat(share(repairs)).isGreaterThan(0.6);
+        assertThat(outcome.waitMillis(0.5)).isLessThan(15);
+        assertThat(outcome.waitMillis(0.99)).isLessThan(50 + 2 * 40);
+
+        outcome = start(ingests);
+        assertThat(share(ingests)).isGreaterThan(0.8);
+        assertThat(share(repairs)).isStrictlyBetween(0.0, 0.1);
+        assertThat(outcome.waitMillis(0.5)).isLessThan(50);
+        assertThat(outcome.waitMillis(0.99)).isLessThan(75 + 3 * 40);
+    }
+
     private Outcome start(List<Sender> senders) {
         senders.forEach(Sender::start);
         link.run(SETTLING_SECONDS);
