@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.trixel.cluster.ClusterSpec;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.cluster.LocalNode;
@@ -35,6 +36,9 @@ import org.trixel.node.NodeConfig;
  */
 final class Rehearsal {
     private static final Duration LONGEST = Duration.ofMinutes(3);
+    /** Enough for blocks to be compressed. */
+    private static final int COLUMNS = 40;
+
     private static final String JOB = """
             from: rain
             join: {before: {dataset: rain, match: cell, within: 30m}}
@@ -107,11 +111,14 @@ final class Rehearsal {
         List<Axis> axes = List.of(
                 new Axis.Time(Calendar.STANDARD, new long[] {0, Calendar.DAY_MILLIS}),
                 new Axis.Latitude(new double[] {-10, 10}),
-                new Axis.Longitude(new double[] {-10, 10}));
+                new Axis.Longitude(IntStream.range(0, COLUMNS).asDoubleStream().toArray()));
+        double[] rates = IntStream.range(0, 4 * COLUMNS)
+                .mapToDouble(cell -> cell % 7 / 3f)
+                .toArray();
         var rate = new ResultLayout.Entry("rate", "", "mm/h", false, Double.NaN);
         try (ResultFile file = ResultFile.create(folder.resolve("rain.nc"))) {
             file.begin(new ResultLayout(axes, List.of(rate), JOB, 0));
-            file.accept(new ResultBlock.Dense(0, new double[][] {{0, 1, 2, 3, 4, 5, 6, 7}}));
+            file.accept(new ResultBlock.Dense(0, new double[][] {rates}));
             file.finish();
         }
     }

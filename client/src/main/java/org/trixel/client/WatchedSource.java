@@ -29,6 +29,11 @@ final class WatchedSource implements CellSource {
     }
 
     @Override
+    public int chunkRows(int layer) {
+        return source.chunkRows(layer);
+    }
+
+    @Override
     public Positions positions(int firstRow, int rowCount) {
         return source.positions(firstRow, rowCount);
     }

@@ -66,6 +66,11 @@ record FileSource(Guard guard, ArrayFile arrays, CfFile cells) implements CellSo
     }
 
     @Override
+    public int chunkRows(int layer) {
+        return cells.chunkRows(layer);
+    }
+
+    @Override
     public Positions positions(int firstRow, int rowCount) {
         checkState(!(schema().geometry() instanceof RectilinearGrid), "A rectilinear grid's positions are its axes");
         Objects.checkFromIndexSize(firstRow, rowCount, rows());

@@ -53,6 +53,11 @@ public record ArraySource(
     }
 
     @Override
+    public int chunkRows(int layer) {
+        return 1;
+    }
+
+    @Override
     public Positions positions(int firstRow, int rowCount) {
         Positions all = Objects.requireNonNull(allPositions, "A rectilinear grid has axes instead of positions");
         int from = firstRow * columns;

@@ -28,6 +28,11 @@ public interface CellSource extends AutoCloseable {
     /** Row by row. {@code unit} is an index into {@link #units}. */
     Values read(int unit, int layer, int firstRow, int rowCount);
 
+    /** The fewest rows that are worth a {@link #read}, given that those around them may have to be decoded too. */
+    default int chunkRows(int layer) {
+        return rows();
+    }
+
     /** Row by row. Only for curvilinear grids and swaths. */
     Positions positions(int firstRow, int rowCount);
 

@@ -3,6 +3,7 @@ package org.trixel.storage.codec;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * What is read and checked at once: some content, compressed only if that pays, and a trailer with the content's length
@@ -26,9 +27,9 @@ public final class Block {
         int length = content.size();
         checkArgument(length + TRAILER_BYTES <= MAX_BYTES, "A block cannot hold %s bytes", length);
         if (length >= SHORTEST_COMPRESSED) {
-            byte[] packed = Compression.compress(content.array(), length);
-            if (packed.length <= length * WORTHWHILE_SHARE) {
-                return withTrailer(packed, packed.length, length);
+            Optional<byte[]> packed = Compression.compress(content.array(), length, (int) (length * WORTHWHILE_SHARE));
+            if (packed.isPresent()) {
+                return withTrailer(packed.get(), packed.get().length, length);
             }
         }
         return withTrailer(content.array(), length, 0);

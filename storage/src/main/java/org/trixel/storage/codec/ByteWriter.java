@@ -62,6 +62,13 @@ public final class ByteWriter {
         return Arrays.copyOf(bytes, size);
     }
 
+    /** Returns where so many bytes start that the caller will fill. It may overwrite a word beyond them. */
+    int claim(int count) {
+        reserve(count + Long.BYTES);
+        size += count;
+        return size - count;
+    }
+
     /** Valid up to {@link #size}, and until the next write. */
     byte[] array() {
         return bytes;

@@ -57,6 +57,24 @@ enum Coding {
         return FLOAT64;
     }
 
+    /** Likewise for the bits of floats below 2^30. Each code is written less its coding's {@link #bias}. */
+    static Coding encode(int[] floats, int count, int[] codes) {
+        for (int next = 0; next < FLOAT32.ordinal(); next++) {
+            Coding coding = ALL[next];
+            if (coding == INTEGER
+                    ? encodeIntegers(floats, count, codes)
+                    : coding.encodeMultiples(floats, count, codes)) {
+                return coding;
+            }
+        }
+        encodeFloats(floats, count, codes);
+        return FLOAT32;
+    }
+
+    long bias() {
+        return this == FLOAT32 ? 1L << 31 : 0;
+    }
+
     /** Whether every number that these codes can give is a float32. */
     boolean givesFloats(PackedCodes codes) {
         return this == INTEGER ? codes.fitFloat32() : this != FLOAT64;
@@ -225,6 +243,34 @@ enum Coding {
             codes[i] = Integer.toUnsignedLong(Integer.rotateLeft(Float.floatToRawIntBits(narrow), 1));
         }
         return true;
+    }
+
+    private static boolean encodeIntegers(int[] floats, int count, int[] codes) {
+        for (int i = 0; i < count; i++) {
+            codes[i] = (int) Float.intBitsToFloat(floats[i]);
+            if (Float.floatToRawIntBits((float) codes[i]) != floats[i]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean encodeMultiples(int[] floats, int count, int[] codes) {
+        double perUnit = 1 / unit;
+        for (int i = 0; i < count; i++) {
+            double code = Math.rint(Float.intBitsToFloat(floats[i]) * perUnit);
+            codes[i] = (int) code;
+            if (Math.abs(code) > LARGEST_MULTIPLE || Float.floatToRawIntBits(toMultiple(codes[i])) != floats[i]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static void encodeFloats(int[] floats, int count, int[] codes) {
+        for (int i = 0; i < count; i++) {
+            codes[i] = Integer.rotateLeft(floats[i], 1) ^ Integer.MIN_VALUE;
+        }
     }
 
     /** Unlike {@code ==}, this tells the two zeros apart. */

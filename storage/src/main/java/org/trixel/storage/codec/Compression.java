@@ -6,6 +6,7 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -15,19 +16,26 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  */
 final class Compression {
     private static final int LEVEL = 1;
-    private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
+    private static final Queue<Compressor> COMPRESSORS = new ConcurrentLinkedQueue<>();
     private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
+
+    private record Compressor(ZstdCompressCtx context, byte[] packed) {
+        Compressor() {
+            this(new ZstdCompressCtx().setLevel(LEVEL), new byte[(int) Zstd.compressBound(Block.MAX_BYTES)]);
+        }
+    }
 
     private Compression() {}
 
-    static byte[] compress(byte[] content, int length) {
-        ZstdCompressCtx context = Objects.requireNonNullElseGet(COMPRESSORS.poll(), ZstdCompressCtx::new);
+    /** Empty if it would take more than {@code longest} bytes. */
+    static Optional<byte[]> compress(byte[] content, int length, int longest) {
+        Compressor compressor = Objects.requireNonNullElseGet(COMPRESSORS.poll(), Compressor::new);
         try {
-            byte[] packed = new byte[(int) Zstd.compressBound(length)];
-            return Arrays.copyOf(
-                    packed, context.setLevel(LEVEL).compressByteArray(packed, 0, packed.length, content, 0, length));
+            byte[] packed = compressor.packed;
+            int size = compressor.context.compressByteArray(packed, 0, packed.length, content, 0, length);
+            return size > longest ? Optional.empty() : Optional.of(Arrays.copyOf(packed, size));
         } finally {
-            COMPRESSORS.add(context);
+            COMPRESSORS.add(compressor);
         }
     }
 

@@ -18,30 +18,27 @@ public final class FrameEncoder {
     static final int CODING_SHIFT = 2 * Bitmaps.FORM_BITS;
     static final int PACKED_FLAG = 1 << 7;
 
-    private final double[] numbers;
-    private final long[] codes;
+    private double[] numbers = new double[0];
+    private long[] codes = new long[0];
+    private final FloatEncoder floatEncoder;
     private final long[] missing;
     private final long[] nonZero;
     private final ByteWriter out = new ByteWriter(256);
 
     public FrameEncoder(int maxCells) {
-        numbers = new double[maxCells];
-        codes = new long[maxCells];
         missing = new long[Bitmaps.words(maxCells)];
         nonZero = new long[Bitmaps.words(maxCells)];
+        floatEncoder = new FloatEncoder(maxCells, missing, nonZero);
     }
 
     /** Encodes the values at the first {@code count} of the indexes. */
     public byte[] encode(Values values, int[] indexes, int count) {
-        gather(values, indexes, count);
-        int nonZeros = classify(values.packing(), count);
         out.clear();
         out.writeByte(0);
-        int flags = Bitmaps.write(missing, count, out);
-        flags |= Bitmaps.write(nonZero, count, out) << NON_ZERO_SHIFT;
-        if (nonZeros > 0) {
-            flags |= writeNonZeros(values.packing(), nonZeros);
-        }
+        boolean isUsual = values instanceof Values.Floats(float[] stored, Packing packing)
+                && packing.equals(Packing.NONE)
+                && floatEncoder.classify(stored, indexes, count);
+        int flags = isUsual ? writeBitmaps(count) | floatEncoder.writeNonZeros(out) : writeAny(values, indexes, count);
         out.array()[0] = (byte) flags;
         return out.toByteArray();
     }
@@ -56,6 +53,21 @@ public final class FrameEncoder {
         frames.forEach(frame -> content.writeVarint(frame.length));
         frames.forEach(content::write);
         return Block.seal(content);
+    }
+
+    /** Returns the flags that describe what it wrote. */
+    private int writeAny(Values values, int[] indexes, int count) {
+        if (numbers.length < count) {
+            numbers = new double[missing.length * Long.SIZE];
+            codes = new long[numbers.length];
+        }
+        gather(values, indexes, count);
+        int nonZeros = classify(values.packing(), count);
+        return writeBitmaps(count) | (nonZeros == 0 ? 0 : writeNonZeros(values.packing(), nonZeros));
+    }
+
+    private int writeBitmaps(int count) {
+        return Bitmaps.write(missing, count, out) | Bitmaps.write(nonZero, count, out) << NON_ZERO_SHIFT;
     }
 
     private void gather(Values values, int[] indexes, int count) {

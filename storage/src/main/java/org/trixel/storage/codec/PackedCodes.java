@@ -52,6 +52,53 @@ record PackedCodes(byte[] bytes, int start, long base, int shift, int width) {
         out.writeLowBytes(word, Math.ceilDiv(used, Byte.SIZE));
     }
 
+    /** Likewise, for codes that fit an int once {@code bias} has been taken from them. */
+    static void write(int[] codes, int count, long bias, ByteWriter out) {
+        int first = codes[0];
+        int least = first;
+        int most = first;
+        int differing = 0;
+        for (int i = 0; i < count; i++) {
+            least = Math.min(least, codes[i]);
+            most = Math.max(most, codes[i]);
+            differing |= codes[i] ^ first;
+        }
+        int shift = Integer.numberOfTrailingZeros(differing) % Integer.SIZE;
+        int width = Integer.SIZE - Integer.numberOfLeadingZeros((most - least) >>> shift);
+        out.writeByte(width);
+        out.writeByte(shift);
+        out.writeSigned(least + bias);
+        if (width > 0) {
+            int start = out.claim(Math.ceilDiv(count * width, Byte.SIZE));
+            writeOffsets(codes, count, least, shift, width, out.array(), start);
+        }
+    }
+
+    /** Stores a whole word at each turn, so that there is no branch to mispredict. */
+    private static void writeOffsets(int[] codes, int count, int base, int shift, int width, byte[] bytes, int at) {
+        int pairs = 2 * width <= WIDEST_UNALIGNED ? count / 2 : 0;
+        long word = 0;
+        int used = 0;
+        for (int pair = 0; pair < pairs; pair++) {
+            long low = (codes[2 * pair] - base) >>> shift;
+            long high = (codes[2 * pair + 1] - base) >>> shift;
+            word |= (low | high << width) << used;
+            Bytes.putLong(bytes, at, word);
+            used += 2 * width;
+            at += used >>> 3;
+            word >>>= used & ~7;
+            used &= 7;
+        }
+        for (int i = 2 * pairs; i < count; i++) {
+            word |= Integer.toUnsignedLong((codes[i] - base) >>> shift) << used;
+            Bytes.putLong(bytes, at, word);
+            used += width;
+            at += used >>> 3;
+            word >>>= used & ~7;
+            used &= 7;
+        }
+    }
+
     /** The reader must be that of a {@link Block}. */
     static PackedCodes read(ByteReader in, int count) {
         int width = in.readByte();

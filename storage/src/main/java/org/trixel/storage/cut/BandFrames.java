@@ -12,7 +12,7 @@ import org.trixel.storage.piece.Patch;
 
 /** One unit's values in one band, encoded: a frame for each selection and layer. */
 final class BandFrames {
-    private static final int SELECTIONS_PER_TASK = 32;
+    private static final int SELECTIONS_PER_TASK = 96;
 
     private final byte[][] frames;
     private final int layers;
@@ -22,15 +22,7 @@ final class BandFrames {
         this.layers = source.schema().layerCount();
         this.frames = new byte[Math.multiplyExact(selections.size(), layers)][];
         for (int layer = 0; layer < layers && !selections.isEmpty(); layer++) {
-            if (Thread.interrupted()) {
-                throw TrixelException.interrupted();
-            }
-            Values values = source.read(unit, layer, band.firstRow(), band.rowCount());
-            checkState(
-                    values.length() == (long) band.rowCount() * source.columns(),
-                    "%s gave the wrong number of values",
-                    source.name());
-            encode(values, layer, selections);
+            encodeLayer(source, unit, layer, band, selections);
         }
     }
 
@@ -64,20 +56,42 @@ final class BandFrames {
                 .toList();
     }
 
-    private void encode(Values values, int layer, List<? extends Selection> selections) {
+    /** Other threads encode each strip while this one reads the next. */
+    private void encodeLayer(CellSource source, int unit, int layer, Band band, List<? extends Selection> selections) {
+        Parallel tasks = new Parallel((long) band.rowCount() * source.columns());
+        for (Strip strip : Strip.covering(band, selections, source.columns(), source.chunkRows(layer))) {
+            Values values = read(source, unit, layer, strip.rows());
+            for (int first = strip.firstSelection(); first < strip.endSelection(); first += SELECTIONS_PER_TASK) {
+                int from = first;
+                int to = Math.min(strip.endSelection(), first + SELECTIONS_PER_TASK);
+                tasks.start(() -> encode(values, strip.rows().firstRow(), layer, selections, from, to));
+            }
+        }
+        tasks.awaitAll();
+    }
+
+    private static Values read(CellSource source, int unit, int layer, Band rows) {
+        if (Thread.interrupted()) {
+            throw TrixelException.interrupted();
+        }
+        Values values = source.read(unit, layer, rows.firstRow(), rows.rowCount());
+        checkState(
+                values.length() == (long) rows.rowCount() * source.columns(),
+                "%s gave the wrong number of values",
+                source.name());
+        return values;
+    }
+
+    private void encode(Values values, int topRow, int layer, List<? extends Selection> selections, int from, int to) {
         int maxCells = Math.min(Patch.MAX_CELLS, values.length());
-        Parallel.range(Math.ceilDiv(selections.size(), SELECTIONS_PER_TASK), values.length())
-                .forEach(task -> {
-                    FrameEncoder encoder = new FrameEncoder(maxCells);
-                    int[] scratch = new int[maxCells];
-                    int end = Math.min(selections.size(), (task + 1) * SELECTIONS_PER_TASK);
-                    for (int index = task * SELECTIONS_PER_TASK; index < end; index++) {
-                        Selection selection = selections.get(index);
-                        frames[index * layers + layer] = encoder.encode(
-                                values,
-                                selection.indexes(scratch),
-                                selection.shape().cellCount());
-                    }
-                });
+        FrameEncoder encoder = new FrameEncoder(maxCells);
+        int[] scratch = new int[maxCells];
+        for (int index = from; index < to; index++) {
+            Selection selection = selections.get(index);
+            frames[index * layers + layer] = encoder.encode(
+                    values,
+                    selection.indexes(topRow, scratch),
+                    selection.shape().cellCount());
+        }
     }
 }

@@ -32,6 +32,7 @@ final class GridMap {
         this.level = level;
     }
 
+    /** In the order of their rows. */
     List<Selection> select(Band band) {
         int firstStrip = band.firstRow() / GridPatch.ROWS;
         int strips = Math.ceilDiv(band.endRow(), GridPatch.ROWS) - firstStrip;
@@ -65,14 +66,14 @@ final class GridMap {
             assign(top, bottom, firstColumn, right, near);
 
             List<Selection> selections = new ArrayList<>();
-            inside.forEach((trixel, masks) -> selections.add(selection(trixel, true, masks, band)));
-            halo.forEach((trixel, masks) -> selections.add(selection(trixel, false, masks, band)));
+            inside.forEach((trixel, masks) -> selections.add(selection(trixel, true, masks)));
+            halo.forEach((trixel, masks) -> selections.add(selection(trixel, false, masks)));
             return selections;
         }
 
-        private Selection selection(Trixel trixel, boolean isInside, long[] masks, Band band) {
+        private Selection selection(Trixel trixel, boolean isInside, long[] masks) {
             GridShape shape = new GridShape(firstRow, firstColumn, masks);
-            return new Selection.OfGrid(trixel, isInside, shape, band, grid.columns());
+            return new Selection.OfGrid(trixel, isInside, shape, grid.columns());
         }
 
         private void assign(int top, int bottom, int left, int right, List<Trixel> near) {

@@ -2,6 +2,7 @@ package org.trixel.storage.cut;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -10,12 +11,31 @@ final class Parallel {
     private static final int FEWEST_CELLS = 1 << 16;
     private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() > 1;
 
-    private Parallel() {}
+    private final boolean isSpread;
+    private final List<ForkJoinTask<?>> started = new ArrayList<>();
+
+    /** For tasks on so many cells in all. Not thread-safe. */
+    Parallel(long cells) {
+        isSpread = isWorthSpreading(cells);
+    }
+
+    void start(Runnable task) {
+        if (isSpread) {
+            started.add(ForkJoinTask.adapt(task).fork());
+        } else {
+            task.run();
+        }
+    }
+
+    /** Starting with the last lets this thread take back those that no other has begun. */
+    void awaitAll() {
+        started.reversed().forEach(ForkJoinTask::join);
+    }
 
     /** The numbers from 0 up to {@code count}, for work on so many cells in all. */
     static IntStream range(int count, long cells) {
         IntStream range = IntStream.range(0, count);
-        return HAS_SPARE_CORES && cells >= FEWEST_CELLS ? range.parallel() : range;
+        return isWorthSpreading(cells) ? range.parallel() : range;
     }
 
     /** Joins the results in order. */
@@ -23,5 +43,9 @@ final class Parallel {
         List<T> all = new ArrayList<>();
         range(count, cells).mapToObj(task).toList().forEach(all::addAll);
         return all;
+    }
+
+    private static boolean isWorthSpreading(long cells) {
+        return HAS_SPARE_CORES && cells >= FEWEST_CELLS;
     }
 }

@@ -18,8 +18,8 @@ sealed interface Selection {
 
     Shape shape();
 
-    /** Returns each cell's index in the band's values, in the given scratch array or in another. */
-    int[] indexes(int[] scratch);
+    /** Returns each cell's index in the values from {@code topRow} on, in the given scratch array or in another. */
+    int[] indexes(int topRow, int[] scratch);
 
     /** Puts the blocks of the layers together with whatever else the patch needs. */
     EncodedPatch toPatch(boolean isOwned, Steps steps, List<byte[]> layers);
@@ -28,10 +28,10 @@ sealed interface Selection {
     int weight();
 
     /** Cells of a rectilinear grid that has so many columns. */
-    record OfGrid(Trixel trixel, boolean isInside, GridShape shape, Band band, int columns) implements Selection {
+    record OfGrid(Trixel trixel, boolean isInside, GridShape shape, int columns) implements Selection {
         @Override
-        public int[] indexes(int[] scratch) {
-            shape.indexes(band.firstRow(), columns, scratch);
+        public int[] indexes(int topRow, int[] scratch) {
+            shape.indexes(topRow, columns, scratch);
             return scratch;
         }
 
@@ -46,6 +46,7 @@ sealed interface Selection {
         }
     }
 
+    /** Their band must be read whole, since {@code cells} counts from its top. */
     record OfPoints(Trixel trixel, boolean isInside, int[] cells, Points.Encoded points) implements Selection {
         @Override
         public Shape shape() {
@@ -53,7 +54,7 @@ sealed interface Selection {
         }
 
         @Override
-        public int[] indexes(int[] scratch) {
+        public int[] indexes(int topRow, int[] scratch) {
             return cells;
         }
 

@@ -6,6 +6,7 @@ import static org.trixel.model.time.Calendar.DAY_MILLIS;
 import static org.trixel.model.time.Calendar.HOUR_MILLIS;
 import static org.trixel.storage.cut.Scenario.globe;
 
+import java.lang.reflect.Proxy;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,19 @@ class CutterTest {
         List<Batch> batches = cut(Halo.NONE, TILING, 1 << 20, List.of(noise(schema(globe(900, 1800), 1), 0, 1)));
         assertThat(batches).hasSizeBetween(11, 24).allMatch(batch -> bytesOf(batch) <= 1 << 20);
         assertThat(batches.stream().mapToLong(Batch::cells).sum()).isEqualTo(900 * 1800);
+    }
+
+    @Test
+    void readingInStripsGivesTheSameBytesAsReadingBandsWhole() {
+        CellSource inStrips = noise(schema(globe(721, 1440), 2), 0, 1);
+        CellSource whole = (CellSource) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {CellSource.class},
+                (_, method, arguments) ->
+                        method.getName().equals("chunkRows") ? inStrips.rows() : method.invoke(inStrips, arguments));
+        for (long budget : new long[] {BUDGET, 5 << 20}) {
+            assertThat(piecesOf(inStrips, budget)).isDeepEqualTo(piecesOf(whole, budget));
+        }
     }
 
     @Test
@@ -175,6 +189,12 @@ class CutterTest {
                 .flatMap(piece ->
                         Piece.open(PieceBytes.of(piece)).patches(dataset(schema, Halo.NONE), _ -> true).stream())
                 .toList();
+    }
+
+    private static byte[][] piecesOf(CellSource file, long budget) {
+        return cut(Halo.DEFAULT, TILING, budget, List.of(file)).stream()
+                .flatMap(batch -> batch.pieces().values().stream())
+                .toArray(byte[][]::new);
     }
 
     private static long bytesOf(Batch batch) {

@@ -35,10 +35,14 @@ public final class ArrayReader {
         partShape[axis] = Math.ceilDiv(chunkShape[axis], parts);
     }
 
-    /** The stored numbers in row-major order. */
+    public int chunkLength(int axis) {
+        return chunkShape[axis];
+    }
+
+    /** The stored numbers in row-major order. The next read through the same cache may overwrite them. */
     public byte[] read(int[] origin, int[] shape) throws IOException {
-        byte[] box = new byte[Math.multiplyExact(Strided.count(shape), numberBytes)];
-        if (box.length == 0) {
+        byte[] box = cache.scratch(Math.multiplyExact(Strided.count(shape), numberBytes));
+        if (box.length == 0 || (chunks instanceof FlatChunks flat && flat.readIfInOneRun(origin, shape, box))) {
             return box;
         }
         Strided target = Strided.rowMajor(box, shape, numberBytes);

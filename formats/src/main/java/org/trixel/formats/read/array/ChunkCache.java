@@ -12,9 +12,12 @@ public final class ChunkCache {
     /** Covers the key and the map's entry, which matter where chunks are tiny. */
     private static final int OVERHEAD_BYTES = 200;
 
+    private static final int LARGEST_SCRATCH_BYTES = 4 << 20;
+
     private final long capacityBytes;
     private final LinkedHashMap<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
     private long heldBytes;
+    private byte[] scratch = new byte[0];
 
     record Key(Chunks chunks, ImmutableIntArray origin) {}
 
@@ -34,6 +37,17 @@ public final class ChunkCache {
 
     public long capacityBytes() {
         return capacityBytes;
+    }
+
+    /** An array with any content. It is the last one if that will do, since the processor's cache still holds that. */
+    byte[] scratch(int length) {
+        if (length > LARGEST_SCRATCH_BYTES) {
+            return new byte[length];
+        }
+        if (scratch.length != length) {
+            scratch = new byte[length];
+        }
+        return scratch;
     }
 
     @Nullable

@@ -62,6 +62,19 @@ public final class FlatChunks implements Chunks {
         return chunk;
     }
 
+    /** Reads a box without cutting it into chunks, if it has no gap in the file. Returns whether it did. */
+    boolean readIfInOneRun(int[] origin, int[] box, byte[] into) throws IOException {
+        if (span(box) != into.length) {
+            return false;
+        }
+        long offset = start;
+        for (int axis = 0; axis < origin.length; axis++) {
+            offset += origin[axis] * strides[axis];
+        }
+        file.read(offset, into, into.length);
+        return true;
+    }
+
     @Override
     public byte[] fill() {
         throw new IllegalStateException("Every chunk is written");

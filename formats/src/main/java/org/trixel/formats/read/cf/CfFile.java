@@ -81,6 +81,10 @@ public final class CfFile {
         return chosen.reader().read(fixed, firstRow, rowCount);
     }
 
+    public int chunkRows(int layer) {
+        return layers.get(layer).reader().chunkRows();
+    }
+
     public Positions positions(int firstRow, int rowCount) throws IOException {
         return positions.read(firstRow, rowCount);
     }

@@ -12,6 +12,10 @@ sealed interface Missing {
 
     /** The range is finite, so that infinities and NaN fall outside it. */
     record Floats(double[] marks, double least, double greatest) implements Missing {
+        private static final int RUN = 2048;
+        /** Added to the bits of a magnitude, this makes only those of NaN negative. */
+        private static final int NAN_OVERFLOWS = Integer.MAX_VALUE - Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
+
         static Floats of(NumberType type, List<Number> marks, Optional<Number> least, Optional<Number> greatest) {
             return new Floats(
                     marks.stream()
@@ -28,12 +32,40 @@ sealed interface Missing {
         }
 
         void blank(float[] values) {
+            for (int from = 0; from < values.length; ) {
+                int to = from + Math.min(RUN, values.length - from);
+                if (!admitsUpTo(largestMagnitude(values, from, to))) {
+                    blank(values, from, to);
+                }
+                from = to;
+            }
+        }
+
+        private boolean admitsUpTo(float magnitude) {
+            for (double mark : marks) {
+                if (Math.abs((float) mark) <= magnitude) {
+                    return false;
+                }
+            }
+            return least <= -magnitude && magnitude <= greatest;
+        }
+
+        /** Of those that are not NaN already. Unlike the test for each number, this runs on vectors. */
+        private static float largestMagnitude(float[] values, int from, int to) {
+            int largest = NAN_OVERFLOWS;
+            for (int i = from; i < to; i++) {
+                largest = Math.max(largest, (Float.floatToRawIntBits(values[i]) & Integer.MAX_VALUE) + NAN_OVERFLOWS);
+            }
+            return Float.intBitsToFloat(largest - NAN_OVERFLOWS);
+        }
+
+        private void blank(float[] values, int from, int to) {
             float low = (float) Math.max(least, -Float.MAX_VALUE);
             float high = (float) Math.min(greatest, Float.MAX_VALUE);
             // One pass serves the usual case of one mark.
             for (int pass = 0; pass < Math.max(1, marks.length); pass++) {
                 float mark = marks.length == 0 ? Float.NaN : (float) marks[pass];
-                for (int i = 0; i < values.length; i++) {
+                for (int i = from; i < to; i++) {
                     float value = values[i];
                     if (!(value >= low && value <= high) || value == mark) {
                         values[i] = Float.NaN;

@@ -44,6 +44,10 @@ final class PlaneReader {
         }
     }
 
+    int chunkRows() {
+        return rowAxis < 0 || plane.rowDimensions().size() > 1 ? plane.rows() : reader.chunkLength(rowAxis);
+    }
+
     /** @param fixed the index along each dimension outside the plane; 0 if it is not given */
     Values read(Map<Dimension, Integer> fixed, int firstRow, int rowCount) throws IOException {
         int end = firstRow + rowCount;

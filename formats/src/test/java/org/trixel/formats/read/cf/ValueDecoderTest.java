@@ -69,6 +69,21 @@ class ValueDecoderTest {
     }
 
     @Test
+    void aLoneMissingFloatIsFoundAnywhereAsItIsAmongDoubles() {
+        Map<String, List<Object>> attributes = Map.of("_FillValue", List.of(-9), "valid_range", List.of(-20, 30));
+        for (float odd : new float[] {-9, 9, -21, 21, 31, Float.NaN, Float.NEGATIVE_INFINITY}) {
+            for (int place : new int[] {0, 2047, 2048, 4999}) {
+                Number[] stored = new Number[5000];
+                Arrays.setAll(stored, i -> i == place ? odd : i % 100 == 7 ? Float.NaN : i % 8);
+                for (var rule : List.of(attributes, Map.<String, List<Object>>of())) {
+                    assertThat(decode(NumberType.FLOAT32, rule, stored))
+                            .isEqualTo(decode(NumberType.FLOAT64, rule, stored));
+                }
+            }
+        }
+    }
+
+    @Test
     void aFloat32ScaleIsWidenedAndNotRounded() {
         assertThat(decode(NumberType.INT8, Map.of("scale_factor", List.of(0.1f), "add_offset", List.of(12.7f)), -127))
                 .containsExactly(-127 * (double) 0.1f + 12.7f);
