@@ -48,6 +48,12 @@ again on the losses. It lost to the simple loop, and was removed in 89e5ee0. Who
 
 Each pass was cheap, but there were three for each round, and squares and float64 need two rounds.
 
+## Later
+
+[The faster scan](scan-speed.md) replaced runs with a slot for each value. Values that look like float32 first try the high
+double alone, with a test of two subtractions. Dense float32 layers are added in plain doubles where their frames' bounds
+prove that exact. A variance is finished in doubles unless it is within 2^-40 of a step from a tie.
+
 ## What is left
 
 Groups whose values span more than about 2^100 spill: up to 600 bytes a sum and 1,100 for squares. `ChunkMerge.bytesNeeded`

@@ -1,5 +1,7 @@
 # Scanning a tile
 
+This is the first design, with its figures. [Later work](scan-speed.md) kept its shape and made it faster.
+
 ## The problem
 
 The main job must run at hundreds of millions of cells a second on a core, and so must its neighbours: no job repeats, and
@@ -26,7 +28,7 @@ the profile is flat, with no loop above a tenth, and most are bit manipulation. 
 
 ## Measured
 
-`ScanBenchmark`, in the compute module's tests: a quarter of the globe for four days, 155 million driving cells of 0.1
+`ScanBenchmark`, as it was then: a quarter of the globe for four days, 155 million driving cells of 0.1
 degree, level-2 tiles. Rain is 87% zeros and 1% missing; the mask has 0.25 degree and is 34% clear. It is timed from pieces
 in memory (which may fit the processor's cache) to finished blocks, with checksums, a drain for each tile, and the merge.
 Million cells/s of one thread's CPU time, medians, on 32 cores with a load of 230 to 250, so they are pessimistic; the main
@@ -70,7 +72,7 @@ With one step in each piece, as after hourly ingests, the main job ran at 336 to
   again. The patch is now scanned in windows. With a 1-degree driver on a 0.1-degree partner that gave 1.06 million driving
   cells/s against 0.94 at level 2, and 0.91 against 0.46 at level 1.
 
-## What is left
+## What was left
 
 - An aggregate that mixes the driver's and a partner's values visits every kept cell, and misses our aim of three times the main job's cost.
 - A finer partner is decoded whole, though few of its cells are used. `PlainScanner` has no windows.
