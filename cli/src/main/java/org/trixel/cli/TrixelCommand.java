@@ -51,6 +51,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "",
             "Environment:",
             "  TRIXEL_URL    Nodes, comma-separated. `cluster env` prints this and the token.",
+            "  TRIXEL_USER   Whose share of the federation jobs use (default: your login name).",
             "  TRIXEL_TOKEN  The federation's token.",
             "  TRIXEL_HEAP   This command's heap (default: 1g).",
             "  TRIXEL_LOG    Logs to standard error at this level: warn, info or debug.",

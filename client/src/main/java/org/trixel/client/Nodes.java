@@ -123,6 +123,7 @@ final class Nodes implements AutoCloseable {
     private static boolean mayDifferElsewhere(ErrorCode code) {
         return code == ErrorCode.NODE_UNREACHABLE
                 || code == ErrorCode.CATALOG_UNAVAILABLE
+                || code == ErrorCode.OVERLOADED
                 || code == ErrorCode.TOO_FEW_COPIES;
     }
 
@@ -163,7 +164,8 @@ final class Nodes implements AutoCloseable {
         try {
             if (node == current && currentAnswers) {
                 // A node that answers but cannot reach the others is likely cut off along with its whole site.
-                shunnedSite = reason == ErrorCode.NODE_UNREACHABLE ? shunnedSite : currentSite;
+                boolean isNodesOwn = reason == ErrorCode.NODE_UNREACHABLE || reason == ErrorCode.OVERLOADED;
+                shunnedSite = isNodesOwn ? shunnedSite : currentSite;
                 current = (current + 1) % urls.size();
                 currentAnswers = false;
             }

@@ -57,6 +57,7 @@ public final class TrixelClient implements AutoCloseable {
 
     private final Nodes nodes;
     private final Duration timeout;
+    private final String user;
 
     /** @param timeout how long any request may wait without progress */
     public TrixelClient(List<String> urls, Token token, Duration timeout) {
@@ -64,12 +65,22 @@ public final class TrixelClient implements AutoCloseable {
     }
 
     public TrixelClient(List<String> urls, Dialer dialer, Duration timeout) {
+        this(new Nodes(urls, dialer), timeout, "");
         checkArgument(!urls.isEmpty(), "A client needs at least one node");
-        this.nodes = new Nodes(urls, dialer);
-        this.timeout = timeout;
     }
 
-    /** From {@code TRIXEL_URL} and {@code TRIXEL_TOKEN}. */
+    private TrixelClient(Nodes nodes, Duration timeout, String user) {
+        this.nodes = nodes;
+        this.timeout = timeout;
+        this.user = user;
+    }
+
+    /** The same connections, for jobs that count against this user's share. Closing either client closes both. */
+    public TrixelClient forUser(String name) {
+        return new TrixelClient(nodes, timeout, name);
+    }
+
+    /** From {@code TRIXEL_URL} and {@code TRIXEL_TOKEN}, for {@code TRIXEL_USER} or else whoever is logged in. */
     public static TrixelClient fromEnvironment(Duration timeout) {
         List<String> urls = Splitter.on(',')
                 .trimResults()
@@ -81,7 +92,8 @@ public final class TrixelClient implements AutoCloseable {
                     "TRIXEL_URL is not set. Set it to one or more nodes, comma-separated; for a local cluster, run:"
                             + " eval \"$(./trixel cluster env --dir DIR)\"");
         }
-        return new TrixelClient(urls, Token.parse(System.getenv().getOrDefault("TRIXEL_TOKEN", "")), timeout);
+        return new TrixelClient(urls, Token.parse(System.getenv().getOrDefault("TRIXEL_TOKEN", "")), timeout)
+                .forUser(System.getenv().getOrDefault("TRIXEL_USER", System.getProperty("user.name")));
     }
 
     /** Whether every listed node answers now. Takes a few seconds at most. */
@@ -260,9 +272,12 @@ public final class TrixelClient implements AutoCloseable {
                 timeout);
     }
 
-    private static SubmitRequest.Builder submission(JobText job, OptionalLong snapshot) {
-        SubmitRequest.Builder request =
-                SubmitRequest.newBuilder().setId(newId()).setText(job.text()).setRegions(job.regions());
+    private SubmitRequest.Builder submission(JobText job, OptionalLong snapshot) {
+        SubmitRequest.Builder request = SubmitRequest.newBuilder()
+                .setId(newId())
+                .setText(job.text())
+                .setRegions(job.regions())
+                .setUser(user);
         snapshot.ifPresent(request::setSnapshot);
         return request;
     }

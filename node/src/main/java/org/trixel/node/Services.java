@@ -31,6 +31,7 @@ import org.trixel.node.job.KeptChunks;
 import org.trixel.node.job.Limits;
 import org.trixel.node.job.Merger;
 import org.trixel.node.job.RunningJobs;
+import org.trixel.node.job.Spill;
 import org.trixel.node.net.Network;
 import org.trixel.node.net.Routes;
 import org.trixel.node.plan.Plans;
@@ -46,6 +47,7 @@ import org.trixel.node.split.Splitter;
 import org.trixel.node.sweep.Sweeping;
 import org.trixel.node.sweep.Voucher;
 import org.trixel.node.work.Cpu;
+import org.trixel.node.work.JobQueue;
 import org.trixel.node.work.MemoryBudget;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.v1.ClientsGrpc;
@@ -122,6 +124,7 @@ public final class Services implements AutoCloseable {
                         .setReady(catalog.isReady())
                         .setSite(network.self().site())
                         .setLagNanos(network.lag().toNanos())
+                        .setLargeJobsWaiting(cpu.largeJobsWaiting())
                         .build());
         routes.unary(ClientsGrpc.getStatusMethod(), _ -> census.status());
         routes.unary(
@@ -194,7 +197,14 @@ public final class Services implements AutoCloseable {
     private void routeJobs(Limits limits, KeptChunks kept) {
         Plans plans = new Plans(catalog, datasets, catalog.view().federation().tiling());
         Admission admission = new Admission(network, catalog, plans, limits);
-        Coordinator coordinator = new Coordinator(network, catalog.view(), admission, limits, runningJobs);
+        Spill spill = new Spill(
+                network,
+                () -> catalog.view().federation().members(),
+                cpu::largeJobsWaiting,
+                limits,
+                task -> Thread.startVirtualThread(task));
+        Coordinator coordinator = new Coordinator(
+                network, catalog.view(), admission, limits, runningJobs, new JobQueue(cpu.cores()), spill);
 
         Summaries summaries = new Summaries(network, catalog.view(), plans, pieces, cpu);
         routes.unary(ClientsGrpc.getExplainMethod(), admission::explain);

@@ -37,7 +37,7 @@ public final class Clients implements AutoCloseable {
         while (IntMath.gcd(stride, clients.size()) != 1) {
             stride++;
         }
-        return clients.get(Math.floorMod((long) user * stride, clients.size()));
+        return clients.get(Math.floorMod((long) user * stride, clients.size())).forUser("user" + user);
     }
 
     @Override

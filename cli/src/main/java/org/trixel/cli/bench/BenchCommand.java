@@ -128,12 +128,19 @@ public final class BenchCommand extends StagedCommand {
             return measure(System.getenv(), archive, share, steps);
         }
         Wan links = shape.applyTo(ClusterSpec.DEFAULT).sites() == 3 ? THREE_SITES : OTHER_SITES;
-        ClusterSpec spec = shape.applyTo(ClusterSpec.DEFAULT.withWan(links));
+        ClusterSpec spec = withOwnCores(shape.applyTo(ClusterSpec.DEFAULT.withWan(links)));
         try (ScratchCluster scratch = stage("Starting a local federation", () -> new ScratchCluster(output, spec))) {
             List<String> withLoad =
                     Stream.concat(Stream.of("load"), steps.stream()).toList();
             return measure(scratch.cluster().environment(scratch.cluster().nodes()), archive, share, withLoad);
         }
+    }
+
+    /** The mix keeps every site busy. Nodes that shared cores would leave it to the system to say which job runs. */
+    private ClusterSpec withOwnCores(ClusterSpec spec) {
+        return spec.processors() > 0 || !steps.contains("mix")
+                ? spec
+                : spec.withProcessors(Math.max(1, Math.round((float) cores / spec.sites() / spec.nodesPerSite())));
     }
 
     private void checkOptions() {

@@ -1,6 +1,7 @@
 package org.trixel.compute.scan;
 
 import java.util.List;
+import org.trixel.compute.Pause;
 import org.trixel.compute.TileInput;
 import org.trixel.job.group.Chunk;
 import org.trixel.mesh.Box;
@@ -23,7 +24,9 @@ public final class Scope {
                 .toList();
     }
 
+    /** Also where the scan may be held still for more urgent work. */
     public static void checkInterrupt() {
+        Pause.offer();
         if (Thread.currentThread().isInterrupted()) {
             throw TrixelException.interrupted();
         }

@@ -25,6 +25,8 @@ public enum ErrorCode {
     /** A node has no room for more pieces. Others may. */
     DISK_FULL(3),
     NODE_UNREACHABLE(3),
+    /** Too many jobs are waiting at a node. Another may have room. */
+    OVERLOADED(3),
     /** The catalog refused a commit since its halo, receipts or lease are out of date. A new attempt may succeed. */
     STALE_INGEST(1),
     /** The tile map has changed since a change to it was planned. */

@@ -26,6 +26,8 @@ public final class Admission {
     /** Enough tiles to tell what share of a job's work must go to other sites. */
     private static final int TILES_SAMPLED = 256;
 
+    private static final int LONGEST_USER = 128;
+
     private final Network network;
     private final Catalog catalog;
     private final Plans plans;
@@ -128,7 +130,12 @@ public final class Admission {
     }
 
     private JobRecord record(SubmitRequest request) {
+        if (request.getUser().length() > LONGEST_USER) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "A user's name may have %d characters. Shorten TRIXEL_USER.", LONGEST_USER);
+        }
         return JobRecord.newBuilder()
+                .setUser(request.getUser())
                 .setId(request.getId())
                 .setText(request.getText())
                 .setRegions(request.getRegions())

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -17,6 +18,8 @@ import org.trixel.model.federation.Member;
 import org.trixel.node.net.Meter;
 import org.trixel.node.net.Network;
 import org.trixel.node.plan.Plan;
+import org.trixel.node.work.JobQueue;
+import org.trixel.node.work.Share;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.v1.Confirmation;
@@ -39,13 +42,24 @@ public final class Coordinator {
     private final Admission admission;
     private final Limits limits;
     private final RunningJobs running;
+    private final JobQueue queue;
+    private final Spill spill;
 
-    public Coordinator(Network network, CatalogView catalog, Admission admission, Limits limits, RunningJobs running) {
+    public Coordinator(
+            Network network,
+            CatalogView catalog,
+            Admission admission,
+            Limits limits,
+            RunningJobs running,
+            JobQueue queue,
+            Spill spill) {
         this.network = network;
         this.catalog = catalog;
         this.admission = admission;
         this.limits = limits;
         this.running = running;
+        this.queue = queue;
+        this.spill = spill;
     }
 
     public Confirmation submit(SubmitRequest request) {
@@ -99,9 +113,19 @@ public final class Coordinator {
             Set<Integer> skipped,
             Meter meter,
             IntFunction<Consumer<JobFrame>> attempts) {
-        Mergers mergers = new Mergers(network, mergers(plan), meter);
-        try (var _ = running.begin(plan.record().getId());
-                Crew crew = new Crew(Math.min(MOST_CHUNKS_AT_ONCE, mergers.count() + 1))) {
+        try (var _ = running.begin(plan.record().getId())) {
+            queue.run(share(plan), () -> mergeNow(plan, template, skipped, meter, attempts));
+        }
+    }
+
+    private void mergeNow(
+            Plan plan,
+            MergeRequest template,
+            Set<Integer> skipped,
+            Meter meter,
+            IntFunction<Consumer<JobFrame>> attempts) {
+        Mergers mergers = new Mergers(network, mergers(plan), () -> farMerger(plan), meter);
+        try (Crew crew = new Crew(Math.min(MOST_CHUNKS_AT_ONCE, mergers.count() + 1))) {
             IntStream.range(0, plan.chunks().size())
                     .filter(chunk -> !skipped.contains(chunk))
                     .forEach(chunk -> {
@@ -113,6 +137,17 @@ public final class Coordinator {
                     });
             crew.awaitAll();
         }
+    }
+
+    private static Share share(Plan plan) {
+        return plan.share(plan.estimate().cells());
+    }
+
+    /** A small job would lose more on the way than it gains, and a submitted one is looked for where it was kept. */
+    private Optional<Member> farMerger(Plan plan) {
+        return share(plan).isSmall() || plan.record().getDetached()
+                ? Optional.empty()
+                : spill.mergerFor(plan.estimate());
     }
 
     /**

@@ -28,6 +28,7 @@ import org.trixel.node.plan.Plan;
 import org.trixel.node.plan.Plans;
 import org.trixel.node.work.Cpu;
 import org.trixel.node.work.MemoryBudget;
+import org.trixel.node.work.Share;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.rpc.Patience;
@@ -97,7 +98,7 @@ public final class Merger {
         private final Duration timeout;
         private final Meter meter;
         private final Consumer<JobFrame.Builder> out;
-        private final Cpu.Share share;
+        private final Share share;
         private final ChunkDone.Builder done = ChunkDone.newBuilder();
         private final Patience untilProgress = new Patience(PROGRESS_INTERVAL);
 
@@ -122,7 +123,9 @@ public final class Merger {
                 if (count > 0 || !chunk.isSparse()) {
                     long waveBytes = Math.min(count, TILES_A_WAVE) * BYTES_A_TILE;
                     memory.with(
-                            ChunkMerge.bytesNeeded(plan.job(), chunk) + waveBytes, () -> merge(chunk, tiles, count));
+                            share,
+                            ChunkMerge.bytesNeeded(plan.job(), chunk) + waveBytes,
+                            () -> merge(chunk, tiles, count));
                 }
             } catch (TooManyGroups _) {
                 chunk.halves().forEach(this::compute);

@@ -30,10 +30,13 @@ final class Mergers {
 
     private final Network network;
     private final List<Member> nodes;
+    private final Supplier<Optional<Member>> farMerger;
     private final Meter meter;
     private final Pace pace = new Pace(ChronoUnit.FOREVER.getDuration());
 
-    Mergers(Network network, List<Member> nodes, Meter meter) {
+    /** @param farMerger for each chunk, a node at another site to try first, if any */
+    Mergers(Network network, List<Member> nodes, Supplier<Optional<Member>> farMerger, Meter meter) {
+        this.farMerger = farMerger;
         this.network = network;
         this.nodes = nodes;
         this.meter = meter;
@@ -82,6 +85,9 @@ final class Mergers {
     }
 
     private void mergeFrom(int firstTurn, MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
+        if (firstTurn == 0 && trySpilling(request, attempts)) {
+            return;
+        }
         for (int turn = firstTurn; turn < nodes.size(); turn++) {
             Member merger = nodes.get((request.getChunk() + turn) % nodes.size());
             if (merger.equals(network.self())) {
@@ -92,6 +98,24 @@ final class Mergers {
             }
         }
         meter.ask(network.self(), PeersGrpc.getMergeMethod(), request, attempts.get());
+    }
+
+    /** The other site waits for nothing and decides nothing: whatever it cannot do is done here. */
+    private boolean trySpilling(MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
+        Optional<Member> merger = farMerger.get();
+        try {
+            return merger.isPresent()
+                    && tryMerger(
+                            merger.get(),
+                            request.toBuilder().clearTimeoutMillis().build(),
+                            attempts.get());
+        } catch (TrixelException e) {
+            if (Thread.currentThread().isInterrupted() || e.code() == ErrorCode.CANCELLED) {
+                throw e;
+            }
+            meter.countRetry();
+            return false;
+        }
     }
 
     private boolean tryMerger(Member merger, MergeRequest request, Consumer<JobFrame> frames) {

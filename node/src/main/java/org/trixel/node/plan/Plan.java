@@ -23,7 +23,7 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
-import org.trixel.node.work.Cpu;
+import org.trixel.node.work.Share;
 import org.trixel.protocol.v1.JobRecord;
 
 /** A job at its snapshot, as this node works on it. Every node derives the same from the job's record. Thread-safe. */
@@ -37,7 +37,7 @@ public final class Plan {
     private final CatalogView catalog;
     private final Map<String, Halo> reaches;
     private final Supplier<Estimate> estimate;
-    private Cpu.@Nullable Share share;
+    private @Nullable Share share;
 
     /** The catalog must have reached the record's snapshot. */
     Plan(JobRecord record, Job job, Tiling tiling, CatalogView catalog) {
@@ -88,9 +88,9 @@ public final class Plan {
     }
 
     /** Takes the job's size from the caller, so that a node which only scans need not estimate it. */
-    public synchronized Cpu.Share share(long jobCells) {
+    public synchronized Share share(long jobCells) {
         if (share == null) {
-            share = new Cpu.Share(jobCells);
+            share = new Share(record.getUser(), jobCells);
         }
         return share;
     }

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.trixel.catalog.CatalogView;
@@ -31,7 +30,9 @@ import org.trixel.node.net.Network;
 import org.trixel.node.plan.Plan;
 import org.trixel.node.plan.Plans;
 import org.trixel.node.work.Cpu;
+import org.trixel.node.work.Lanes;
 import org.trixel.node.work.MemoryBudget;
+import org.trixel.node.work.Share;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.rpc.Patience;
@@ -48,8 +49,6 @@ public final class Scanner {
 
     private static final Duration PARTIAL_AGE = Duration.ofSeconds(2);
 
-    private static final long SMALL_JOB_CELLS = 120_000_000;
-
     private final Network network;
     private final CatalogView catalog;
     private final Plans plans;
@@ -59,8 +58,7 @@ public final class Scanner {
     private final Cpu cpu;
     private final ScanLoad load;
     private final MemoryBudget memory;
-    /** Every request has one lane of tiles. These are the further ones, shared by all, that fill idle cores. */
-    private final Semaphore spareLanes;
+    private final Lanes lanes;
 
     public Scanner(
             Network network,
@@ -81,23 +79,18 @@ public final class Scanner {
         this.cpu = cpu;
         this.load = load;
         this.memory = memory;
-        spareLanes = new Semaphore(cpu.cores() - 1);
+        lanes = new Lanes(cpu.cores());
     }
 
     public void scan(Member caller, ScanRequest request, Consumer<JobFrame> replies) {
         Task task = new Task(caller, request, replies);
-        // A small job does not wait for the spare lanes, which a large one may hold for minutes.
-        int own = task.isSmall() ? Math.min(cpu.cores(), request.getTilesCount()) : 1;
-        int spare = 0;
-        while (!task.isSmall() && spare < request.getTilesCount() - 1 && spareLanes.tryAcquire()) {
-            spare++;
-        }
         try {
-            Crew.forEach(Collections.nCopies(own + spare, task), Task::runLane);
+            lanes.with(
+                    task.share,
+                    request.getTilesCount(),
+                    count -> Crew.forEach(Collections.nCopies(count, task), Task::runLane));
         } catch (TooManyGroups _) {
             task.out.accept(JobFrame.newBuilder().setTooManyGroups(Empty.getDefaultInstance()));
-        } finally {
-            spareLanes.release(spare);
         }
     }
 
@@ -107,7 +100,7 @@ public final class Scanner {
         private final Chunk chunk;
         private final byte[] question;
         private final boolean mayShareValues;
-        private final Cpu.Share share;
+        private final Share share;
         private final Meter meter = new Meter(network);
         private final Consumer<JobFrame.Builder> out;
         private final AtomicInteger nextItem = new AtomicInteger();
@@ -122,15 +115,11 @@ public final class Scanner {
             out = meter.replyingTo(caller, replies);
         }
 
-        boolean isSmall() {
-            return request.getJobCells() <= SMALL_JOB_CELLS;
-        }
-
         /** Waits for memory first. An ordinary small job does not, since it is soon gone and large ones are not. */
         void runLane() {
             long bytes = ChunkScan.bytesNeeded(plan.job()) + PARTIAL_BYTES;
-            boolean overtakes = isSmall() && bytes <= 2 * PARTIAL_BYTES;
-            memory.with(overtakes ? 0 : bytes, this::scanTiles);
+            boolean overtakes = share.isSmall() && bytes <= 2 * PARTIAL_BYTES;
+            memory.with(share, overtakes ? 0 : bytes, this::scanTiles);
         }
 
         private void scanTiles() {

@@ -9,58 +9,51 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.Pause;
+import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;
 
 /**
- * Shares the cores among jobs, a slice of a few milliseconds at a time. All heavy computing goes through here, so that
- * virtual threads, which are never preempted, stay free to answer pings.
+ * Shares the cores among jobs, in the order of the {@link Ledger}. All heavy computing goes through here, on no more
+ * running threads than there are cores. So the catalog's threads, and virtual threads, which are never preempted, do not
+ * queue behind it.
  *
- * <p>It is fair queueing: the share that has been charged least runs next. Small jobs are charged less for the same
- * time, so they overtake large ones; but every share is charged something, so none starves.
+ * <p>Work comes in slices. One that offers a {@link Pause} gives up its core there when it is another's turn, and keeps
+ * its thread until its own comes again.
  */
 public final class Cpu implements AutoCloseable {
-    private static final double LARGE_JOB_CELLS = 1e9;
-    private static final double LOWEST_PRICE = 1e-4;
-
-    /** Beside the 50 large jobs of a busy site, upkeep can get a third of the time. Small jobs still overtake it. */
-    private static final double UPKEEP_PRICE = 0.04;
-
     private static final Duration SLICE = Duration.ofMillis(10);
     private static final int MOST_ITEMS_A_SLICE = 256;
+    private static final long NANOS_BETWEEN_LOOKS = 500_000;
 
-    /** One job's claim on this node's cores. */
-    public static final class Share {
-        private final double price;
-        private double charged;
+    /** If nothing has moved for this long, those that run may be waiting for something that a paused slice holds. */
+    private static final Duration STANDSTILL = Duration.ofSeconds(2);
 
-        public Share(long jobCells) {
-            this(Math.clamp(Math.pow(jobCells / LARGE_JOB_CELLS, 2), LOWEST_PRICE, 1));
-        }
-
-        private Share(double price) {
-            this.price = price;
-        }
-    }
-
-    private record Slice(Share share, FutureTask<?> work) {}
-
-    private static final Comparator<Slice> NEXT = Comparator.<Slice>comparingDouble(slice -> slice.share.charged)
-            .thenComparingDouble(slice -> slice.share.price);
+    private static final Comparator<Slice> NEXT = Comparator.comparing(slice -> slice.claim, Ledger.NEXT);
 
     private final int cores;
-    private final Share upkeep = new Share(UPKEEP_PRICE);
-    private final ExecutorService threads;
+    private final LongSupplier nanoClock;
+    private final Share upkeep = new Share("", Kind.UPKEEP);
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("cpu-", 0).daemon().factory());
+    private final Ledger ledger = new Ledger();
     private final List<Slice> waiting = new ArrayList<>();
-    /** What the last slice to start had been charged. A share that was idle starts from here, with no credit saved up. */
-    private double level;
+    private int running;
+    private long movedAt;
 
     public Cpu(int cores) {
+        this(cores, () -> System.nanoTime());
+    }
+
+    Cpu(int cores, LongSupplier nanoClock) {
         this.cores = cores;
-        threads = Executors.newFixedThreadPool(
-                cores, Thread.ofPlatform().name("cpu-", 0).daemon().factory());
+        this.nanoClock = nanoClock;
     }
 
     public int cores() {
@@ -69,10 +62,19 @@ public final class Cpu implements AutoCloseable {
 
     /** Whether even small jobs queue here. Then nodes are late because all are busy, and work done twice does harm. */
     public synchronized boolean isSwamped() {
-        return waiting.stream()
-                        .filter(slice -> slice.share.price < UPKEEP_PRICE)
-                        .count()
-                > 2L * cores;
+        return waiting.stream().filter(slice -> slice.claim.share.isSmall()).count() > 2L * cores;
+    }
+
+    public synchronized int largeJobsWaiting() {
+        return (int) waiting.stream()
+                .map(slice -> slice.claim.share)
+                .filter(share -> share.kind == Kind.LARGE)
+                .distinct()
+                .count();
+    }
+
+    synchronized int slicesWaiting() {
+        return waiting.size();
     }
 
     /** The one share of all work that is no job's: ingests, repairs and halos. Lost copies must not wait for a lull. */
@@ -80,10 +82,7 @@ public final class Cpu implements AutoCloseable {
         return upkeep;
     }
 
-    /**
-     * Does many small pieces of work in order, and hands each result to {@code use} on this thread. They share slices,
-     * since on a busy node each slice first waits for another's to end.
-     */
+    /** Does many small pieces of work in order, in shared slices, and hands each result to {@code use} on this thread. */
     public <T> void computeEach(Share share, int count, IntFunction<T> work, ObjIntConsumer<T> use) {
         for (int next = 0; next < count; ) {
             int first = next;
@@ -104,15 +103,13 @@ public final class Cpu implements AutoCloseable {
     /** Blocks until the work is done. If this thread is interrupted so is the work, whose state is then unusable. */
     public <T> T compute(Share share, Callable<T> work) {
         FutureTask<T> task = new FutureTask<>(work);
-        synchronized (this) {
-            share.charged = Math.max(share.charged, level);
-            waiting.add(new Slice(share, task));
-        }
-        threads.execute(this::runNext);
+        Slice slice = enqueue(share, task);
         try {
             return Waits.join(task);
         } finally {
-            task.cancel(true);
+            if (task.cancel(true)) {
+                withdraw(slice);
+            }
         }
     }
 
@@ -120,22 +117,134 @@ public final class Cpu implements AutoCloseable {
         compute(share, Executors.callable(work));
     }
 
-    private void runNext() {
-        Slice slice;
-        synchronized (this) {
-            slice = Collections.min(waiting, NEXT);
-            waiting.remove(slice);
-            level = Math.max(level, slice.share.charged);
+    private synchronized Slice enqueue(Share share, Runnable work) {
+        if (threads.isShutdown()) {
+            throw TrixelException.interrupted();
         }
-        long start = System.nanoTime();
-        slice.work.run();
-        synchronized (this) {
-            slice.share.charged += (System.nanoTime() - start) * slice.share.price;
+        Slice slice = new Slice(ledger.claim(share), work);
+        waiting.add(slice);
+        fillCore();
+        return slice;
+    }
+
+    private synchronized void withdraw(Slice slice) {
+        waiting.remove(slice);
+    }
+
+    private void fillCore() {
+        Slice fresh = passCore();
+        if (fresh != null) {
+            threads.execute(() -> work(fresh));
+        }
+    }
+
+    /** Gives a free core to the slice whose turn it is. Returns that slice if it has no thread yet. */
+    private @Nullable Slice passCore() {
+        if (running >= cores || waiting.isEmpty() || threads.isShutdown()) {
+            return null;
+        }
+        Slice next = Collections.min(waiting, NEXT);
+        boolean isFresh = !next.hasStarted;
+        next.takeCore();
+        return isFresh ? next : null;
+    }
+
+    private void work(Slice first) {
+        for (Slice slice = first; slice != null; slice = finish(slice)) {
+            Pause.during(slice.work, slice::pauseIfDue);
+            // A cancellation is for that slice alone.
+            Thread.interrupted();
+        }
+    }
+
+    private synchronized @Nullable Slice finish(Slice slice) {
+        waiting.remove(slice);
+        if (slice.hasCore) {
+            slice.settle();
+            slice.leaveCore();
+        }
+        return passCore();
+    }
+
+    /** Its fields are guarded by the {@link Cpu}, but its own thread may read them while it has a core. */
+    private final class Slice {
+        final Ledger.Claim claim;
+        final Runnable work;
+        final Semaphore resumed = new Semaphore(0);
+        boolean hasStarted;
+        boolean hasCore;
+        long turnBegan;
+        long settledAt;
+
+        Slice(Ledger.Claim claim, Runnable work) {
+            this.claim = claim;
+            this.work = work;
+        }
+
+        void takeCore() {
+            waiting.remove(this);
+            running++;
+            hasCore = true;
+            claim.hasTurn();
+            turnBegan = settledAt = movedAt = nanoClock.getAsLong();
+            if (hasStarted) {
+                resumed.release();
+            }
+            hasStarted = true;
+        }
+
+        void leaveCore() {
+            running--;
+            hasCore = false;
+        }
+
+        void settle() {
+            movedAt = nanoClock.getAsLong();
+            claim.charge(movedAt - settledAt);
+            settledAt = movedAt;
+        }
+
+        void pauseIfDue() {
+            if (nanoClock.getAsLong() - settledAt >= NANOS_BETWEEN_LOOKS && givesWay()) {
+                while (!Waits.tryAcquire(resumed, STANDSTILL)) {
+                    resumeIfAllIsStuck();
+                }
+            }
+        }
+
+        private boolean givesWay() {
+            synchronized (Cpu.this) {
+                if (!hasCore) {
+                    // It was cancelled in a pause, and has not stopped yet.
+                    throw TrixelException.interrupted();
+                }
+                settle();
+                Slice next = waiting.isEmpty() ? this : Collections.min(waiting, NEXT);
+                if (NEXT.compare(next, this) >= 0) {
+                    claim.hasTurn();
+                    return false;
+                }
+                if (settledAt - turnBegan < next.claim.share.kind.graceNanos) {
+                    return false;
+                }
+                leaveCore();
+                waiting.add(this);
+                fillCore();
+                return true;
+            }
+        }
+
+        private void resumeIfAllIsStuck() {
+            synchronized (Cpu.this) {
+                if (!hasCore && nanoClock.getAsLong() - movedAt >= STANDSTILL.toNanos()) {
+                    takeCore();
+                }
+            }
         }
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         threads.shutdownNow();
     }
 }

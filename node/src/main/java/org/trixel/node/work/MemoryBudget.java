@@ -1,30 +1,35 @@
 package org.trixel.node.work;
 
-import java.util.concurrent.Semaphore;
-import org.trixel.protocol.rpc.Waits;
-
 /** Makes work wait its turn for heap, so that overload means queueing rather than a dead node. */
 public final class MemoryBudget {
     private static final int UNIT_BYTES = 1 << 20;
 
-    private final int units;
-    private final Semaphore free;
+    /** Small jobs have this much again, and a line of their own: large ones hold their memory for minutes. */
+    private static final double RESERVE = 0.25;
+
+    private final FairQueue common;
+    private final FairQueue reserve;
 
     public MemoryBudget(long bytes) {
-        units = (int) Math.max(1, bytes / UNIT_BYTES);
-        free = new Semaphore(units, true);
+        common = new FairQueue((int) Math.max(1, bytes / UNIT_BYTES));
+        reserve = new FairQueue((int) (RESERVE * common.capacity()));
     }
 
     /** Work that needs under a megabyte never waits; work that needs more than the budget runs alone. */
-    public void with(long bytes, Runnable work) {
-        int needed = (int) Math.min(units, bytes / UNIT_BYTES);
-        if (needed > 0) {
-            Waits.acquire(free, needed);
-        }
-        try {
+    public void with(Share share, long bytes, Runnable work) {
+        int needed = (int) Math.min(common.capacity(), bytes / UNIT_BYTES);
+        if (needed == 0) {
             work.run();
-        } finally {
-            free.release(needed);
+            return;
         }
+        FairQueue line = share.isSmall() && needed <= reserve.capacity() ? reserve : common;
+        try (FairQueue.Ticket ticket = line.join(share.user(), needed)) {
+            ticket.await();
+            work.run();
+        }
+    }
+
+    int waiting() {
+        return common.waiting() + reserve.waiting();
     }
 }

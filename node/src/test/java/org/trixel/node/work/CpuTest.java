@@ -21,7 +21,7 @@ class CpuTest {
         try (Cpu cpu = new Cpu(1);
                 Crew jobs = new Crew(Integer.MAX_VALUE)) {
             for (int job = 0; job < 50; job++) {
-                Cpu.Share share = new Cpu.Share(LARGE);
+                Share share = new Share("user" + job, LARGE);
                 jobs.start(() -> {
                     while (true) {
                         cpu.run(share, () -> {

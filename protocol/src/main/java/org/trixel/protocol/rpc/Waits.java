@@ -39,6 +39,15 @@ public final class Waits {
         }
     }
 
+    /** Whether a permit came in time. */
+    public static boolean tryAcquire(Semaphore semaphore, Duration time) {
+        try {
+            return semaphore.tryAcquire(time.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException e) {
+            throw TrixelException.interrupted();
+        }
+    }
+
     /** Throws what the work threw. */
     public static <T> T join(Future<T> work) {
         try {

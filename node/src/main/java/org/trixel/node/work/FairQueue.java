@@ -1,0 +1,106 @@
+package org.trixel.node.work;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.rpc.Waits;
+
+/**
+ * A semaphore that is fair to users: next is the one who holds least, and of equals the one who asked first. Nothing
+ * passes the next in line, so a large request is not starved by small ones. Thread-safe.
+ */
+final class FairQueue {
+    private final int capacity;
+    private final Multiset<String> held = HashMultiset.create();
+    private final List<Ticket> waiting = new ArrayList<>();
+    private final Stopwatch sinceEntry = new Stopwatch();
+
+    FairQueue(int capacity) {
+        this.capacity = capacity;
+    }
+
+    int capacity() {
+        return capacity;
+    }
+
+    synchronized int waiting() {
+        return waiting.size();
+    }
+
+    synchronized long waitingOf(String user) {
+        return waiting.stream().filter(ticket -> ticket.user.equals(user)).count();
+    }
+
+    synchronized Ticket join(String user, int units) {
+        Ticket ticket = new Ticket(user, units);
+        if (waiting.isEmpty()) {
+            sinceEntry.restart();
+        }
+        waiting.add(ticket);
+        admit();
+        return ticket;
+    }
+
+    /** Lets the next one in beyond the capacity, if the line has not moved for this long. */
+    synchronized void nudge(Duration standstill) {
+        if (!waiting.isEmpty() && sinceEntry.elapsed().compareTo(standstill) >= 0) {
+            enter(next());
+        }
+    }
+
+    private void admit() {
+        while (!waiting.isEmpty() && held.size() + next().units <= capacity) {
+            enter(next());
+        }
+    }
+
+    private Ticket next() {
+        return Collections.min(waiting, Comparator.comparingInt(ticket -> held.count(ticket.user)));
+    }
+
+    private void enter(Ticket ticket) {
+        waiting.remove(ticket);
+        held.add(ticket.user, ticket.units);
+        sinceEntry.restart();
+        ticket.entered.release();
+    }
+
+    private synchronized void leave(Ticket ticket) {
+        if (!waiting.remove(ticket)) {
+            held.remove(ticket.user, ticket.units);
+        }
+        admit();
+    }
+
+    /** A place in the line, and then the units. Closing gives up either. */
+    final class Ticket implements AutoCloseable {
+        private final String user;
+        private final int units;
+        private final Semaphore entered = new Semaphore(0);
+
+        private Ticket(String user, int units) {
+            this.user = user;
+            this.units = units;
+        }
+
+        void await() {
+            Waits.acquire(entered, 1);
+        }
+
+        /** True once only. */
+        boolean await(Duration time) {
+            return Waits.tryAcquire(entered, time);
+        }
+
+        @Override
+        public void close() {
+            leave(this);
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package org.trixel.node.work;
+
+import java.time.Duration;
+
+/** The kinds of work among which a node's cores are divided first. What one leaves unused goes to the others. */
+enum Kind {
+    SMALL(17, Duration.ofMillis(2)),
+    /** Ingests, repairs and halos. */
+    UPKEEP(1, Duration.ofMillis(10)),
+    LARGE(2, Duration.ofMillis(100));
+
+    /** Its part of the time when all have work, in twentieths. */
+    final int weight;
+
+    /** When its turn has come, how long other work may have run before it gives way. Each change of work cools caches. */
+    final long graceNanos;
+
+    Kind(int weight, Duration grace) {
+        this.weight = weight;
+        this.graceNanos = grace.toNanos();
+    }
+}
