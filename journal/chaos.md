@@ -81,3 +81,43 @@ version 45, all 284 answers of the run are right, bit for bit. In both runs ever
 | Chosen: look for one guess that makes every answer right, and then say `cannot-tell`. | It only ever comes with a violation of `saved`, so no run passes that failed before. If one answer is really wrong, no guess fits, and right ones may be blamed with it. |
 
 `test_checker_after_loss.py` has such histories. The old checker found `exact` and `atomic` broken in the three honest ones.
+
+## While the federation changes shape
+
+**Problem.** Splits, moves, compaction and collection each take copies away, and each has steps that last a second or less.
+The checker still knows only the commands.
+
+| choice | why |
+|---|---|
+| Operators run beside the clients, and a fault waits for a reply that shows its step. | Hooks in the nodes would be exact, but would test other code than users run. The simulation has the exact steps. |
+| Short retention is a mode of its own, without killed clients. | The audit finds writes of unknown outcome by reading old versions. In one mode for all, it would have had to guess in every run. |
+| A run fails unless replies show each kind of reshaping. | This failed the first two runs, rightly: a low floor alone split nothing, since no tile of a global grid is hot. The storm was added. |
+
+The runs were two at a time, at a load of 120 to 400 on 32 cores. Seeds 31 and 32 were of the Java code at `5c5f993`, and
+the others at `1f0f68e`. Each `corrupt` fault is followed by a wipe.
+
+| seed | faults | splits by hand, automatic | nodes replaced | merges | violations |
+|---|---|---|---|---|---|
+| 31 | `kill:leader@split-begun`, `wipe:site+movers@drain-pending`, `wipe:site+2@split-pending`, `kill:leader@drain-begun` | 19, 0 | 3 | 34 | a drain overran; no automatic split |
+| 32, collecting | `kill:all@drain-pending`, `partition:site`, `wipe:site+2@split-switched` | 11, 0 | 2 | 10 | no automatic split |
+| 33, links of 50 Mbit/s with a queue of 200 ms | `wipe:site+movers@joined`, `kill:nodes`, `roll-back:nodes`, `freeze:leader@split-pending`, `corrupt-pieces:site+2`, `partition:pair`, `kill:all`, `freeze:nodes`, `wipe:site+movers@removed`, `corrupt-index:nodes`, `partition:site-mute`, `kill:site+2`, `wipe:site+2` | 106 in all | 10 | 125 | two splits overran; not whole after the last fault; one moment missed |
+| 34 | `wipe:leader@drain-pending`, `kill:most`, `roll-back:site+2`, `partition:one-way`, `kill:all@split-switched`, `corrupt-catalog:nodes` | 31, 34 | 3 | 55 | 168, all from the last fault |
+| 35 | `wipe:site+movers@drain-switched`, `freeze:site+2`, `wipe-in-outage:site+2`, `corrupt-pieces:nodes`, `partition:site-deaf`, `wipe:nodes` | 22, 13 | 4 | 34 | none |
+
+**What it found.**
+
+| seed | finding |
+|---|---|
+| 34 | A node whose RocksDB `MANIFEST` had been cut short started without its oldest table file, and without a word. It served with a catalog that had no datasets: it refused ingests and confirmed jobs, and failed other nodes' jobs with "has been dropped". The federation was never whole again. One ingest that it refused with status 2 had committed, so two answers were wrong by what clients had been told. With that write allowed, all were right. |
+| 31, 33 | With `--timeout 60s`, a drain showed 100% for 100 s, and a split 99% for 180 s, while a wiped site was down or refilling. Neither failed. Both changes were made in the end. |
+| 33 | After the last wipe the federation was not whole within 180 s. Each node lacked 40,000 to 150,000 tiny pieces, and fetched 60 to 250 a second, steadily. The load was 300 to 400; whether a quiet machine would do is not known. |
+| 35 | With one site deaf, most jobs of the other two stood still for about 23 s. None failed. |
+
+**Wrong guesses.**
+
+- Every command was given 120 s beyond its timeout in all. But a timeout bounds only the time without progress, and the
+  drain of seed 31 had got from 0 to 100% between two outages. A drain now has the same 180 s from its last percent. By
+  that rule this one would have passed.
+- The next join took the machines before a fault that was aimed at a removal could, so seed 33 missed that moment.
+- With every version kept, the storm makes a long run large: 600 MB on the disks after 15 minutes. A site then took 157 s to
+  refill, of the 180 s allowed. On a loaded machine, prefer several runs of a few faults.
