@@ -1,35 +1,51 @@
-"""The peer to beat: Dask with the hand-written kernel, on Zarr chunks that it decodes itself, in the core's cache."""
+"""The peer to beat: Dask with the hand-written kernel, on Zarr chunks that it decodes itself, in the core's cache.
 
-import numcodecs
+A task is one compiled call, so it never waits for Python's global lock between chunks.
+"""
+
+import numba
 import numpy as np
 
-from ..data import CLOUD, COARSE, HOURS
+from ..data import CLOUD, COARSE, COARSE_ROW, HOURS
 from .bands import BAND_ROWS, in_bands, on_dask
-from .kernel import COLUMNS, SIDE, coarse_rows, reduce_block
-from .stores import CODECS, zarr_store
+from .chunks import MappedChunks, decode
+from .kernel import COLUMNS, SIDE, add_rows, column_buffers, fold
+from .stores import sharded_store
 
-CHUNK_ROWS = 10
 MASK_CHUNK_ROWS = 12
+MASK_COLUMNS = COARSE.shape[1]
 
 
 def start(data, field, cores):
-    numcodecs.blosc.use_threads = False
-    values = zarr_store(data, field, CHUNK_ROWS) / field.variable
-    masks = zarr_store(data, CLOUD, MASK_CHUNK_ROWS) / CLOUD.variable
+    values = MappedChunks(sharded_store(data, field, SIDE))
+    masks = MappedChunks(sharded_store(data, CLOUD, MASK_CHUNK_ROWS))
 
-    def read_mask(day, needed):
-        first, last = needed.start // MASK_CHUNK_ROWS, (needed.stop - 1) // MASK_CHUNK_ROWS
-        chunks = np.empty((last + 1 - first, HOURS, MASK_CHUNK_ROWS, COARSE.shape[1]), CLOUD.dtype)
-        for index, chunk in enumerate(chunks, first):
-            CODECS[CLOUD].decode((masks / f"{day}.{index}.0").read_bytes(), chunk)
-        return np.concatenate(chunks, axis=1), needed.start - first * MASK_CHUNK_ROWS
-
-    def reduce_band(day, first_row, totals):
-        needed, mask_rows = coarse_rows(first_row, BAND_ROWS)
-        mask, offset = read_mask(day, needed)
-        chunk = np.empty((HOURS, CHUNK_ROWS, COLUMNS), field.dtype)
-        for row in range(0, BAND_ROWS, CHUNK_ROWS):
-            CODECS[field].decode((values / f"{day}.{(first_row + row) // CHUNK_ROWS}.0").read_bytes(), chunk)
-            reduce_block(chunk, 0, mask, mask_rows[row : row + CHUNK_ROWS] + offset, totals[:, row // SIDE :])
+    def reduce_band(day, row, totals):
+        hours = slice(day * HOURS, (day + 1) * HOURS)
+        chunks = values.addresses[hours, row // SIDE : (row + BAND_ROWS) // SIDE]
+        _reduce(chunks, masks.addresses[hours], COARSE_ROW[row : row + BAND_ROWS], totals)
 
     return in_bands(data.days, reduce_band, on_dask(cores))
+
+
+@numba.njit(nogil=True)
+def _reduce(chunks, mask_chunks, coarse_rows, totals):
+    mask, mask_rows = _read_mask(mask_chunks, coarse_rows)
+    values = np.empty((SIDE, COLUMNS), np.float32)
+    sums, counts, clear = column_buffers()
+    for group in range(chunks.shape[1]):
+        for hour in range(HOURS):
+            decode(chunks[hour, group], values)
+            add_rows(values, mask[hour], mask_rows[group * SIDE : (group + 1) * SIDE], sums, counts, clear)
+        fold(sums, counts, totals[:, group])
+
+
+@numba.njit(nogil=True)
+def _read_mask(chunks, rows):
+    """The chunks that hold some rows, and each row's index among theirs."""
+    first, count = rows[0] // MASK_CHUNK_ROWS, rows[-1] // MASK_CHUNK_ROWS + 1 - rows[0] // MASK_CHUNK_ROWS
+    mask = np.empty((HOURS, count * MASK_CHUNK_ROWS, MASK_COLUMNS), np.int8)
+    for hour in range(HOURS):
+        for chunk in range(count):
+            decode(chunks[hour, first + chunk], mask[hour, chunk * MASK_CHUNK_ROWS : (chunk + 1) * MASK_CHUNK_ROWS])
+    return mask, rows - first * MASK_CHUNK_ROWS

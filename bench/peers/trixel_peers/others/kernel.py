@@ -9,6 +9,7 @@ SIDE = 10
 ROWS, COLUMNS = FINE.shape
 GROUP_ROWS, GROUP_COLUMNS = ROWS // SIDE, COLUMNS // SIDE
 MASK_COLUMN = COARSE_COLUMN.astype("u4")
+ANY_ORDER = {"reassoc", "nsz"}
 
 
 def coarse_rows(first, count):
@@ -23,29 +24,44 @@ def finish(totals):
         return totals[0] / totals[1], totals[1]
 
 
-@numba.njit(nogil=True, fastmath={"reassoc", "nsz"})
+@numba.njit(nogil=True, fastmath=ANY_ORDER)
 def reduce_block(values, first_row, mask, mask_rows, totals):
     """Adds rows of `values` from `first_row` on to the sums and counts in `totals`, a degree at a time.
 
     Columns are summed on their own and folded last, and a mask row is expanded once for all the rows that share it,
     so that the inner loop is all vector instructions.
     """
-    sums = np.empty(COLUMNS, np.float64)
-    counts = np.empty(COLUMNS, np.int32)
-    clear = np.empty(COLUMNS, np.int8)
+    sums, counts, clear = column_buffers()
     for group in range(len(mask_rows) // SIDE):
-        sums[:] = 0
-        counts[:] = 0
+        row = group * SIDE
         for hour in range(values.shape[0]):
-            expanded = -1
-            for row in range(group * SIDE, (group + 1) * SIDE):
-                if mask_rows[row] != expanded:
-                    expanded = mask_rows[row]
-                    _expand(mask[hour, expanded], clear)
-                _add_row(values[hour, first_row + row], clear, sums, counts)
-        for column in range(COLUMNS):
-            totals[0, group, column // SIDE] += sums[column]
-            totals[1, group, column // SIDE] += counts[column]
+            add_rows(values[hour, first_row + row :], mask[hour], mask_rows[row : row + SIDE], sums, counts, clear)
+        fold(sums, counts, totals[:, group])
+
+
+@numba.njit(nogil=True)
+def column_buffers():
+    return np.zeros(COLUMNS, np.float64), np.zeros(COLUMNS, np.int32), np.empty(COLUMNS, np.int8)
+
+
+@numba.njit(nogil=True, fastmath=ANY_ORDER)
+def add_rows(values, mask, mask_rows, sums, counts, clear):
+    expanded = -1
+    for row in range(len(mask_rows)):
+        if mask_rows[row] != expanded:
+            expanded = mask_rows[row]
+            _expand(mask[expanded], clear)
+        _add_row(values[row], clear, sums, counts)
+
+
+@numba.njit(nogil=True, fastmath=ANY_ORDER)
+def fold(sums, counts, totals):
+    """Moves the columns' sums and counts into their groups'."""
+    for group in range(GROUP_COLUMNS):
+        totals[0, group] += sums[group * SIDE : (group + 1) * SIDE].sum()
+        totals[1, group] += counts[group * SIDE : (group + 1) * SIDE].sum()
+    sums[:] = 0
+    counts[:] = 0
 
 
 @numba.njit(nogil=True)
