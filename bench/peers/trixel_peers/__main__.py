@@ -12,7 +12,7 @@ import tempfile
 from importlib.metadata import version
 from pathlib import Path
 
-from . import exact, others, report
+from . import check, exact, others, report
 from .data import Data, say
 from .jobs import HEADLINES, JOBS
 from .system import latency, scans
@@ -113,7 +113,7 @@ def main():
     print(report.describe(figures), file=sys.stderr if options.json else sys.stdout)
     if options.json:
         print(json.dumps(figures))
-    if wrong := report.wrong_answers(figures):
+    if wrong := check.wrong_answers(figures):
         raise SystemExit(f"WRONG answers from {'; '.join(wrong)}")
 
 

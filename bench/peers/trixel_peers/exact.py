@@ -1,4 +1,4 @@
-"""Every group's exact answer, as docs/jobs.md defines it, and how far another answer is from that."""
+"""Every group's exact answer, as docs/jobs.md defines it."""
 
 import math
 from fractions import Fraction
@@ -36,16 +36,6 @@ def answer(data, job):
     """The job's `value` and `samples`, stacked, each by period, row and column."""
     name = f"exact-{job.name}-{data.days}d.npy"
     return np.load(data.prepared(name, lambda path: np.save(path, _compute(data, job))))
-
-
-def compare(found, exact):
-    """`max_error` is relative. It is infinite if a count differs, or a group is empty in only one."""
-    found = np.asarray(found, "f8").reshape(exact.shape)
-    if not (np.array_equal(found[1], exact[1]) and np.array_equal(np.isnan(found[0]), np.isnan(exact[0]))):
-        return {"max_error": math.inf, "bit_exact": False}
-    differs = (found[0].view("i8") != exact[0].view("i8")) & ~np.isnan(exact[0])
-    errors = np.abs(found[0] - exact[0])[differs] / np.maximum(np.abs(exact[0][differs]), np.finfo("f8").tiny)
-    return {"max_error": float(errors.max(initial=0)), "bit_exact": not differs.any()}
 
 
 def _compute(data, job):

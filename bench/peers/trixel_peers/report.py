@@ -1,18 +1,6 @@
-"""The figures as compact tables, and whether the answers were right."""
+"""The figures as compact tables."""
 
 from .jobs import HEADLINES, MAIN
-
-# Sums of doubles in another order may differ by this much. Trixel's may not differ at all.
-PEERS_TOLERANCE = 1e-12
-
-
-def wrong_answers(figures):
-    wrong = [f"Trixel: {job}" for job, timed in figures.get("jobs", {}).items() if not timed["bit_exact"]]
-    if not figures.get("series", {}).get("bit_exact", True):
-        wrong.append("Trixel: the series")
-    for peer, jobs in figures["peers"].items():
-        wrong += [f"{peer}: {job}" for job, timed in jobs.items() if timed.get("max_error", 0) > PEERS_TOLERANCE]
-    return wrong
 
 
 def describe(figures):

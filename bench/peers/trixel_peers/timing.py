@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psutil
 
-from . import exact
+from . import check
 
 LEAST_WARM_UPS = 2
 
@@ -36,7 +36,7 @@ class Method:
             cpu_seconds += processor_time(processes) - before
             seconds.append(elapsed)
             if expected is not None:
-                checks.append(exact.compare(fetch(), expected))
+                checks.append(check.compare(fetch(), expected))
         median = statistics.median(seconds)
         return {
             "cells": cells,
@@ -44,7 +44,7 @@ class Method:
             "median_seconds": median,
             "cells_per_second_per_core": cells / median / len(self.cpus),
             "cpu_seconds": cpu_seconds / self.repeats,
-            **max(checks, key=lambda check: (check["max_error"], not check["bit_exact"]), default={}),
+            **check.worst(checks),
         }
 
 
