@@ -51,6 +51,7 @@ public final class RocksStore implements Store {
         this.folder = folder;
         this.options = new Options()
                 .setCreateIfMissing(true)
+                .setMergeOperatorName(WriteCount.OPERATOR)
                 .setWriteBufferSize(WRITE_BUFFER_BYTES)
                 .setAllowFAllocate(false)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
@@ -68,7 +69,7 @@ public final class RocksStore implements Store {
     /** The log or a peer can refill a damaged store. It is kept aside in case neither does. */
     private RocksDB openOrStartAgain() throws RocksDBException, IOException {
         try {
-            return RocksDB.open(options, folder.toString());
+            return openWhole();
         } catch (RocksDBException e) {
             if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Corruption) {
                 throw e;
@@ -76,7 +77,18 @@ public final class RocksStore implements Store {
             Path aside = folder.resolveSibling(folder.getFileName() + "-damaged-" + System.currentTimeMillis());
             LOG.error("The catalog's state is damaged ({}). Moving it to {}.", e.getMessage(), aside);
             Files.move(folder, aside);
-            return RocksDB.open(options, folder.toString());
+            return openWhole();
+        }
+    }
+
+    private RocksDB openWhole() throws RocksDBException {
+        RocksDB opened = RocksDB.open(options, folder.toString());
+        try {
+            WriteCount.check(opened);
+            return opened;
+        } catch (RocksDBException e) {
+            opened.close();
+            throw e;
         }
     }
 
@@ -124,6 +136,7 @@ public final class RocksStore implements Store {
                         batch.put(change.key().bytes(), change.value());
                     }
                 }
+                WriteCount.add(database, batch);
                 database.write(unsynced, batch);
             }
             return null;
@@ -201,7 +214,7 @@ public final class RocksStore implements Store {
                 return false;
             }
             database.close();
-            database = RocksDB.open(options, folder.toString());
+            database = openWhole();
             wasFull = false;
             if (!isWhole.getAsBoolean()) {
                 database.close();

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.Samples;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.StatePage;
 import org.trixel.model.dataset.Halo;
@@ -98,6 +100,34 @@ class ReplicaTest {
             assertThat(log.replica.entriesAfter(last - 100)).isEqualTo(log.entries.subList(last - 99, last + 1));
             assertThat(log.replica.entriesAfter(last - 101)).isEmpty();
         }
+    }
+
+    @Test
+    void aManifestCutShortAnywhereLeavesAnEarlierStateOrNone() throws IOException {
+        try (TestLog log = new TestLog(folder.resolve("first"))) {
+            int early = log.entries.size();
+            log.commit(Samples.steps(log.view, 0));
+            for (int tenths = 1; tenths < 10; tenths++) {
+                String name = "cut" + tenths;
+                // The second start turns the first one's log into a table, which only the manifest names.
+                for (List<Entry> entries : List.of(log.entries.subList(0, early), log.entries)) {
+                    try (Replica replica = open(name, log)) {
+                        entries.forEach(replica::apply);
+                    }
+                }
+                cutManifest(folder.resolve(name).resolve("state"), tenths);
+                try (Replica reopened = open(name, log)) {
+                    log.entries.forEach(reopened::apply);
+                    assertThat(rows(reopened)).as(name).isEqualTo(rows(log.replica));
+                }
+            }
+        }
+    }
+
+    private static void cutManifest(Path state, int tenths) throws IOException {
+        Path manifest = state.resolve(Files.readString(state.resolve("CURRENT")).strip());
+        byte[] bytes = Files.readAllBytes(manifest);
+        Files.write(manifest, Arrays.copyOf(bytes, bytes.length * tenths / 10));
     }
 
     @Test

@@ -57,15 +57,18 @@ public final class HandSplit {
         catalog.sync(CATALOG_WAIT);
         tiles.forEach(this::check);
         State last = new State(0, 0);
+        double shown = 0;
         while (last.switched() < tiles.size()) {
             beginSome(catalog.view().tileMap());
             Waits.sleep(PAUSE);
             TileMap map = catalog.view().tileMap();
             State now = new State(tiles.stream().filter(map::isSplit).count(), arrivedBytes(map));
-            if (!now.equals(last)) {
+            // Only what the operator can see counts, since bytes may arrive for other reasons.
+            double fraction = fraction(now, map);
+            if (fraction > shown || now.switched() > last.switched()) {
+                shown = fraction;
                 patience.progressed();
-                replies.accept(
-                        Progress.newBuilder().setFraction(fraction(now, map)).build());
+                replies.accept(Progress.newBuilder().setFraction(fraction).build());
             } else if (patience.isOver()) {
                 throw stalled(now);
             }

@@ -1,0 +1,53 @@
+package org.trixel.catalog.store;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+
+/**
+ * Shows whether a database has lost writes from its middle. RocksDB takes a manifest that was cut short for a whole one:
+ * it forgets the tables that the lost part named, and replays its log over the hole. So each write says how many there
+ * have been, and also adds one to a tally, whose parts are lost with their tables.
+ */
+final class WriteCount {
+    static final String OPERATOR = "uint64add";
+
+    /** After all other keys. */
+    private static final byte[] COUNT = {(byte) 0xff, 0};
+
+    private static final byte[] TALLY = {(byte) 0xff, 1};
+
+    private WriteCount() {}
+
+    /** For one write at a time. */
+    static void add(RocksDB database, WriteBatch write) throws RocksDBException {
+        write.put(COUNT, encode(read(database, COUNT) + 1));
+        write.merge(TALLY, encode(1));
+    }
+
+    static void check(RocksDB database) throws RocksDBException {
+        long lost = read(database, COUNT) - read(database, TALLY);
+        if (lost != 0) {
+            throw new RocksDBException(
+                    lost + " earlier writes are missing",
+                    new Status(Status.Code.Corruption, Status.SubCode.None, null));
+        }
+    }
+
+    private static long read(RocksDB database, byte[] key) throws RocksDBException {
+        byte[] value = database.get(key);
+        return value == null
+                ? 0
+                : ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN).getLong();
+    }
+
+    private static byte[] encode(long number) {
+        return ByteBuffer.allocate(Long.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putLong(number)
+                .array();
+    }
+}
