@@ -75,6 +75,7 @@ class LostProcessesTest {
                 nodes.signal(leader, "CONT");
             }
             Catalog catalog = nodes.catalog("a1");
+            catalog.create(UUID.randomUUID(), Samples.RAIN, PATIENCE);
             catalog.confirm(job("known"), OptionalLong.empty(), PATIENCE);
 
             each(List.of("a2", "a3"), voter -> nodes.signal(voter, "STOP"));
