@@ -100,7 +100,7 @@ the others at `1f0f68e`. Each `corrupt` fault is followed by a wipe.
 |---|---|---|---|---|---|
 | 31 | `kill:leader@split-begun`, `wipe:site+movers@drain-pending`, `wipe:site+2@split-pending`, `kill:leader@drain-begun` | 19, 0 | 3 | 34 | a drain overran; no automatic split |
 | 32, collecting | `kill:all@drain-pending`, `partition:site`, `wipe:site+2@split-switched` | 11, 0 | 2 | 10 | no automatic split |
-| 33, links of 50 Mbit/s with a queue of 200 ms | `wipe:site+movers@joined`, `kill:nodes`, `roll-back:nodes`, `freeze:leader@split-pending`, `corrupt-pieces:site+2`, `partition:pair`, `kill:all`, `freeze:nodes`, `wipe:site+movers@removed`, `corrupt-index:nodes`, `partition:site-mute`, `kill:site+2`, `wipe:site+2` | 106 in all | 10 | 125 | two splits overran; not whole after the last fault; one moment missed |
+| 33, links of 50 Mbit/s with a queue of 200 ms | `wipe:site+movers@joined`, `kill:nodes`, `roll-back:nodes`, `freeze:leader@split-pending`, `corrupt-pieces:site+2`, `partition:pair`, `kill:all`, `freeze:nodes`, `wipe:site+movers@removed`, `corrupt-index:nodes`, `partition:site-mute`, `kill:site+2`, `wipe:site+2` | 106 in all | 10 | 125 | five splits and drains overran; not whole after the last fault; one moment missed. No wrong answer or loss |
 | 34 | `wipe:leader@drain-pending`, `kill:most`, `roll-back:site+2`, `partition:one-way`, `kill:all@split-switched`, `corrupt-catalog:nodes` | 31, 34 | 3 | 55 | 168, all from the last fault |
 | 35 | `wipe:site+movers@drain-switched`, `freeze:site+2`, `wipe-in-outage:site+2`, `corrupt-pieces:nodes`, `partition:site-deaf`, `wipe:nodes` | 22, 13 | 4 | 34 | none |
 
@@ -121,3 +121,7 @@ the others at `1f0f68e`. Each `corrupt` fault is followed by a wipe.
 - The next join took the machines before a fault that was aimed at a removal could, so seed 33 missed that moment.
 - With every version kept, the storm makes a long run large: 600 MB on the disks after 15 minutes. A site then took 157 s to
   refill, of the 180 s allowed. On a loaded machine, prefer several runs of a few faults.
+
+**Planted bugs**, one run each. `unpinned-jobs` broke `kept` 8 times. `unproven-switch` left tiles without a copy and broke
+`goes-on` 7 times; that run was stopped before its audit. `stale-snapshot`, `unlisted-loans` and the halo tests'
+`narrow-in-space` no longer applied, and were written again, but have not been run since.
