@@ -86,7 +86,7 @@ public final class ScanBenchmark {
     private final Map<String, Dataset> datasets = new ConcurrentHashMap<>();
     private final Map<String, Map<Tile, List<byte[]>>> pieces = new ConcurrentHashMap<>();
 
-    private record Run(double cellsPerSecond, int passes, long partialBytes) {}
+    record Run(double cellsPerSecond, int passes, long partialBytes) {}
 
     private record Task(String driver, String where, String group, List<String> entries) {
         Task(String driver, String where, String group, String... entries) {
@@ -150,7 +150,7 @@ public final class ScanBenchmark {
                 runs.getLast().partialBytes());
     }
 
-    private void ingest(Product product, TimeRange times) {
+    void ingest(Product product, TimeRange times) {
         Map<Tile, List<byte[]>> byTile = new TreeMap<>();
         Consumer<Batch> sink = batch -> batch.pieces()
                 .forEach((tile, bytes) ->
@@ -165,7 +165,14 @@ public final class ScanBenchmark {
         pieces.put(product.name(), byTile);
     }
 
-    private Run run(String text, boolean mayShareValues) {
+    long storedBytes(Product product) {
+        return pieces.get(product.name()).values().stream()
+                .flatMap(List::stream)
+                .mapToLong(piece -> piece.length)
+                .sum();
+    }
+
+    Run run(String text, boolean mayShareValues) {
         Job job = Job.bind(JobSpec.parse(text), "", name -> Optional.ofNullable(datasets.get(name)));
         long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         long cells = 0;

@@ -1,0 +1,65 @@
+package org.trixel.bench.scan;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.trixel.bench.query.Kind;
+import org.trixel.bench.query.Query;
+import org.trixel.bench.synthetic.Archive;
+import org.trixel.bench.synthetic.ArchiveSpec;
+import org.trixel.mesh.Box;
+import org.trixel.model.time.Calendar;
+import org.trixel.model.time.TimeRange;
+
+/**
+ * Times the mix's swath jobs over the globe, as {@link ScanBenchmark} does those on grids. The argument, if any, is a
+ * pattern that picks jobs by name. The properties {@code hours}, {@code rounds} and {@code seed} change the set-up.
+ */
+public final class SwathBenchmark {
+    private SwathBenchmark() {}
+
+    public static void main(String[] arguments) {
+        int seed = Integer.getInteger("seed", new Random().nextInt(1_000_000));
+        Archive archive = new Archive(new ArchiveSpec(seed, 0.1, 1, 1, 10, 0), "");
+        long start = archive.times().start();
+        TimeRange times = new TimeRange(start, start + Integer.getInteger("hours", 12) * Calendar.HOUR_MILLIS);
+        ScanBenchmark benchmark = new ScanBenchmark();
+        Stream.of(archive.imager(), archive.sounder(), archive.cloud())
+                .parallel()
+                .forEach(product -> benchmark.ingest(product, times));
+        System.out.printf("The imager's pieces have %,d bytes%n", benchmark.storedBytes(archive.imager()));
+        Map<String, Query> jobs = jobs(archive, times);
+        jobs.keySet().removeIf(name -> arguments.length > 0 && !name.matches(arguments[0]));
+        Map<String, List<Double>> costs = new LinkedHashMap<>();
+        for (int round = 0; round < Integer.getInteger("rounds", 4); round++) {
+            jobs.forEach((name, job) -> costs.computeIfAbsent(name, _ -> new ArrayList<>())
+                    .add(1e9 / benchmark.run(job.text(), true).cellsPerSecond()));
+        }
+        costs.forEach(SwathBenchmark::report);
+    }
+
+    private static Map<String, Query> jobs(Archive archive, TimeRange times) {
+        String warm = "sounder.brightness > 240";
+        Map<String, Query.Mask> masks = new LinkedHashMap<>();
+        masks.put(
+                "cell",
+                new Query.Mask(archive.cloud(), Query.Mask.BY_CELL, "cloud.mask <= 1 and imager.brightness < 300"));
+        masks.put("nearest", new Query.Mask(archive.sounder(), "match: nearest, km: 25, within: 5m", warm));
+        Map<String, Query> jobs = new LinkedHashMap<>();
+        masks.forEach((name, mask) -> {
+            Kind kind = mask.partner() == archive.cloud() ? Kind.SWATH_CELL : Kind.SWATH_NEAREST;
+            jobs.put(name, new Query(kind, archive.imager(), mask, Query.Grouping.MAP, times, Box.WORLD, "average"));
+        });
+        return jobs;
+    }
+
+    private static void report(String name, List<Double> costs) {
+        List<Double> warm = costs.stream().skip(1).sorted().toList();
+        System.out.printf(
+                "%-8s %.1f ns a cell (%.1f-%.1f), first run %.1f%n",
+                name, warm.get(warm.size() / 2), warm.getFirst(), warm.getLast(), costs.getFirst());
+    }
+}
