@@ -53,6 +53,12 @@ class MatchersTest {
         check(new RandomJoins(random).draw("offset"), random);
     }
 
+    /** Evenly spread, so that the short cut answers, and with no room for its estimates to err. */
+    @Property(tries = 150)
+    void nearestByAHair(@ForAll Random random) {
+        check(new RandomJoins(random).drawNearTies(MOST_CHECKED), random);
+    }
+
     /** Too crowded for buckets, so that the tree answers. */
     @Property(tries = 100)
     void nearestInACrowd(@ForAll Random random) {

@@ -1,6 +1,7 @@
 package org.trixel.compute;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -81,6 +82,61 @@ final class RandomJoins {
                 join: {p: {dataset: b, match: %s, %s, within: %s}}
                 compute: {n: count(p.u)}""".formatted(match, arguments(match, a, b), pick("1h", "6h"));
         return new Case(job, Map.of("a", a, "b", b));
+    }
+
+    /** Sheared scan lines with holes, and driving cells that are all but equally far from two neighbours in them. */
+    Case drawNearTies(int drivingCells) {
+        int side = 14;
+        int step = pick(300, 20_000, 220_000);
+        int south = pick(-3, 40, 70, 80, 86, -86) * 1_000_000;
+        int wide = (int) (step / Math.cos(Math.toRadians(south / 1e6)));
+        int[] kept = IntStream.range(0, side * side)
+                .filter(_ -> random.nextInt(12) > 0)
+                .toArray();
+        int[] latitudes = Arrays.stream(kept)
+                .map(cell -> south + cell / side * step + cell % side * step / 20)
+                .toArray();
+        int[] longitudes = Arrays.stream(kept)
+                .map(cell -> longitude + (cell % side - side / 2) * wide + cell / side * wide / 7)
+                .toArray();
+        int[][] ties = new int[2][drivingCells];
+        for (int cell = 0; cell < drivingCells; cell++) {
+            int from = random.nextInt(kept.length - side);
+            int to = from + pick(1, side - 2, side - 1, side);
+            int[] tie = halfway(latitudes[from], longitudes[from], latitudes[to], longitudes[to]);
+            ties[0][cell] = tie[0] + random.nextInt(-1, 2);
+            ties[1][cell] = tie[1] + random.nextInt(-1, 2);
+        }
+        Archive a = scan("a", ties[0], ties[1]);
+        Archive b = scan("b", latitudes, longitudes);
+        String job = """
+                from: a
+                time: [1970-01-01, 1970-01-03]
+                join: {p: {dataset: b, match: nearest, %s, within: %s}}
+                compute: {n: count(p.u)}""".formatted(kilometres(a, b), pick("1m", "1h", "1h"));
+        return new Case(job, Map.of("a", a, "b", b));
+    }
+
+    private static int[] halfway(int latitude, int longitude, int toLatitude, int toLongitude) {
+        double share = 0.5;
+        int[] place = new int[2];
+        for (double stride = 0.25; stride > 1e-8; stride /= 2) {
+            place[0] = latitude + (int) (share * (toLatitude - latitude));
+            place[1] = longitude + (int) (share * (toLongitude - longitude));
+            boolean isShort = Distance.millimetres(place[0], place[1], latitude, longitude)
+                    < Distance.millimetres(place[0], place[1], toLatitude, toLongitude);
+            share += isShort ? stride : -stride;
+        }
+        return place;
+    }
+
+    private Archive scan(String name, int[] latitudes, int[] longitudes) {
+        int count = latitudes.length;
+        long[] times = random.longs(count, FIRST_TIME, FIRST_TIME + HOUR / 30).toArray();
+        int[] wrapped = Arrays.stream(longitudes).map(Microdegrees::wrap).toArray();
+        return new Archive(
+                dataset(name, new Geometry.Swath(), Schema.Timing.INSTANTS),
+                List.of(new Archive.Field(new Unit.Granule("g"), 1, latitudes, wrapped, times, layers(count))));
     }
 
     private String region() {

@@ -7,7 +7,7 @@ public final class Microdegrees {
     public static final int HALF_TURN = 180 * PER_DEGREE;
     public static final int FULL_TURN = 360 * PER_DEGREE;
 
-    static final double RADIANS = Math.PI / HALF_TURN;
+    public static final double RADIANS = Math.PI / HALF_TURN;
 
     private Microdegrees() {}
 

@@ -5,7 +5,7 @@ import static org.trixel.mesh.Microdegrees.QUARTER_TURN;
 import static org.trixel.mesh.Microdegrees.RADIANS;
 
 /** Sines and cosines of microdegrees, the same on every machine. */
-final class Trigonometry {
+public final class Trigonometry {
     private static final int STEP_BITS = 19;
     private static final int HALF_STEP = 1 << STEP_BITS - 1;
     private static final int ZERO = (FULL_TURN >> STEP_BITS) + 1;
@@ -48,7 +48,8 @@ final class Trigonometry {
         return turn(SINES[ZERO + step], COSINES[ZERO + step], microdegrees - (step << STEP_BITS));
     }
 
-    static double quickCos(int microdegrees) {
+    /** Within 5e-16 of the cosine, for up to a turn either way. */
+    public static double quickCos(int microdegrees) {
         int step = microdegrees + HALF_STEP >> STEP_BITS;
         return turn(COSINES[ZERO + step], -SINES[ZERO + step], microdegrees - (step << STEP_BITS));
     }

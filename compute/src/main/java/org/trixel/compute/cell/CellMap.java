@@ -1,8 +1,10 @@
 package org.trixel.compute.cell;
 
+import org.trixel.compute.scan.Centres;
 import org.trixel.job.join.Join;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.storage.piece.GridPatch;
 import org.trixel.storage.piece.Patch;
 
 /** For each cell of a driving patch, the partner cell whose extent holds its centre. The same at every step. */
@@ -10,36 +12,53 @@ final class CellMap {
     private static final int OUTSIDE = -1;
 
     private final int[] blocks;
-    private final int[] offsets;
+    private final short[] offsets;
 
-    private CellMap(int cells) {
-        blocks = new int[cells];
-        offsets = new int[cells];
-    }
-
-    static CellMap of(Join join, Patch driver) {
+    CellMap(Join join, Patch driver) {
         RectilinearGrid grid = PartnerGrid.gridOf(join);
         GridExtents extents = GridExtents.of(grid);
-        CellMap map = new CellMap(driver.cellCount());
-        for (int cell = 0; cell < driver.cellCount(); cell++) {
-            map.set(cell, grid, extents.rowOf(driver.latitude(cell)), extents.columnOf(driver.longitude(cell)));
+        Centres centres = Centres.of(driver);
+        int[] latitudes = centres.latitudes();
+        int[] longitudes = centres.longitudes();
+        int blocksPerRow = PartnerGrid.blockOf(grid, GridPatch.ROWS, 0);
+        blocks = new int[centres.count()];
+        offsets = new short[centres.count()];
+        for (int cell = 0; cell < blocks.length; cell++) {
+            int row = extents.rowOf(latitudes[cell]);
+            int column = extents.columnOf(longitudes[cell]);
+            if (row < 0 || column < 0) {
+                blocks[cell] = OUTSIDE;
+            } else {
+                blocks[cell] = row / GridPatch.ROWS * blocksPerRow + column / GridPatch.COLUMNS;
+                offsets[cell] = (short) PartnerGrid.offsetOf(row, column);
+            }
         }
-        return map;
     }
 
-    private void set(int cell, RectilinearGrid grid, int row, int column) {
-        blocks[cell] = row < 0 || column < 0 ? OUTSIDE : PartnerGrid.blockOf(grid, row, column);
-        offsets[cell] = PartnerGrid.offsetOf(row, column);
+    /** How many of a range of the cells have no partner at a step. */
+    int unmatched(int step, int[] cells, int from, int to) {
+        if (step == PartnerGrid.NO_STEP) {
+            return to - from;
+        }
+        int unmatched = 0;
+        for (int i = from; i < to; i++) {
+            unmatched += blocks[cells[i]] >>> 31;
+        }
+        return unmatched;
     }
 
-    boolean isMatched(int cell, int step) {
-        return step != PartnerGrid.NO_STEP && blocks[cell] != OUTSIDE;
-    }
-
-    /** NaN if the cell has no partner. */
-    double value(PartnerGrid partner, int layer, int step, int cell) {
-        return isMatched(cell, step)
-                ? partner.present(partner.values(blocks[cell], step, layer)[offsets[cell]])
-                : Double.NaN;
+    /** Writes the partner's value for each of a range of the cells, or NaN, at the same place. */
+    void gather(PartnerGrid partner, int layer, int step, int[] cells, int from, int to, double[] values) {
+        for (int i = from; i < to; ) {
+            int block = blocks[cells[i]];
+            if (step == PartnerGrid.NO_STEP || block == OUTSIDE) {
+                values[i++] = Double.NaN;
+                continue;
+            }
+            double[] source = partner.values(block, step, layer);
+            for (; i < to && blocks[cells[i]] == block; i++) {
+                values[i] = partner.present(source[offsets[cells[i]]]);
+            }
+        }
     }
 }

@@ -1,12 +1,13 @@
 package org.trixel.compute.cell;
 
-import java.util.Arrays;
 import org.trixel.compute.TileInput;
 import org.trixel.compute.match.Matcher;
 import org.trixel.job.Job;
+import org.trixel.job.join.Eligibility;
 import org.trixel.job.join.Join;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.storage.piece.Patch;
+import org.trixel.storage.piece.PointPatch;
 
 /** The {@code cell} match: the partner cell whose extent holds the driving centre, at the closest eligible step. */
 public final class CellMatcher implements Matcher {
@@ -14,7 +15,6 @@ public final class CellMatcher implements Matcher {
     private final int[] layers;
     private final PartnerGrid partner;
     private final boolean cellsHaveOwnTimes;
-    private final int[] partnerSteps = new int[Patch.MAX_CELLS];
 
     public CellMatcher(Job job, Join join, TileInput input) {
         this.join = join;
@@ -25,32 +25,36 @@ public final class CellMatcher implements Matcher {
 
     @Override
     public Partners partnersOf(Patch driver) {
-        CellMap map = CellMap.of(join, driver);
+        CellMap map = new CellMap(join, driver);
         return (step, cells, count, values) -> {
-            chooseSteps(driver, step, cells, count);
-            for (int k = 0; k < layers.length; k++) {
-                for (int i = 0; i < count; i++) {
-                    values[k][i] = map.value(partner, layers[k], partnerSteps[i], cells[i]);
-                }
-            }
             int unmatched = 0;
-            for (int i = 0; i < count; i++) {
-                unmatched += map.isMatched(cells[i], partnerSteps[i]) ? 0 : 1;
+            for (int from = 0, to; from < count; from = to) {
+                int partnerStep = partner.stepAt(driver.time(step, cells[from]));
+                to = cellsHaveOwnTimes ? endOfRun((PointPatch) driver, partnerStep, cells, from, count) : count;
+                unmatched += map.unmatched(partnerStep, cells, from, to);
+                for (int k = 0; k < layers.length; k++) {
+                    map.gather(partner, layers[k], partnerStep, cells, from, to, values[k]);
+                }
             }
             return unmatched;
         };
     }
 
-    private void chooseSteps(Patch driver, int step, int[] cells, int count) {
-        if (!cellsHaveOwnTimes) {
-            Arrays.fill(partnerSteps, 0, count, partner.stepAt(driver.time(step, 0)));
-            return;
+    /** The first of a swath's cells that is matched with another step than the one at {@code from}. */
+    private int endOfRun(PointPatch swath, int partnerStep, int[] cells, int from, int count) {
+        // Only with bounds, or where there is no step, can the times of one choice have a gap.
+        if (join.eligibility() instanceof Eligibility.Within
+                && partnerStep != PartnerGrid.NO_STEP
+                && partner.stepAt(swath.times().start()) == partnerStep
+                && partner.stepAt(swath.times().end() - 1) == partnerStep) {
+            return count;
         }
-        long lastTime = 0;
-        for (int i = 0; i < count; i++) {
-            long time = driver.time(step, cells[i]);
-            partnerSteps[i] = i > 0 && time == lastTime ? partnerSteps[i - 1] : partner.stepAt(time);
-            lastTime = time;
+        long[] times = swath.positions().times();
+        int to = from + 1;
+        while (to < count
+                && (times[cells[to]] == times[cells[to - 1]] || partner.stepAt(times[cells[to]]) == partnerStep)) {
+            to++;
         }
+        return to;
     }
 }

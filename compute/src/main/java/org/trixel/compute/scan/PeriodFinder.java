@@ -29,4 +29,11 @@ public final class PeriodFinder {
         }
         return period;
     }
+
+    /** {@link #OUTSIDE} unless all the times are the chunk's, and in one stretch of one period. */
+    public int periodOfAll(TimeRange times) {
+        int first = periodOf(times.start());
+        long last = times.end() - 1;
+        return first != OUTSIDE && stretch.contains(last) && groups.range().contains(last) ? first : OUTSIDE;
+    }
 }

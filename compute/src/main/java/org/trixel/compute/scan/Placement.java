@@ -8,6 +8,8 @@ import org.trixel.job.group.Chunk;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.HtmLocator;
+import org.trixel.storage.piece.Patch;
+import org.trixel.storage.piece.PointPatch;
 
 /** Which of a patch's cells lie in a chunk, and in which space groups. */
 public final class Placement {
@@ -19,11 +21,49 @@ public final class Placement {
 
     private final LongIndex groups = new LongIndex();
     private final List<int[]> sheets = new ArrayList<>();
-    private final int[] cells;
+    private int[] cells;
 
     private Placement(int[] cells) {
         this.cells = cells;
         groups.add(OUTSIDE);
+    }
+
+    /** As for the patch's centres alone, but the extent of scattered points lets it look up each group only once. */
+    public static Placement of(Chunk chunk, Centres centres, Patch patch) {
+        if (patch instanceof PointPatch && chunk.grouping().space() instanceof SpaceGroups.Degrees degrees) {
+            DegreeBoxes boxes = new DegreeBoxes(degrees.microdegrees(), patch.extent());
+            if (boxes.count() <= Patch.MAX_CELLS) {
+                return ofBoxes(chunk, centres, degrees, boxes);
+            }
+        }
+        return of(chunk, centres);
+    }
+
+    private static Placement ofBoxes(Chunk chunk, Centres centres, SpaceGroups.Degrees degrees, DegreeBoxes boxes) {
+        Box region = chunk.grouping().region();
+        int[] latitudes = centres.latitudes();
+        int[] longitudes = centres.longitudes();
+        int[] memberOfBox = new int[(int) boxes.count()];
+        int[] sheet = new int[centres.count()];
+        Placement placement = new Placement(new int[sheet.length]);
+        int[] cells = placement.cells;
+        Arrays.fill(memberOfBox, -1);
+        int count = 0;
+        for (int cell = 0; cell < sheet.length; cell++) {
+            if (region.contains(latitudes[cell], longitudes[cell])) {
+                int box = boxes.boxOf(latitudes[cell], longitudes[cell]);
+                if (memberOfBox[box] < 0) {
+                    long group = degrees.groupOf(latitudes[cell], longitudes[cell]);
+                    memberOfBox[box] = chunk.holdsSpace(group) ? placement.groups.add(group) : 0;
+                }
+                sheet[cell] = memberOfBox[box];
+                cells[count] = cell;
+                count += memberOfBox[box] > 0 ? 1 : 0;
+            }
+        }
+        placement.cells = count == cells.length ? cells : Arrays.copyOf(cells, count);
+        placement.sheets.add(sheet);
+        return placement;
     }
 
     public static Placement of(Chunk chunk, Centres centres) {

@@ -23,6 +23,8 @@ import org.trixel.storage.piece.Patch;
  * finds their partners, evaluates {@code where} for them all, and adds the values of those that it keeps.
  */
 public final class PlainScanner implements TileScanner {
+    private static final long INFINITY_BITS = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
+
     private final Job job;
     private final ScanState state;
     private final Scope scope;
@@ -70,7 +72,7 @@ public final class PlainScanner implements TileScanner {
         for (Patch patch : scope.patchesOf(tile)) {
             Scope.checkInterrupt();
             Centres centres = Centres.of(patch);
-            Placement placement = Placement.of(state.chunk(), centres);
+            Placement placement = Placement.of(state.chunk(), centres, patch);
             if (placement.cells().length > 0) {
                 layers.enter(patch);
                 scan(
@@ -89,9 +91,7 @@ public final class PlainScanner implements TileScanner {
     private void scan(Patch patch, Prepared prepared) {
         int[] cells = prepared.cells();
         if (job.driver().schema().geometry() instanceof Geometry.Swath) {
-            byPeriod(patch, cells)
-                    .forEach((period, inPeriod) ->
-                            scan(prepared, 0, period, inPeriod.build().toArray()));
+            scanSwath(patch, prepared);
             return;
         }
         for (int step = 0; step < patch.stepCount(); step++) {
@@ -101,6 +101,17 @@ public final class PlainScanner implements TileScanner {
                 scan(prepared, step, period, cells);
             }
         }
+    }
+
+    private void scanSwath(Patch swath, Prepared prepared) {
+        int only = periods.periodOfAll(swath.times());
+        if (only != PeriodFinder.OUTSIDE) {
+            scan(prepared, 0, only, prepared.cells());
+            return;
+        }
+        byPeriod(swath, prepared.cells())
+                .forEach((period, cells) ->
+                        scan(prepared, 0, period, cells.build().toArray()));
     }
 
     private Map<Integer, IntStream.Builder> byPeriod(Patch swath, int[] cells) {
@@ -137,9 +148,15 @@ public final class PlainScanner implements TileScanner {
         for (int place = 0; place < cells.length; place++) {
             keptPlaces[kept] = place;
             keptCells[kept] = cells[place];
-            kept += condition == null || Math.abs(condition[place]) > 0 ? 1 : 0;
+            kept += condition == null ? 1 : oneIfTrue(condition[place]);
         }
         return kept;
+    }
+
+    /** Neither zero nor missing. Without a branch, which noisy values would make a poor guess. */
+    private static int oneIfTrue(double condition) {
+        long magnitude = Double.doubleToRawLongBits(condition) & Long.MAX_VALUE;
+        return (int) ((-magnitude & (magnitude - INFINITY_BITS - 1)) >>> 63);
     }
 
     /** The partners of {@code cells[i]} were gathered at {@code places[i]}. */

@@ -19,6 +19,10 @@ public final class DegreeRows {
         this.count = ResultLimits.checkAxis("lat", bandOf(region.north() - 1) - firstBand + 1);
     }
 
+    int size() {
+        return size;
+    }
+
     int count() {
         return count;
     }

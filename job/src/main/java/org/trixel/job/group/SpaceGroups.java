@@ -43,6 +43,11 @@ public sealed interface SpaceGroups
             this(new DegreeRows(microdegrees, region), new DegreeColumns(microdegrees, region));
         }
 
+        /** The side of a box. */
+        public int microdegrees() {
+            return latitudes.size();
+        }
+
         public int rows() {
             return latitudes.count();
         }

@@ -4,7 +4,6 @@ import static org.trixel.mesh.Microdegrees.FULL_TURN;
 import static org.trixel.mesh.Microdegrees.HALF_TURN;
 import static org.trixel.mesh.Microdegrees.QUARTER_TURN;
 
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Distance;
@@ -25,6 +24,8 @@ public final class GridExtents {
     private final int[] rowEdges;
 
     private final int[] columnEdges;
+    private final Intervals rowIntervals;
+    private final Intervals columnIntervals;
     private final boolean wraps;
     private final long largestRadiusMillimetres;
 
@@ -48,6 +49,8 @@ public final class GridExtents {
             columnEdges[0] = 2 * first - seam;
             columnEdges[longitudes.length] = columnEdges[0] + 2 * FULL_TURN;
         }
+        rowIntervals = new Intervals(rowEdges);
+        columnIntervals = new Intervals(columnEdges);
         largestRadiusMillimetres = largestRadius();
     }
 
@@ -58,12 +61,17 @@ public final class GridExtents {
 
     /** The row whose extent holds a latitude, or -1. */
     public int rowOf(int latitude) {
-        return intervalOf(rowEdges, 2 * latitude);
+        return rowIntervals.holding(2 * latitude);
     }
 
     /** The column whose extent holds a longitude, or -1. */
     public int columnOf(int longitude) {
-        return intervalOf(columnEdges, columnEdges[0] + Math.floorMod(2 * longitude - columnEdges[0], 2 * FULL_TURN));
+        int east = 2 * longitude - columnEdges[0];
+        east += east >> 31 & 2 * FULL_TURN;
+        if (east < 0 || east >= 2 * FULL_TURN) {
+            east = Math.floorMod(east, 2 * FULL_TURN);
+        }
+        return columnIntervals.holding(columnEdges[0] + east);
     }
 
     /** Whether the grid closes round the globe, so that its first column is east of its last. */
@@ -138,19 +146,5 @@ public final class GridExtents {
 
     private static int lastStep(int[] centres) {
         return centres[centres.length - 1] - centres[centres.length - 2];
-    }
-
-    private static int intervalOf(int[] edges, int value) {
-        int count = edges.length - 1;
-        if (value < edges[0] || value >= edges[count]) {
-            return -1;
-        }
-        // Most axes are evenly spaced, which saves the search.
-        int guess = (int) ((long) (value - edges[0]) * count / (edges[count] - edges[0]));
-        if (value >= edges[guess] && value < edges[guess + 1]) {
-            return guess;
-        }
-        int found = Arrays.binarySearch(edges, value);
-        return found >= 0 ? found : -found - 2;
     }
 }

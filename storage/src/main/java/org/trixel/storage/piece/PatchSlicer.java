@@ -67,7 +67,7 @@ public final class PatchSlicer {
         int[] indexes = IntStream.range(0, patch.cellCount())
                 .filter(cell -> (cells[cell >> 6] >>> cell & 1) != 0)
                 .toArray();
-        return Points.encode(points.positions(), indexes, cell -> points.indexesInFile()[cell]);
+        return Points.encode(points.positions(), indexes, points::indexInFile);
     }
 
     private byte[] someSteps(int block, int[] steps) {

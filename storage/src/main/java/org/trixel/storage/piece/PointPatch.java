@@ -1,7 +1,12 @@
 package org.trixel.storage.piece;
 
+import org.trixel.model.cells.Positions;
+
 /** Neighbouring cells of a curvilinear grid or of one granule of a swath, in the order of their file. */
 public non-sealed interface PointPatch extends Patch {
     /** The cell's row-major index in its file, which breaks the last tie of a {@code nearest} match. */
     long indexInFile(int cell);
+
+    /** Of all its cells, with times only if it is of a swath. The arrays must not be changed. */
+    Positions positions();
 }

@@ -2,6 +2,7 @@ package org.trixel.storage.piece;
 
 import org.jspecify.annotations.Nullable;
 import org.trixel.mesh.Box;
+import org.trixel.model.cells.Positions;
 import org.trixel.model.time.TimeRange;
 
 /** Reads its positions when they are first asked for. */
@@ -26,7 +27,12 @@ final class StoredPointPatch extends StoredPatch implements PointPatch {
 
     @Override
     public long indexInFile(int cell) {
-        return points().indexesInFile()[cell];
+        return points().indexInFile(cell);
+    }
+
+    @Override
+    public Positions positions() {
+        return points().positions();
     }
 
     @Override

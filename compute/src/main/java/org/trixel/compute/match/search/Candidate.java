@@ -3,6 +3,9 @@ package org.trixel.compute.match.search;
 import java.util.Arrays;
 import java.util.Comparator;
 import org.trixel.mesh.Distance;
+import org.trixel.model.cells.Unit;
+import org.trixel.storage.piece.Patch;
+import org.trixel.storage.piece.PointPatch;
 
 /** A possible partner, with all that breaks a tie in distance and in time difference. The least wins. */
 record Candidate(long time, int latitude, int longitude, String granule, long indexInFile)
@@ -12,6 +15,26 @@ record Candidate(long time, int latitude, int longitude, String granule, long in
             .thenComparingInt(Candidate::longitude)
             .thenComparing(Candidate::granule, Candidate::compareCodePoints)
             .thenComparingLong(Candidate::indexInFile);
+
+    static Candidate of(Patch patch, int cell, long time) {
+        return new Candidate(
+                time,
+                patch.latitude(cell),
+                patch.longitude(cell),
+                patch.unit(0) instanceof Unit.Granule(String name) ? name : "",
+                patch instanceof PointPatch points ? points.indexInFile(cell) : 0);
+    }
+
+    /** Whether it is a better partner than another for a driving cell, by distance and then by every rule for ties. */
+    boolean beats(Candidate other, int drivingLatitude, int drivingLongitude, long drivingTime) {
+        int order = Long.compare(
+                millimetresFrom(drivingLatitude, drivingLongitude),
+                other.millimetresFrom(drivingLatitude, drivingLongitude));
+        if (order == 0) {
+            order = Long.compare(Math.abs(time - drivingTime), Math.abs(other.time - drivingTime));
+        }
+        return (order == 0 ? compareTo(other) : order) < 0;
+    }
 
     long millimetresFrom(int otherLatitude, int otherLongitude) {
         return Distance.millimetres(otherLatitude, otherLongitude, latitude, longitude);

@@ -4,9 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.Arrays;
 import java.util.List;
-import org.trixel.model.cells.Unit;
 import org.trixel.storage.piece.Patch;
-import org.trixel.storage.piece.PointPatch;
 
 /** The cells of some patches, numbered in one sequence: what one index is built over. */
 public final class CellGroup {
@@ -63,12 +61,7 @@ public final class CellGroup {
         int index = found >= 0 ? found : -found - 2;
         Patch patch = patches.get(index);
         int cell = number - starts[index];
-        return new Candidate(
-                timeOf(patch, cell),
-                patch.latitude(cell),
-                patch.longitude(cell),
-                patch.unit(0) instanceof Unit.Granule(String name) ? name : "",
-                patch instanceof PointPatch points ? points.indexInFile(cell) : 0);
+        return Candidate.of(patch, cell, timeOf(patch, cell));
     }
 
     /** One layer of a swath's cells, by their numbers. */

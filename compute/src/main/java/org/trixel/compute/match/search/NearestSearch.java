@@ -228,10 +228,6 @@ public final class NearestSearch extends Search {
             return millimetresTo(candidate) <= radiusMillimetres;
         }
         Candidate best = searched.get(groups[query]).candidate(cells[query]);
-        int order = Long.compare(millimetresTo(candidate), millimetresTo(best));
-        if (order == 0) {
-            order = Long.compare(Math.abs(candidate.time() - time), Math.abs(best.time() - time));
-        }
-        return (order == 0 ? candidate.compareTo(best) : order) < 0;
+        return candidate.beats(best, queries.latitude(query), queries.longitude(query), time);
     }
 }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.trixel.mesh.HtmLocator;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.storage.piece.Patch;
+import org.trixel.storage.piece.PointPatch;
 
 /** The positions of some driving cells. Equal if they are the same positions in the same order. */
 public final class Queries {
@@ -11,6 +12,11 @@ public final class Queries {
     private final int[] longitudes;
 
     public Queries(Patch driver, int[] cells, int count) {
+        if (driver instanceof PointPatch points && count == driver.cellCount()) {
+            latitudes = points.positions().latitudes();
+            longitudes = points.positions().longitudes();
+            return;
+        }
         latitudes = new int[count];
         longitudes = new int[count];
         for (int i = 0; i < count; i++) {
@@ -19,7 +25,13 @@ public final class Queries {
         }
     }
 
+    /** The array must not be changed. */
     public static long[] times(Patch driver, int step, int[] cells, int count) {
+        if (driver instanceof PointPatch points
+                && count == driver.cellCount()
+                && points.positions().times().length > 0) {
+            return points.positions().times();
+        }
         long[] times = new long[count];
         for (int i = 0; i < count; i++) {
             times[i] = driver.time(step, cells[i]);

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.trixel.mesh.Cover;
 import org.trixel.mesh.Vector;
 import org.trixel.model.time.TimeRange;
 import org.trixel.storage.piece.Patch;
+import org.trixel.storage.piece.PointPatch;
 
 /**
  * A swath's patches, in groups that lie close together in time and space. A shard is the grain at which cells are read
@@ -80,10 +82,8 @@ final class Shards {
         if (times.length == 0) {
             return List.of();
         }
-        TimeRange eligible = new TimeRange(within.earliest(Longs.min(times)), within.latest(Longs.max(times)) + 1);
-        Box reached = Cover.around(driver.extent(), reachMillimetres);
-        Predicate<Patch> isNear =
-                patch -> patch.times().overlaps(eligible) && patch.extent().overlaps(reached);
+        TimeRange eligible = eligible(times);
+        Predicate<Patch> isNear = isNear(driver, eligible);
         List<CellGroup> near = new ArrayList<>();
         collect(all, eligible, near);
         near.removeIf(cells -> cells.patches().size() <= MOST_PATCHES_TESTED
@@ -100,6 +100,37 @@ final class Shards {
                 collect(part.halves, times, found);
             }
         }
+    }
+
+    /** The patches that may hold a partner at some times, unless there are too many to test. Reads no cell. */
+    Optional<List<PointPatch>> patchesNear(Patch driver, TimeRange eligible) {
+        Predicate<Patch> isNear = isNear(driver, eligible);
+        List<PointPatch> near = new ArrayList<>();
+        List<CellGroup> during = new ArrayList<>();
+        collect(all, eligible, during);
+        int tested = 0;
+        for (CellGroup shard : during) {
+            tested += shard.patches().size();
+            if (tested > MOST_PATCHES_TESTED + driver.cellCount()) {
+                return Optional.empty();
+            }
+            for (Patch patch : shard.patches()) {
+                if (isNear.test(patch)) {
+                    near.add((PointPatch) patch);
+                }
+            }
+        }
+        return Optional.of(near);
+    }
+
+    /** Holds every time that is eligible for one of some driving times. */
+    TimeRange eligible(long[] times) {
+        return new TimeRange(within.earliest(Longs.min(times)), within.latest(Longs.max(times)) + 1);
+    }
+
+    private Predicate<Patch> isNear(Patch driver, TimeRange eligible) {
+        Box reached = Cover.around(driver.extent(), reachMillimetres);
+        return patch -> patch.times().overlaps(eligible) && patch.extent().overlaps(reached);
     }
 
     private Part split(List<Placed> placed) {

@@ -1,0 +1,42 @@
+package org.trixel.compute.scan;
+
+import org.trixel.mesh.Box;
+import org.trixel.mesh.Microdegrees;
+
+/** Numbers the boxes of a grouping by degrees that lie under a patch's extent, and finds a position's without dividing. */
+final class DegreeBoxes {
+    /** With so long a fraction, multiplying divides exactly all that is under a turn, which is under 2^29. */
+    private final int shift;
+
+    private final long reciprocal;
+    private final int firstRow;
+    private final int firstColumn;
+    private final int rows;
+    private final int columns;
+
+    /** The extent must not cross the antimeridian. */
+    DegreeBoxes(int size, Box extent) {
+        shift = 29 + Integer.SIZE - Integer.numberOfLeadingZeros(size);
+        reciprocal = Math.ceilDiv(1L << shift, size);
+        firstRow = rowOf(extent.south());
+        firstColumn = columnOf(extent.west());
+        rows = rowOf(extent.north()) - firstRow + 1;
+        columns = columnOf(extent.east()) - firstColumn + 1;
+    }
+
+    long count() {
+        return (long) rows * columns;
+    }
+
+    int boxOf(int latitude, int longitude) {
+        return (rowOf(latitude) - firstRow) * columns + columnOf(longitude) - firstColumn;
+    }
+
+    private int rowOf(int latitude) {
+        return (int) ((latitude + Microdegrees.QUARTER_TURN) * reciprocal >>> shift);
+    }
+
+    private int columnOf(int longitude) {
+        return (int) ((longitude + Microdegrees.HALF_TURN) * reciprocal >>> shift);
+    }
+}
