@@ -10,29 +10,28 @@ import org.trixel.storage.piece.Patch;
 /** For each cell of a driving patch, the partner cell whose extent holds its centre. The same at every step. */
 final class CellMap {
     private static final int OUTSIDE = -1;
+    private static final int ROW_BITS = Integer.numberOfTrailingZeros(GridPatch.ROWS);
+    private static final int COLUMN_BITS = Integer.numberOfTrailingZeros(GridPatch.COLUMNS);
 
     private final int[] blocks;
-    private final short[] offsets;
+    private final int[] offsets;
 
     CellMap(Join join, Patch driver) {
         RectilinearGrid grid = PartnerGrid.gridOf(join);
         GridExtents extents = GridExtents.of(grid);
         Centres centres = Centres.of(driver);
-        int[] latitudes = centres.latitudes();
-        int[] longitudes = centres.longitudes();
         int blocksPerRow = PartnerGrid.blockOf(grid, GridPatch.ROWS, 0);
-        blocks = new int[centres.count()];
-        offsets = new short[centres.count()];
-        for (int cell = 0; cell < blocks.length; cell++) {
-            int row = extents.rowOf(latitudes[cell]);
-            int column = extents.columnOf(longitudes[cell]);
-            if (row < 0 || column < 0) {
-                blocks[cell] = OUTSIDE;
-            } else {
-                blocks[cell] = row / GridPatch.ROWS * blocksPerRow + column / GridPatch.COLUMNS;
-                offsets[cell] = (short) PartnerGrid.offsetOf(row, column);
-            }
+        int[] rows = extents.rowsOf(centres.latitudes());
+        int[] columns = extents.columnsOf(centres.longitudes());
+        // In place, and with shifts and no branch, so that it becomes vector code.
+        for (int cell = 0; cell < rows.length; cell++) {
+            int row = rows[cell];
+            int column = columns[cell];
+            rows[cell] = ((row >> ROW_BITS) * blocksPerRow + (column >> COLUMN_BITS)) | (row | column) >> 31;
+            columns[cell] = (row & GridPatch.ROWS - 1) << COLUMN_BITS | column & GridPatch.COLUMNS - 1;
         }
+        blocks = rows;
+        offsets = columns;
     }
 
     /** How many of a range of the cells have no partner at a step. */

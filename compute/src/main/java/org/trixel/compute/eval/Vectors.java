@@ -53,8 +53,25 @@ final class Vectors {
             case GREATER -> less(y, x, out, count);
             case LESS_OR_EQUAL -> notLess(y, x, out, count);
             case GREATER_OR_EQUAL -> notLess(x, y, out, count);
-            case AND, OR, POW -> {
+            case AND -> {
+                for (int i = 0; i < count; i++) out[i] = Math.abs(Math.signum(x[i]) * Math.signum(y[i]));
+                settleMissing(operator, x, y, out, count);
+            }
+            case OR -> {
+                for (int i = 0; i < count; i++) out[i] = Math.signum(Math.abs(x[i]) + Math.abs(y[i]));
+                settleMissing(operator, x, y, out, count);
+            }
+            case POW -> {
                 for (int i = 0; i < count; i++) out[i] = operator.apply(x[i], y[i]);
+            }
+        }
+    }
+
+    /** One side of {@code and} or {@code or} may decide although the other is missing. */
+    private static void settleMissing(BinaryOperator operator, double[] x, double[] y, double[] out, int count) {
+        for (int i = 0; i < count; i++) {
+            if (Double.isNaN(out[i])) {
+                out[i] = operator.apply(x[i], y[i]);
             }
         }
     }

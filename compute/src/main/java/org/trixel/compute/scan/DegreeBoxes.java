@@ -28,8 +28,15 @@ final class DegreeBoxes {
         return (long) rows * columns;
     }
 
-    int boxOf(int latitude, int longitude) {
-        return (rowOf(latitude) - firstRow) * columns + columnOf(longitude) - firstColumn;
+    int[] boxesOf(Centres centres) {
+        int[] latitudes = centres.latitudes();
+        int[] longitudes = centres.longitudes();
+        int[] boxes = new int[latitudes.length];
+        int first = firstRow * columns + firstColumn;
+        for (int cell = 0; cell < boxes.length; cell++) {
+            boxes[cell] = rowOf(latitudes[cell]) * columns + columnOf(longitudes[cell]) - first;
+        }
+        return boxes;
     }
 
     private int rowOf(int latitude) {

@@ -1,5 +1,6 @@
 package org.trixel.compute.scan;
 
+import org.trixel.mesh.Microdegrees;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,33 +34,42 @@ public final class Placement {
         if (patch instanceof PointPatch && chunk.grouping().space() instanceof SpaceGroups.Degrees degrees) {
             DegreeBoxes boxes = new DegreeBoxes(degrees.microdegrees(), patch.extent());
             if (boxes.count() <= Patch.MAX_CELLS) {
-                return ofBoxes(chunk, centres, degrees, boxes);
+                return ofBoxes(chunk, centres, degrees, boxes, holdsAll(chunk.grouping().region(), patch.extent()));
             }
         }
         return of(chunk, centres);
     }
 
-    private static Placement ofBoxes(Chunk chunk, Centres centres, SpaceGroups.Degrees degrees, DegreeBoxes boxes) {
+    private static boolean holdsAll(Box region, Box extent) {
+        return region.south() <= extent.south()
+                && extent.north() <= region.north()
+                && Microdegrees.eastward(region.west(), extent.west()) + extent.width() <= region.width();
+    }
+
+    private static Placement ofBoxes(
+            Chunk chunk, Centres centres, SpaceGroups.Degrees degrees, DegreeBoxes boxes, boolean isInRegion) {
         Box region = chunk.grouping().region();
         int[] latitudes = centres.latitudes();
         int[] longitudes = centres.longitudes();
-        int[] memberOfBox = new int[(int) boxes.count()];
-        int[] sheet = new int[centres.count()];
+        int[] sheet = boxes.boxesOf(centres);
+        int[] memberOfBox = new int[(int) boxes.count() + 1];
+        int beyondRegion = memberOfBox.length - 1;
+        for (int cell = 0; !isInRegion && cell < sheet.length; cell++) {
+            sheet[cell] = region.contains(latitudes[cell], longitudes[cell]) ? sheet[cell] : beyondRegion;
+        }
+        Arrays.fill(memberOfBox, 0, beyondRegion, -1);
         Placement placement = new Placement(new int[sheet.length]);
         int[] cells = placement.cells;
-        Arrays.fill(memberOfBox, -1);
         int count = 0;
         for (int cell = 0; cell < sheet.length; cell++) {
-            if (region.contains(latitudes[cell], longitudes[cell])) {
-                int box = boxes.boxOf(latitudes[cell], longitudes[cell]);
-                if (memberOfBox[box] < 0) {
-                    long group = degrees.groupOf(latitudes[cell], longitudes[cell]);
-                    memberOfBox[box] = chunk.holdsSpace(group) ? placement.groups.add(group) : 0;
-                }
-                sheet[cell] = memberOfBox[box];
-                cells[count] = cell;
-                count += memberOfBox[box] > 0 ? 1 : 0;
+            int member = memberOfBox[sheet[cell]];
+            if (member < 0) {
+                long group = degrees.groupOf(latitudes[cell], longitudes[cell]);
+                member = memberOfBox[sheet[cell]] = chunk.holdsSpace(group) ? placement.groups.add(group) : 0;
             }
+            sheet[cell] = member;
+            cells[count] = cell;
+            count += -member >>> 31;
         }
         placement.cells = count == cells.length ? cells : Arrays.copyOf(cells, count);
         placement.sheets.add(sheet);

@@ -66,12 +66,30 @@ public final class GridExtents {
 
     /** The column whose extent holds a longitude, or -1. */
     public int columnOf(int longitude) {
-        int east = 2 * longitude - columnEdges[0];
-        east += east >> 31 & 2 * FULL_TURN;
-        if (east < 0 || east >= 2 * FULL_TURN) {
-            east = Math.floorMod(east, 2 * FULL_TURN);
+        return columnIntervals.holding(columnEdges[0] + Math.floorMod(2 * longitude - columnEdges[0], 2 * FULL_TURN));
+    }
+
+    /** As {@link #rowOf} for each. */
+    public int[] rowsOf(int[] latitudes) {
+        int[] rows = new int[latitudes.length];
+        for (int i = 0; i < rows.length; i++) {
+            rows[i] = 2 * latitudes[i];
         }
-        return columnIntervals.holding(columnEdges[0] + east);
+        rowIntervals.replace(rows);
+        return rows;
+    }
+
+    /** As {@link #columnOf} for each. They must be wrapped into [-180, 180) degrees. */
+    public int[] columnsOf(int[] longitudes) {
+        int edge = columnEdges[0];
+        int wrappedEdge = Math.floorMod(edge + FULL_TURN, 2 * FULL_TURN) - FULL_TURN;
+        int[] columns = new int[longitudes.length];
+        for (int i = 0; i < columns.length; i++) {
+            int east = 2 * longitudes[i] - wrappedEdge;
+            columns[i] = edge + east + (east >> 31 & 2 * FULL_TURN);
+        }
+        columnIntervals.replace(columns);
+        return columns;
     }
 
     /** Whether the grid closes round the globe, so that its first column is east of its last. */

@@ -88,11 +88,7 @@ enum Coding {
                     numbers[i] = (double) codes.get(i);
                 }
             }
-            case BINARY_FRACTIONS, TENTHS, HUNDREDTHS, THOUSANDTHS, TEN_THOUSANDTHS -> {
-                for (int i = 0; i < distinct; i++) {
-                    numbers[i] = toMultiple(codes.get(i));
-                }
-            }
+            case BINARY_FRACTIONS, TENTHS, HUNDREDTHS, THOUSANDTHS, TEN_THOUSANDTHS -> decodeMultiples(codes, distinct, numbers);
             case FLOAT32 -> decodeFloats(codes, distinct, numbers);
             case FLOAT64 -> {
                 for (int i = 0; i < distinct; i++) {
@@ -102,6 +98,17 @@ enum Coding {
         }
         if (distinct < count) {
             Arrays.fill(numbers, 1, count, numbers[0]);
+        }
+    }
+
+    /** As {@link #toMultiple}, in two loops so that the second becomes vector code. */
+    private void decodeMultiples(PackedCodes codes, int count, double[] numbers) {
+        for (int i = 0; i < count; i++) {
+            numbers[i] = (int) codes.get(i);
+        }
+        double factor = unit;
+        for (int i = 0; i < count; i++) {
+            numbers[i] = (float) (numbers[i] * factor);
         }
     }
 
