@@ -1,5 +1,7 @@
 package org.trixel.storage.piece;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import org.jspecify.annotations.Nullable;
 import org.trixel.mesh.Box;
 import org.trixel.model.cells.Positions;
@@ -9,6 +11,7 @@ import org.trixel.model.time.TimeRange;
 final class StoredPointPatch extends StoredPatch implements PointPatch {
     private final PointShape shape;
     private @Nullable Points points;
+    private @Nullable HashCode digest;
 
     StoredPointPatch(PieceBytes bytes, PatchEntry entry, VisibleSteps steps) {
         super(bytes, entry, steps);
@@ -48,6 +51,14 @@ final class StoredPointPatch extends StoredPatch implements PointPatch {
     @Override
     public long time(int step, int cell) {
         return shape.hasTimes() ? points().positions().times()[cell] : steps.time(step);
+    }
+
+    @Override
+    public HashCode digest() {
+        if (digest == null) {
+            digest = Hashing.sha256().hashBytes(entry.readBlock(bytes, 0));
+        }
+        return digest;
     }
 
     Points points() {

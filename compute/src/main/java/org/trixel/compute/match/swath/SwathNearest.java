@@ -1,5 +1,6 @@
 package org.trixel.compute.match.swath;
 
+import java.util.function.Supplier;
 import java.util.Arrays;
 import java.util.List;
 import org.trixel.compute.cell.RecentValues;
@@ -55,7 +56,13 @@ public final class SwathNearest implements Matcher {
         if (near.isEmpty()) {
             return count;
         }
-        int[] found = vicinity.search(new Queries(driver, cells, count), times, driver.extent(), near, eligible);
+        Supplier<int[]> search =
+                () -> vicinity.search(new Queries(driver, cells, count), times, driver.extent(), near, eligible);
+        int[] found = driver instanceof PointPatch swath
+                        && count == swath.cellCount()
+                        && swath.positions().times().length > 0
+                ? JoinMaps.of(swath, near, within, millimetres, search)
+                : search.get();
         int[] open = new int[count];
         int openCount = 0;
         int unmatched = 0;
