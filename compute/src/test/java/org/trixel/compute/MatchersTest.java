@@ -3,6 +3,7 @@ package org.trixel.compute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +19,8 @@ import org.trixel.job.Job;
 import org.trixel.job.JobSpec;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
@@ -57,6 +60,41 @@ class MatchersTest {
     @Property(tries = 150)
     void nearestByAHair(@ForAll Random random) {
         check(new RandomJoins(random).drawNearTies(MOST_CHECKED), random);
+    }
+
+    /** The same cut each time, so that matches are found kept unless their key tells the questions apart. */
+    @Property(tries = 15)
+    void keptMatchesServeOnlyTheirOwnQuestion(@ForAll Random random) {
+        long seed = random.nextLong();
+        RandomJoins.Case drawn = new RandomJoins(random).drawNearTies(40);
+        Archive.Field scan = drawn.archives().get("b").fields().getFirst();
+        Archive.Field driving = drawn.archives().get("a").fields().getFirst();
+        List<Values> swapped = scan.layers().reversed();
+        for (String join :
+                List.of("km: 30, within: 1h", "km: 0.02, within: 1h", "km: 30, within: 1h, direction: backward")) {
+            String job = drawn.job().replaceFirst("km: [^}]*", join);
+            for (RandomJoins.Case variant : List.of(
+                    with(drawn, job, "b", scan),
+                    with(drawn, job, "b", changed(scan, "g", 0, swapped)),
+                    with(drawn, job, "b", changed(scan, "g", 40, swapped)),
+                    with(drawn, job, "a", changed(driving, "g", 40, driving.layers())),
+                    with(drawn, job, "b", scan, changed(scan, "h", 0, swapped)),
+                    with(drawn, job, "b", scan, changed(scan, "f", 0, swapped)))) {
+                check(variant, new Random(seed));
+            }
+        }
+    }
+
+    private static Archive.Field changed(Archive.Field field, String name, int northward, List<Values> layers) {
+        int[] latitudes =
+                Arrays.stream(field.latitudes()).map(each -> each + northward).toArray();
+        return new Archive.Field(new Unit.Granule(name), 1, latitudes, field.longitudes(), field.times(), layers);
+    }
+
+    private static RandomJoins.Case with(RandomJoins.Case drawn, String job, String name, Archive.Field... fields) {
+        Map<String, Archive> archives = new HashMap<>(drawn.archives());
+        archives.put(name, new Archive(archives.get(name).dataset(), List.of(fields)));
+        return new RandomJoins.Case(job, archives);
     }
 
     /** Too crowded for buckets, so that the tree answers. */

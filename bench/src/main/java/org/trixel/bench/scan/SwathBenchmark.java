@@ -31,23 +31,28 @@ public final class SwathBenchmark {
                 .parallel()
                 .forEach(product -> benchmark.ingest(product, times));
         System.out.printf("The imager's pieces have %,d bytes%n", benchmark.storedBytes(archive.imager()));
-        Map<String, Query> jobs = jobs(archive, times);
-        jobs.keySet().removeIf(name -> arguments.length > 0 && !name.matches(arguments[0]));
         Map<String, List<Double>> costs = new LinkedHashMap<>();
         for (int round = 0; round < Integer.getInteger("rounds", 4); round++) {
-            jobs.forEach((name, job) -> costs.computeIfAbsent(name, _ -> new ArrayList<>())
-                    .add(1e9 / benchmark.run(job.text(), true).cellsPerSecond()));
+            jobs(archive, times, round).forEach((name, job) -> {
+                if (arguments.length == 0 || name.matches(arguments[0])) {
+                    costs.computeIfAbsent(name, _ -> new ArrayList<>())
+                            .add(1e9 / benchmark.run(job.text(), true).cellsPerSecond());
+                }
+            });
         }
         costs.forEach(SwathBenchmark::report);
     }
 
-    private static Map<String, Query> jobs(Archive archive, TimeRange times) {
+    /** Each round has a join of its own, so that only its second job finds any match kept. */
+    private static Map<String, Query> jobs(Archive archive, TimeRange times, int round) {
+        String nearest = "match: nearest, km: 25, within: " + (300 + round) + "s";
         String warm = "sounder.brightness > 240";
         Map<String, Query.Mask> masks = new LinkedHashMap<>();
         masks.put(
                 "cell",
                 new Query.Mask(archive.cloud(), Query.Mask.BY_CELL, "cloud.mask <= 1 and imager.brightness < 300"));
-        masks.put("nearest", new Query.Mask(archive.sounder(), "match: nearest, km: 25, within: 5m", warm));
+        masks.put("nearest", new Query.Mask(archive.sounder(), nearest, warm));
+        masks.put("again", masks.get("nearest"));
         Map<String, Query> jobs = new LinkedHashMap<>();
         masks.forEach((name, mask) -> {
             Kind kind = mask.partner() == archive.cloud() ? Kind.SWATH_CELL : Kind.SWATH_NEAREST;

@@ -1,6 +1,5 @@
 package org.trixel.compute.scan;
 
-import org.trixel.mesh.Microdegrees;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,6 +8,7 @@ import org.trixel.job.group.Chunk;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.HtmLocator;
+import org.trixel.mesh.Microdegrees;
 import org.trixel.storage.piece.Patch;
 import org.trixel.storage.piece.PointPatch;
 
@@ -34,7 +34,12 @@ public final class Placement {
         if (patch instanceof PointPatch && chunk.grouping().space() instanceof SpaceGroups.Degrees degrees) {
             DegreeBoxes boxes = new DegreeBoxes(degrees.microdegrees(), patch.extent());
             if (boxes.count() <= Patch.MAX_CELLS) {
-                return ofBoxes(chunk, centres, degrees, boxes, holdsAll(chunk.grouping().region(), patch.extent()));
+                return ofBoxes(
+                        chunk,
+                        centres,
+                        degrees,
+                        boxes,
+                        holdsAll(chunk.grouping().region(), patch.extent()));
             }
         }
         return of(chunk, centres);

@@ -88,7 +88,8 @@ enum Coding {
                     numbers[i] = (double) codes.get(i);
                 }
             }
-            case BINARY_FRACTIONS, TENTHS, HUNDREDTHS, THOUSANDTHS, TEN_THOUSANDTHS -> decodeMultiples(codes, distinct, numbers);
+            case BINARY_FRACTIONS, TENTHS, HUNDREDTHS, THOUSANDTHS, TEN_THOUSANDTHS ->
+                decodeMultiples(codes, distinct, numbers);
             case FLOAT32 -> decodeFloats(codes, distinct, numbers);
             case FLOAT64 -> {
                 for (int i = 0; i < distinct; i++) {

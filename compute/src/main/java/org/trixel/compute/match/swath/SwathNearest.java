@@ -1,8 +1,8 @@
 package org.trixel.compute.match.swath;
 
-import java.util.function.Supplier;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.trixel.compute.cell.RecentValues;
 import org.trixel.compute.match.Matcher;
 import org.trixel.compute.match.search.CellGroup;
@@ -14,6 +14,7 @@ import org.trixel.compute.match.search.Queries;
 import org.trixel.compute.match.search.VicinitySearch;
 import org.trixel.job.join.Eligibility;
 import org.trixel.job.join.Join;
+import org.trixel.model.cells.Unit;
 import org.trixel.model.time.TimeRange;
 import org.trixel.storage.piece.Patch;
 import org.trixel.storage.piece.PointPatch;
@@ -29,6 +30,7 @@ public final class SwathNearest implements Matcher {
     private final RecentValues<Patch, double[][]> decodedPatches =
             new RecentValues<>(4 << 20, (_, values) -> 200 + bytesOf(values));
     private final VicinitySearch vicinity;
+    private final JoinMaps joinMaps;
 
     public SwathNearest(Join join, long millimetres, List<Patch> partners) {
         this.within = (Eligibility.Within) join.eligibility();
@@ -36,6 +38,7 @@ public final class SwathNearest implements Matcher {
         this.layers = join.layers();
         shards = Shards.byPass(partners, within, millimetres);
         vicinity = new VicinitySearch(within, millimetres);
+        joinMaps = new JoinMaps(within, millimetres);
     }
 
     @Override
@@ -56,13 +59,7 @@ public final class SwathNearest implements Matcher {
         if (near.isEmpty()) {
             return count;
         }
-        Supplier<int[]> search =
-                () -> vicinity.search(new Queries(driver, cells, count), times, driver.extent(), near, eligible);
-        int[] found = driver instanceof PointPatch swath
-                        && count == swath.cellCount()
-                        && swath.positions().times().length > 0
-                ? JoinMaps.of(swath, near, within, millimetres, search)
-                : search.get();
+        int[] found = searchVicinity(driver, new Queries(driver, cells, count), times, near, eligible);
         int[] open = new int[count];
         int openCount = 0;
         int unmatched = 0;
@@ -77,6 +74,13 @@ public final class SwathNearest implements Matcher {
             copyValues(near, layer, found, values[layer]);
         }
         return unmatched + searchShards(driver, step, cells, Arrays.copyOf(open, openCount), values);
+    }
+
+    private int[] searchVicinity(
+            Patch driver, Queries queries, long[] times, List<PointPatch> near, TimeRange eligible) {
+        Supplier<int[]> search = () -> vicinity.search(queries, times, driver.extent(), near, eligible);
+        boolean isWholeSwath = driver.unit(0) instanceof Unit.Granule && queries.count() == driver.cellCount();
+        return isWholeSwath ? joinMaps.of((PointPatch) driver, near, search) : search.get();
     }
 
     private void copyValues(List<PointPatch> near, int layer, int[] found, double[] values) {
