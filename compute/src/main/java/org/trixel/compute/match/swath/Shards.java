@@ -7,12 +7,14 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.match.search.CellGroup;
 import org.trixel.job.join.Eligibility;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Cover;
+import org.trixel.mesh.Microdegrees;
 import org.trixel.mesh.Vector;
 import org.trixel.model.time.TimeRange;
 import org.trixel.storage.piece.Patch;
@@ -25,6 +27,9 @@ import org.trixel.storage.piece.PointPatch;
  */
 final class Shards {
     private static final int MOST_CELLS = 1 << 16;
+
+    /** Halving a pile of patches would only make every search visit both halves. */
+    private static final int MOST_PILED_CELLS = 1 << 19;
 
     private static final int FEW_CELLS = 256;
 
@@ -48,6 +53,13 @@ final class Shards {
             return new Placed(patch, new double[] {
                 centre.x(), centre.y(), centre.z(), (double) patch.times().start()
             });
+        }
+
+        /** The shorter side of its extent. */
+        double radians() {
+            Box box = patch.extent();
+            double width = box.width() * Math.hypot(coordinates[0], coordinates[1]);
+            return Math.min(box.north() - box.south(), width) * Microdegrees.RADIANS;
         }
     }
 
@@ -135,7 +147,7 @@ final class Shards {
 
     private Part split(List<Placed> placed) {
         long cells = placed.stream().mapToLong(each -> each.patch.cellCount()).sum();
-        if (cells <= fewestCells || (cells <= MOST_CELLS && !spansWindows(placed))) {
+        if (cells <= fewestCells || (fitsOneShard(placed, cells) && !spansWindows(placed))) {
             List<Patch> patches = placed.stream().map(Placed::patch).toList();
             TimeRange times =
                     patches.stream().map(Patch::times).reduce(TimeRange::span).orElseThrow();
@@ -148,6 +160,16 @@ final class Shards {
         Part first = split(sorted.subList(0, sorted.size() / 2));
         Part second = split(sorted.subList(sorted.size() / 2, sorted.size()));
         return new Part(first.times.span(second.times), null, List.of(first, second));
+    }
+
+    private static boolean fitsOneShard(List<Placed> placed, long cells) {
+        return cells <= MOST_CELLS || (cells <= MOST_PILED_CELLS && coverTheSameGround(placed));
+    }
+
+    /** Whether the patches' centres are closer together than the patches are large. */
+    private static boolean coverTheSameGround(List<Placed> placed) {
+        double size = placed.stream().mapToDouble(Placed::radians).average().orElseThrow();
+        return IntStream.range(0, 3).allMatch(axis -> spread(placed, axis) <= size);
     }
 
     private int axisToSplit(List<Placed> placed) {
