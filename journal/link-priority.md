@@ -46,7 +46,36 @@ three sites, and the job has some of its tiles scanned across the busy link. Eac
   machine was full before the link was, so there the scheme only costs.
 - **Machines that are starved of CPU look like a full link.** A later run at 1000 Mbit/s (load up to 168), in which even idle snapshots took
   216 ms, gave the ingest 141 Mbit/s and the refill 31. That run also tried keeping a class's quick start while it is idle,
-  which showed no gain and was dropped. Timing pings in the kernel would tell the two apart; that is not built.
+  which showed no gain and was dropped. The next section answers this.
+
+## Starved machines (6e256b7)
+
+A node now pings itself, through the same threads as any ping, and says in its answers how long that takes of late (`Lag`).
+A sender takes three quarters of the two ends' mean lag off each round trip. The kernel's own round trips would be cleaner,
+but end at any proxy, our emulator too, and were not built.
+
+In `LinkTest`'s model, with each ping waiting 40 ms on average for threads; the ranges are over its five links:
+
+| lag taken off | repair's share, alone | an ingest's | queue under it, p50 / p99 ms |
+|---|---|---|---|
+| none, as before | 0 to 3% | 1 to 53% | 0 / 2 at most |
+| all, and off an overdue ping too | 89 to 97% | 93 to 97% | 40 to 53 / 145 to 246 |
+| all | 91 to 96% | 94 to 97% | 37 to 53 / 128 to 188 |
+| **three quarters** | 75 to 93% | 93 to 97% | 31 to 36 / 108 to 167 |
+| (machines not starved) | 92 to 94% | 93 to 98% | 12 to 26 / 50 to 67 |
+
+The price is that longer queue, and the pings. We had hoped for a p99 of 115 ms; the test's limits for this case were set after measuring.
+
+**On real processes the gain is not shown.** `LinkBenchmark` at 1000 Mbit/s ran three times each way, in turn, on builds that
+also differ in other things, at loads of 135 to 390. Its figures follow the load, which the idle time of one hour's ingest shows:
+
+| | before | after | before | after | before | after |
+|---|---|---|---|---|---|---|
+| One hour, idle, p50 ms | 1577 | 1945 | 646 | 1593 | 1015 | 380 |
+| Refill, Mbit/s a link | 45 | 76 | 46 | 115 | 193 | 299 |
+| Bulk ingest, Mbit/s | 172 | 103 | 235 | 145 | 284 | 367 |
+
+The refill was faster in each pair, even where the machine was slower; the bulk ingest was slower in two. It needs a run on machines of its own.
 
 ## What failed
 
