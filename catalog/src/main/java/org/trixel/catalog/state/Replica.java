@@ -3,6 +3,7 @@ package org.trixel.catalog.state;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -172,21 +173,23 @@ public final class Replica implements AutoCloseable {
     }
 
     /** The whole state at one index. Entries go on being applied meanwhile. */
-    public void export(Consumer<StatePage> pages) {
+    public void export(Consumer<StatePage> pages) throws IOException {
         StateCopy.export(store, pages);
     }
 
-    /** For one copy at a time. */
     public StateCopy beginCopy() {
         return new StateCopy(store);
     }
 
     /** Does nothing if this replica has come as far by itself. */
-    public synchronized void install(StateCopy copy) {
-        resumeAfterFullDisk();
-        if (copy.index() > index()) {
-            copy.install();
-            announceLeap();
+    public void install(StateCopy copy) throws IOException {
+        long copied = copy.finish();
+        synchronized (this) {
+            resumeAfterFullDisk();
+            if (copied > index()) {
+                copy.install();
+                announceLeap();
+            }
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.trixel.catalog.CatalogView;
+import org.trixel.catalog.Outline;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.catalog.placement.CopyRule;
 import org.trixel.catalog.placement.Seat;
@@ -256,6 +257,16 @@ final class StateView implements CatalogView {
     }
 
     @Override
+    public List<Outline> outlines(String dataset, TimeRange times, long snapshot) {
+        Horizon.checkKept(headAt(snapshot), snapshot);
+        List<Outline> outlines = Outlines.search(store, dataset, times, snapshot);
+        if (!outlines.isEmpty()) {
+            checkNotCollected(dataset, snapshot);
+        }
+        return outlines;
+    }
+
+    @Override
     public List<Ingest> ingestsAfter(long serial, int limit) {
         List<Ingest> ingests = new ArrayList<>();
         long completeThrough = version();
@@ -298,7 +309,7 @@ final class StateView implements CatalogView {
         try {
             return places.stream().sorted(Place.ORDER).map(this::load).toList();
         } finally {
-            checkNotCollected(search);
+            checkNotCollected(search.dataset(), search.snapshot());
         }
     }
 
@@ -306,10 +317,10 @@ final class StateView implements CatalogView {
      * Asked of the store, and only after the search: an entry that removes a batch says so in the same write, so a search
      * that has missed one is refused, and never reads as empty.
      */
-    private void checkNotCollected(Search search) {
-        Horizon.checkKept(storedHead(), search.snapshot());
-        if (Drops.of(store, search.dataset()).filter(DropRecord::getIsCondemned).isPresent()) {
-            throw Drops.dropped(search.dataset());
+    private void checkNotCollected(String dataset, long snapshot) {
+        Horizon.checkKept(storedHead(), snapshot);
+        if (Drops.of(store, dataset).filter(DropRecord::getIsCondemned).isPresent()) {
+            throw Drops.dropped(dataset);
         }
     }
 

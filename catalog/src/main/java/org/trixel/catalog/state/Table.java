@@ -58,7 +58,9 @@ enum Table {
     SPENT_JOB_IDS(40),
     /** Clock when it was forgotten, job id → job id. */
     SPENT_JOB_AGES(41),
-    /** Index → {@code Entry}, for the latest. Last, since it is no part of the state that nodes copy. */
+    /** Dataset, start of a bucket → {@code OutlineRecord}. */
+    OUTLINES(50),
+    /** Index → {@code Entry}, for the latest. Last, since it is no part of the state, and differs between nodes. */
     RECENT_ENTRIES(100);
 
     final Key key;

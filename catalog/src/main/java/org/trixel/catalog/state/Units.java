@@ -37,6 +37,7 @@ final class Units {
     private final Transition transition;
     private final Dataset dataset;
     private final Totals.Builder totals;
+    private final Outlines outlines;
     /** Serial, then batch number, to the units that the batch loses. */
     private final Map<Long, Map<Integer, List<Integer>>> losses = new TreeMap<>();
 
@@ -44,6 +45,7 @@ final class Units {
         this.transition = transition;
         this.dataset = dataset;
         this.totals = totals(transition.store(), dataset.id()).toBuilder();
+        this.outlines = new Outlines(transition, dataset.id());
     }
 
     static Totals totals(Store store, String dataset) {
@@ -109,6 +111,7 @@ final class Units {
     private void finish(long version) {
         losses.forEach((loser, batches) -> batches.forEach((number, units) -> hide(loser, number, units, version)));
         transition.changes().put(Table.TOTALS.key.and(dataset.id()), totals.build());
+        outlines.write(version);
     }
 
     private long serial() {
@@ -242,5 +245,8 @@ final class Units {
                         .sum();
         totals.setCells(totals.getCells() + sign * cells);
         totals.setBytes(totals.getBytes() + (live > 0 ? sign * batch.getBytes() : 0));
+        if (live > 0 && !(dataset.schema().geometry() instanceof Geometry.Swath)) {
+            outlines.count(batch, sign);
+        }
     }
 }

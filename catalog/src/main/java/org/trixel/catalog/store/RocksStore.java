@@ -10,12 +10,11 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -59,7 +58,7 @@ public final class RocksStore implements Store {
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setKeepLogFileNum(2);
         try {
-            Files.createDirectories(folder);
+            new StoreFolder(folder).prepare();
             this.database = openOrStartAgain();
         } catch (RocksDBException | IOException e) {
             throw new StoreFailure(e);
@@ -151,44 +150,67 @@ public final class RocksStore implements Store {
         });
     }
 
+    /** The tables of a checkpoint are links to the database's own, so it takes next to no time or room. */
+    @Override
+    public void export(FileSink sink) throws IOException {
+        try (Transfer transfer = newTransfer()) {
+            whileOpen(() -> {
+                try (Checkpoint checkpoint = Checkpoint.create(database)) {
+                    checkpoint.createCheckpoint(transfer.folder().toString());
+                }
+                return null;
+            });
+            transfer.send(sink);
+        }
+    }
+
     @Override
     public Replacement beginReplacement() {
-        TableFile rows = whileOpen(() -> new TableFile(folder.resolveSibling("replacement.sst"), options));
+        Transfer transfer = newTransfer();
         return new Replacement() {
             @Override
-            public void add(byte[] key, byte[] value) {
-                rows.put(key, value);
+            public void append(String file, byte[] part) throws IOException {
+                transfer.receive(file, part);
+            }
+
+            @Override
+            public Optional<byte[]> finish(Key row) throws IOException {
+                return transfer.finish(row);
             }
 
             @Override
             public void install() {
-                replaceWith(rows);
+                replaceWith(transfer);
             }
 
             @Override
-            public void close() {
-                rows.close();
+            public void close() throws IOException {
+                transfer.close();
             }
         };
     }
 
-    /** RocksDB takes both tables in one step, and the later one wins where they share a key. */
-    private void replaceWith(TableFile rows) {
-        whileOpen(() -> {
-            try (TableFile removals = new TableFile(folder.resolveSibling("removals.sst"), options);
-                    RocksIterator old = database.newIterator();
-                    IngestExternalFileOptions move = new IngestExternalFileOptions().setMoveFiles(true)) {
-                for (old.seekToFirst(); old.isValid(); old.next()) {
-                    removals.remove(old.key());
-                }
-                old.status();
-                database.ingestExternalFile(
-                        Stream.concat(removals.finish().stream(), rows.finish().stream())
-                                .toList(),
-                        move);
+    private Transfer newTransfer() {
+        return whileOpen(() -> new Transfer(new StoreFolder(folder).newTransfer()));
+    }
+
+    private void replaceWith(Transfer transfer) {
+        use.writeLock().lock();
+        try {
+            if (!options.isOwningHandle()) {
+                throw new IOException("The catalog is closed");
             }
-            return null;
-        });
+            database.close();
+            // Should it fail to open, that is tried again as after a full disk.
+            wasFull = true;
+            new StoreFolder(folder).replaceWith(transfer.folder());
+            database = RocksDB.open(options, folder.toString());
+            wasFull = false;
+        } catch (RocksDBException | IOException e) {
+            throw new StoreFailure(e);
+        } finally {
+            use.writeLock().unlock();
+        }
     }
 
     /** Opening it again turns its log into a table, which is no larger. */

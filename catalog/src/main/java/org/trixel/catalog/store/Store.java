@@ -3,6 +3,8 @@ package org.trixel.catalog.store;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import java.io.Closeable;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
@@ -17,16 +19,17 @@ public interface Store extends AutoCloseable {
         boolean visit(Key key, byte[] value);
     }
 
-    /** Rows that are gathered beside the store, which goes on working meanwhile. For one thread. */
-    interface Replacement extends AutoCloseable {
-        /** In order of their keys. */
-        void add(byte[] key, byte[] value);
+    interface FileSink {
+        void append(String file, byte[] part) throws IOException;
+    }
 
-        /** Makes them the store's only rows: atomically and durably. No write may run meanwhile. */
+    /** Another store's files, gathered beside this one, which goes on working meanwhile. For one thread. */
+    interface Replacement extends FileSink, Closeable {
+        /** Checks that they are a sound store, and reads one of its rows. */
+        Optional<byte[]> finish(Key row) throws IOException;
+
+        /** After that, makes its rows the store's only ones: atomically and durably. No write may run meanwhile. */
         void install();
-
-        @Override
-        void close();
     }
 
     static <T> T parse(byte[] value, Parser<T> parser) {
@@ -58,7 +61,9 @@ public interface Store extends AutoCloseable {
 
     void sync();
 
-    /** For one at a time. */
+    /** Sends the files of the whole store as it is at one moment, for a {@link Replacement}. */
+    void export(FileSink sink) throws IOException;
+
     Replacement beginReplacement();
 
     /** Whether a full disk has stopped it, and there is no room yet to {@link #resume}. Never blocks. */

@@ -240,7 +240,7 @@ class CollectionTest {
         pass(Duration.ofHours(3));
         assertRefused(ErrorCode.UNKNOWN_DATASET, () -> rainAt(version));
         assertThat(log.view.datasetById("rain")).isEmpty();
-        assertThat(rowsOf(Table.BATCHES, Table.TIMES, Table.UNITS, Table.TOTALS))
+        assertThat(rowsOf(Table.BATCHES, Table.TIMES, Table.UNITS, Table.OUTLINES, Table.TOTALS))
                 .isZero();
     }
 
@@ -372,10 +372,7 @@ class CollectionTest {
 
     private long rowsOf(Table... tables) {
         List<Table> found = new ArrayList<>();
-        log.replica.export(page -> page.getRowsList()
-                .forEach(row -> List.of(tables).stream()
-                        .filter(table -> row.getKey().startsWith(table.key.toByteString()))
-                        .forEach(found::add)));
+        List.of(tables).forEach(table -> log.store.scan(table.key, table.key.end(), (_, _) -> found.add(table)));
         return found.size();
     }
 }

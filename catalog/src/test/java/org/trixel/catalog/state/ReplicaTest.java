@@ -11,11 +11,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.Samples;
 import org.trixel.catalog.StoredBatch;
+import org.trixel.catalog.store.RocksStore;
+import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Proposal;
@@ -31,6 +34,9 @@ import org.trixel.testing.Search;
 class ReplicaTest {
     @TempDir
     Path folder;
+
+    /** Of the replica that was opened last. */
+    private Store store;
 
     @Test
     void damagedCommandsNeitherCrashNorSplitReplicas() {
@@ -52,7 +58,7 @@ class ReplicaTest {
                 log.entries.forEach(second::apply);
             }
             try (Replica reopened = open("second", log)) {
-                assertThat(rows(reopened)).isEqualTo(rows(log.replica));
+                assertThat(rows(store)).isEqualTo(rows(log.store));
                 assertThat(reopened.view().datasets()).isEqualTo(log.view.datasets());
             }
         }
@@ -70,14 +76,49 @@ class ReplicaTest {
             log.delete(Samples.deleteHours(1, 2));
             log.beginWidening(new Halo(5, Samples.HOUR));
             copy(log.replica, behind);
-            assertThat(rows(behind)).isEqualTo(rows(log.replica));
+            assertThat(rows(store)).isEqualTo(rows(log.store));
             assertThat(behind.view().datasets()).isEqualTo(log.view.datasets());
             assertThat(List.of(held.isVisible(1, 1), held.isVisible(1, 2), held.isVisible(2, 2)))
                     .containsExactly(true, false, true);
 
             log.confirm("job");
             log.entries.forEach(behind::apply);
-            assertThat(rows(behind)).as("old entries are skipped").isEqualTo(rows(log.replica));
+            assertThat(rows(store)).as("old entries are skipped").isEqualTo(rows(log.store));
+        }
+    }
+
+    @Test
+    void aBadCopyChangesNothingAndLeavesNothingBehind() throws IOException {
+        try (TestLog log = new TestLog(folder.resolve("first"));
+                Replica behind = open("behind", log)) {
+            behind.apply(log.entries.getFirst());
+
+            assertThatThrownBy(() -> copy(log.replica, behind, ReplicaTest::withRottenTables))
+                    .hasMessageContaining("damaged");
+            assertThatThrownBy(() -> copy(
+                            log.replica,
+                            behind,
+                            page -> page.toBuilder().setFile("../x").build()))
+                    .hasMessageContaining("named");
+
+            assertThat(behind.index()).isZero();
+            assertThat(folder.resolve("first/transfers")).isEmptyDirectory();
+            assertThat(folder.resolve("behind/transfers")).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void aCrashInTheMiddleOfAnInstallationLeavesTheOldState() throws IOException {
+        try (TestLog log = new TestLog(folder.resolve("first"))) {
+            try (Replica second = open("second", log)) {
+                copy(log.replica, second);
+            }
+            Files.move(folder.resolve("second/state"), folder.resolve("second/transfers/replaced"));
+
+            try (Replica reopened = open("second", log)) {
+                assertThat(reopened.index()).isEqualTo(log.replica.index());
+                assertThat(rows(store)).isEqualTo(rows(log.store));
+            }
         }
     }
 
@@ -140,29 +181,45 @@ class ReplicaTest {
             try (Replica reopened = open("second", log)) {
                 assertThat(reopened.index()).isEqualTo(-1);
                 log.entries.forEach(reopened::apply);
-                assertThat(rows(reopened)).isEqualTo(rows(log.replica));
+                assertThat(rows(store)).isEqualTo(rows(log.store));
             }
         }
     }
 
     private Replica open(String name, TestLog log) {
-        return new Replica(folder.resolve(name), log.federation, 100, () -> {});
+        store = new RocksStore(folder.resolve(name).resolve("state"));
+        return new Replica(store, log.federation, 100, () -> {});
     }
 
     private static void copy(Replica from, Replica to) throws IOException {
+        copy(from, to, page -> page);
+    }
+
+    private static void copy(Replica from, Replica to, UnaryOperator<StatePage> onTheWay) throws IOException {
         List<StatePage> pages = new ArrayList<>();
         from.export(pages::add);
         try (StateCopy copy = to.beginCopy()) {
             for (StatePage page : pages) {
-                copy.add(page);
+                copy.add(onTheWay.apply(page));
             }
             to.install(copy);
         }
     }
 
-    private static List<StatePage.Row> rows(Replica replica) {
-        List<StatePage.Row> rows = new ArrayList<>();
-        replica.export(page -> rows.addAll(page.getRowsList()));
+    private static StatePage withRottenTables(StatePage page) {
+        byte[] part = page.getPart().toByteArray();
+        if (page.getFile().endsWith(".sst")) {
+            part[10] ^= 1;
+        }
+        return page.toBuilder().setPart(ByteString.copyFrom(part)).build();
+    }
+
+    private static List<List<ByteString>> rows(Store store) {
+        List<List<ByteString>> rows = new ArrayList<>();
+        store.scan(
+                Table.HEAD.key,
+                Table.RECENT_ENTRIES.key,
+                (key, value) -> rows.add(List.of(key.toByteString(), ByteString.copyFrom(value))));
         return rows;
     }
 

@@ -7,6 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.Samples;
+import org.trixel.catalog.store.RocksStore;
+import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Proposal;
@@ -23,6 +25,7 @@ import org.trixel.protocol.v1.IngestManifest;
 /** A replica that is fed by hand, with no Raft. It starts with every disk registered and the sample datasets. */
 final class TestLog implements AutoCloseable {
     final Federation federation = Samples.federation(5, 5, 5);
+    final Store store;
     final Replica replica;
     final CatalogView view;
     final List<Entry> entries = new ArrayList<>();
@@ -30,7 +33,8 @@ final class TestLog implements AutoCloseable {
     long leaderMillis;
 
     TestLog(Path folder) {
-        replica = new Replica(folder, federation, 100, () -> {});
+        store = new RocksStore(folder.resolve("state"));
+        replica = new Replica(store, federation, 100, () -> {});
         view = replica.view();
         federation.members().forEach(member -> register(member.name(), "disk-" + member, 1, 0));
         for (Dataset dataset : List.of(Samples.RAIN, Samples.SWATH, Samples.LAND)) {

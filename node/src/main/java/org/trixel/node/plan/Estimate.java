@@ -1,9 +1,11 @@
 package org.trixel.node.plan;
 
+import java.util.List;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.trixel.catalog.Outline;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.job.Job;
 import org.trixel.job.join.Join;
@@ -30,13 +32,13 @@ public record Estimate(long cells, long resultBytes, long haloBytes) {
 
     static Estimate of(Plan plan) {
         Job job = plan.job();
-        long cells = (long) Math.ceil(total(plan, job.driver(), job.time(), StoredBatch::cells));
+        long cells = (long) Math.ceil(total(plan, job.driver(), StoredBatch::cells, Outline::cells));
         double haloBytes = 0;
         for (Join join : job.joins()) {
             Halo reach = plan.reach(join);
             if (!join.dataset().halo().covers(reach)) {
-                haloBytes +=
-                        total(plan, join.dataset(), job.time(), StoredBatch::bytes) * haloShare(plan.tiling(), reach);
+                haloBytes += total(plan, join.dataset(), StoredBatch::bytes, Outline::bytes)
+                        * haloShare(plan.tiling(), reach);
             }
         }
         return new Estimate(cells, job.resultBytes(cells), (long) haloBytes);
@@ -47,36 +49,50 @@ public record Estimate(long cells, long resultBytes, long haloBytes) {
         return (long) (remoteShare * ((double) PARTIAL_TO_RESULT * resultBytes + haloBytes));
     }
 
-    private static double total(Plan plan, Dataset dataset, TimeRange times, ToLongFunction<StoredBatch> quantity) {
-        ToDoubleFunction<StoredBatch> inRegion = regionShare(plan, dataset);
+    private static double total(
+            Plan plan, Dataset dataset, ToLongFunction<StoredBatch> ofBatch, ToLongFunction<Outline> ofOutline) {
+        ToDoubleFunction<StoredBatch> inRegion =
+                dataset.schema().geometry() instanceof RectilinearGrid ? _ -> 1 : footprintShare(plan);
         double total = 0;
-        for (StoredBatch batch : plan.batches(dataset, times)) {
-            // A batch's own times also hold bounds and halos, which may be far longer than its cells last.
-            TimeRange owned = batch.ownedTimes().stream()
-                    .map(OwnedTimes::times)
-                    .reduce(TimeRange::span)
-                    .orElse(batch.times());
-            double inTime = dataset.schema().isTimeless()
-                    ? 1
-                    : (double) owned.intersection(times).length() / owned.length();
-            total += quantity.applyAsLong(batch) * inTime * inRegion.applyAsDouble(batch);
+        for (Stretch stretch : plan.stretches(dataset, plan.job().time())) {
+            total += switch (stretch) {
+                case Stretch.Outlined(Outline outline) -> ofOutline.applyAsLong(outline);
+                case Stretch.Listed(TimeRange times, List<StoredBatch> batches) ->
+                    batches.stream()
+                            .mapToDouble(batch -> ofBatch.applyAsLong(batch)
+                                    * (dataset.schema().isTimeless() ? 1 : timeShare(batch, times))
+                                    * inRegion.applyAsDouble(batch))
+                            .sum();
+            };
         }
-        return total;
+        return dataset.schema().geometry() instanceof RectilinearGrid grid
+                ? total * cellsIn(grid, plan.job().region()) / grid.rows() / grid.columns()
+                : total;
     }
 
-    private static ToDoubleFunction<StoredBatch> regionShare(Plan plan, Dataset dataset) {
+    private static double timeShare(StoredBatch batch, TimeRange times) {
+        // A batch's own times also hold bounds and halos, which may be far longer than its cells last.
+        TimeRange owned = batch.ownedTimes().stream()
+                .map(OwnedTimes::times)
+                .reduce(TimeRange::span)
+                .orElse(batch.times());
+        return (double) owned.intersection(times).length() / owned.length();
+    }
+
+    private static long cellsIn(RectilinearGrid grid, Box region) {
+        long rows = IntStream.range(0, grid.rows())
+                .map(grid::latitude)
+                .filter(region::containsLatitude)
+                .count();
+        long columns = IntStream.range(0, grid.columns())
+                .map(grid::longitude)
+                .filter(region::containsLongitude)
+                .count();
+        return rows * columns;
+    }
+
+    private static ToDoubleFunction<StoredBatch> footprintShare(Plan plan) {
         Box region = plan.job().region();
-        if (dataset.schema().geometry() instanceof RectilinearGrid grid) {
-            long rows = IntStream.range(0, grid.rows())
-                    .map(grid::latitude)
-                    .filter(region::containsLatitude)
-                    .count();
-            long columns = IntStream.range(0, grid.columns())
-                    .map(grid::longitude)
-                    .filter(region::containsLongitude)
-                    .count();
-            return _ -> (double) rows * columns / grid.rows() / grid.columns();
-        }
         Set<Trixel> cover = Set.copyOf(Cover.ofBox(region, plan.tiling().level()));
         double ofCover =
                 Math.min(1, sphereShare(region) * (8L << 2 * plan.tiling().level()) / cover.size());

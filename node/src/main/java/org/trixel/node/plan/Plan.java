@@ -2,7 +2,6 @@ package org.trixel.node.plan;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Iterators;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
@@ -11,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.CatalogView;
+import org.trixel.catalog.Outline;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.job.Job;
@@ -121,10 +121,21 @@ public final class Plan {
      */
     public Iterable<Tile> baseTiles(
             Dataset dataset, List<Trixel> trixels, TimeRange times, Predicate<TimeRange> wanted) {
-        List<StoredBatch> batches = trixels.isEmpty() ? List.of() : batches(dataset, times);
+        List<Stretch> stretches = trixels.isEmpty() ? List.of() : stretches(dataset, times);
         LongFunction<TimeRange> periodOf = dataset.schema().isTimeless() ? _ -> TimeRange.ALWAYS : tiling::bucketOf;
-        return () -> Iterators.concat(
-                Iterators.transform(new TileWalk(batches, trixels, times, periodOf, wanted), List::iterator));
+        return Iterables.concat(Iterables.transform(stretches, stretch -> switch (stretch) {
+            case Stretch.Outlined(Outline outline) ->
+                trixels.stream()
+                        .filter(trixel -> outline.hasPiece().test(trixel) && wanted.test(outline.bucket()))
+                        .map(trixel -> new Tile(trixel, outline.bucket()))
+                        .toList();
+            case Stretch.Listed(TimeRange during, List<StoredBatch> batches) ->
+                Iterables.concat((Iterable<List<Tile>>) () -> new TileWalk(batches, trixels, during, periodOf, wanted));
+        }));
+    }
+
+    List<Stretch> stretches(Dataset dataset, TimeRange times) {
+        return Stretch.over(catalog, dataset.id(), times, snapshot());
     }
 
     /** By the map as it is now, so that every walk through the list meets the same tiles. */

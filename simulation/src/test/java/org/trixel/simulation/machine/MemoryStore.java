@@ -63,6 +63,11 @@ final class MemoryStore implements Store {
     }
 
     @Override
+    public void export(FileSink sink) {
+        throw new UnsupportedOperationException("No state is ever copied");
+    }
+
+    @Override
     public Replacement beginReplacement() {
         throw new UnsupportedOperationException("The simulated log keeps every entry, so no state is ever copied");
     }
