@@ -1,5 +1,7 @@
 package org.trixel.node;
 
+import org.trixel.node.work.Carriers;
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,9 +29,6 @@ import org.trixel.storage.disk.PieceStore;
 /** One running node: its port, its disk and its part in the catalog. Every node is the same. */
 public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-    private static final String CARRIERS = "jdk.virtualThreadScheduler.parallelism";
-    /** A virtual thread keeps its carrier during a disk read or sync. With one core, that must not hold up pings. */
-    private static final int FEWEST_CARRIERS = 16;
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
@@ -39,11 +38,7 @@ public final class Node implements AutoCloseable {
     /** Returns once the node listens; it joins the catalog in the background. */
     public static Node start(NodeConfig config) throws IOException {
         NodeConfig.checkSize(config.members().founders(), config.allowSmall());
-        System.getProperties()
-                .putIfAbsent(
-                        CARRIERS,
-                        String.valueOf(
-                                Math.max(FEWEST_CARRIERS, Runtime.getRuntime().availableProcessors())));
+        Carriers.reserve();
         Node node = new Node();
         try {
             node.assemble(config);
@@ -57,6 +52,7 @@ public final class Node implements AutoCloseable {
     private synchronized void assemble(NodeConfig config) throws IOException {
 
         Member self = config.self();
+        own(new Carriers(Duration.ofSeconds(1)));
         Path dir = Files.createDirectories(config.dir());
         Ballast ballast = own(new Ballast(dir));
         Routes routes = new Routes();
