@@ -107,7 +107,8 @@ def test_a_site_and_two_nodes_are_lost_in_the_middle_of_a_drain(tmp_path, seed):
     with federation(tmp_path, seed, nodes_per_site=6) as (cluster, mirror, weather):
         first, second, third = cluster.sites()
         leaver, dead = cluster.names(first)[5], cluster.names(third)[5]
-        held = settled(cluster)[leaver]["slots"]
+        before = settled(cluster)
+        held = before[leaver]["slots"]
         cluster.json("member", "drain", leaver, no_wait=True)
 
         def slots():
@@ -115,6 +116,7 @@ def test_a_site_and_two_nodes_are_lost_in_the_middle_of_a_drain(tmp_path, seed):
 
         eventually(lambda: slots() < held, "the first slots have moved")
         lost = cluster.names(second) + cluster.names(first)[:2]
+        assert len(voters(before) & set(lost)) == 7, "the catalog must lose all the voters that it can spare"
         cluster.wipe(*lost)
         assert slots() > 0, "the drain ended too soon for this test"
         mirror.check(MAIN_JOB)

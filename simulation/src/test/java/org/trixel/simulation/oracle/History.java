@@ -46,6 +46,10 @@ public final class History {
         acknowledged = Math.max(acknowledged, version);
     }
 
+    public boolean hasTakenEffect(Host client) {
+        return authors.contains(client);
+    }
+
     /** The newest version that any client has been told of. */
     public long newestAcknowledged() {
         return acknowledged;
