@@ -1,5 +1,7 @@
 package org.trixel.catalog;
 
+import java.util.stream.Stream;
+import org.trixel.model.tile.Tile;
 import java.util.List;
 import java.util.Optional;
 import org.trixel.catalog.placement.CopyRule;
@@ -76,6 +78,12 @@ public interface CatalogView {
 
     /** The ingests that follow a serial, in order, whether or not they have been replaced since. Deletes, and ingests of no cells, are left out. */
     List<Ingest> ingestsAfter(long serial, int limit);
+
+    /**
+     * At least those ingests, in order, that have a piece or a rim in the period of one of some base tiles. Those of
+     * datasets that no job can read any more are left out.
+     */
+    Stream<Ingest> ingestsAround(List<Tile> baseTiles);
 
     /** What a dataset holds at the newest version. */
     Summary summary(String dataset);

@@ -1,5 +1,7 @@
 package org.trixel.catalog.state;
 
+import java.util.stream.LongStream;
+import org.trixel.model.tile.Tile;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Throwables;
@@ -289,6 +291,18 @@ final class StateView implements CatalogView {
             return ingests.getLast().batches().add(new LoadedBatch(this, completeThrough, mapIndex, record));
         });
         return ingests;
+    }
+
+    @Override
+    public Stream<Ingest> ingestsAround(List<Tile> baseTiles) {
+        Published now = published;
+        LongStream.Builder serials = LongStream.builder();
+        for (TimeRange period : baseTiles.stream().map(Tile::period).distinct().toList()) {
+            Stream.concat(now.datasets().values().stream(), now.dropped().readable().values().stream())
+                    .forEach(dataset -> TimeIndex.searchAround(store, dataset, period, (serial, _) -> serials.add(serial)));
+        }
+        return serials.build().sorted().distinct().boxed().flatMap(serial -> ingestsAfter(serial - 1, 1).stream()
+                .filter(ingest -> ingest.serial() == serial));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.trixel.catalog.state;
 
+import org.trixel.model.dataset.Dataset;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +29,10 @@ final class TimeIndex {
         void visit(long serial, int number);
     }
 
+    private interface Lifetime {
+        boolean test(long version, long goneAt);
+    }
+
     private TimeIndex() {}
 
     /** Returns the batch's span class. */
@@ -53,6 +58,27 @@ final class TimeIndex {
 
     /** Visits, in no useful order, the batches that overlap a range and have a unit visible at a snapshot. */
     static void search(Store store, String dataset, TimeRange range, long snapshot, Visitor visitor) {
+        search(store, dataset, range, (version, goneAt) -> version <= snapshot && goneAt > snapshot, visitor);
+    }
+
+    /** Visits at least the batches, hidden ones too, that have a piece in a period or may be given a rim there. */
+    static void searchAround(Store store, Dataset dataset, TimeRange period, Visitor visitor) {
+        long reach = Math.max(
+                dataset.ingestHalo().millis(), Units.totals(store, dataset.id()).getOverhangMillis());
+        search(store, dataset.id(), period.widenedBy(reach), (_, _) -> true, visitor);
+    }
+
+    /** By how much a batch's times must be widened to overlap all its pieces' periods. Its manifest may name any. */
+    static long overhang(BatchRecord batch) {
+        TimeRange times = ModelWire.decode(batch.getTimes());
+        return batch.getFootprint().getPeriodsList().stream()
+                .map(period -> ModelWire.decode(period.getPeriod()))
+                .mapToLong(period -> 1 + Math.max(period.start() - times.end(), times.start() - period.end()))
+                .max()
+                .orElse(0);
+    }
+
+    private static void search(Store store, String dataset, TimeRange range, Lifetime wanted, Visitor visitor) {
         TimeRange times = range.intersection(TimeRange.ALWAYS);
         long classes =
                 times.start() < times.end() ? Units.totals(store, dataset).getSpanClasses() : 0;
@@ -63,7 +89,7 @@ final class TimeIndex {
                 ByteBuffer row = ByteBuffer.wrap(value);
                 long end = row.getLong();
                 long version = row.getLong();
-                if (end > times.start() && version <= snapshot && row.getLong() > snapshot) {
+                if (end > times.start() && wanted.test(version, row.getLong())) {
                     visitor.visit(key.numberFromEnd(1), (int) key.numberFromEnd(0));
                 }
                 return true;

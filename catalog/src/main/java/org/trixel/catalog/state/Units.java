@@ -229,6 +229,7 @@ final class Units {
     private void put(BatchRecord batch) {
         transition.changes().put(batchKey(batch.getSerial(), batch.getId().getNumber()), batch);
         totals.setSpanClasses(totals.getSpanClasses() | 1L << TimeIndex.put(transition.changes(), batch));
+        totals.setOverhangMillis(Math.max(totals.getOverhangMillis(), TimeIndex.overhang(batch)));
         Garbage.noteIfHidden(transition, batch);
         Waste.note(transition.changes(), batch);
         count(batch, 1);

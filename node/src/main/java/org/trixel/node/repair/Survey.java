@@ -1,5 +1,6 @@
 package org.trixel.node.repair;
 
+import org.trixel.model.tile.Tile;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,22 +96,29 @@ final class Survey {
             differences.add(difference);
         }
         long done = surveyed.extendsTo(basis) ? surveyed.index() : 0;
-        duties.forEachBatchAfter(differences.isEmpty() ? done : 0, (dataset, batch) -> {
-            if (batch.serial() > done || isReshaped(dataset, batch)) {
-                review.accept(dataset, batch);
-            }
-        });
+        // A move may concern any batch.
+        long from = differences.stream().anyMatch(MapDifference::hasMoves) ? 0 : done;
+        if (from > 0) {
+            reviewSplitTiles(from);
+        }
+        duties.forEachBatchAfter(from, review);
         differences.clear();
         surveyed = basis;
         surveyedMapIndex = map.index();
     }
 
-    /** A batch's rims may lie outside its footprint. */
-    private boolean isReshaped(String dataset, StoredBatch batch) {
-        return duties.hasRims(dataset, batch)
-                || differences.stream()
-                        .anyMatch(difference -> difference.hasMoves()
-                                || difference.splitTiles().stream().anyMatch(batch::has));
+    /** A batch that is merged away meanwhile may be missed, but the one that replaces it has a later serial. */
+    private void reviewSplitTiles(long throughSerial) {
+        List<Tile> split = differences.stream()
+                .flatMap(difference -> difference.splitTiles().stream())
+                .toList();
+        catalog.ingestsAround(split)
+                .filter(ingest -> ingest.serial() <= throughSerial)
+                .forEach(ingest -> ingest.batches().stream()
+                        // A batch's rims may lie outside its footprint.
+                        .filter(batch -> duties.hasRims(ingest.dataset(), batch)
+                                || split.stream().anyMatch(batch::has))
+                        .forEach(batch -> review.accept(ingest.dataset(), batch)));
     }
 
     private Basis basis() {

@@ -1,5 +1,6 @@
 package org.trixel.node.sweep;
 
+import org.trixel.catalog.placement.MapDifference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +31,7 @@ import org.trixel.storage.disk.PieceStore;
 /**
  * Removes the pieces that the catalog has released: all of a barred ingest or of a batch that has gone, a committed one's
  * copies for which this node is neither holder nor stand-in, and rims of a halo that has been widened since. It looks at
- * every ingest after the start and when its tiles change, and else at those that change.
+ * every ingest after the start and when its slots change, and else at those that change or lie around a split.
  *
  * <p>A view that is behind only keeps a piece longer, unless it is behind the disk: after a loss of power it may lack
  * the very change that brought a piece here. So the tile map counts only once the view has caught up since the start.
@@ -97,9 +98,11 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
 
     /** For one thread. */
     void sweep() {
-        boolean isWidened = noteHalos();
+        if (noteHalos()) {
+            allAreDue.set(true);
+        }
         noteMap();
-        Stream<UUID> ingests = allAreDue.getAndSet(false) || isWidened ? store.ingests() : List.copyOf(due).stream();
+        Stream<UUID> ingests = allAreDue.getAndSet(false) ? store.ingests() : List.copyOf(due).stream();
         List<PieceKey> unwanted = new ArrayList<>();
         try {
             ingests.forEach(ingest -> releasedOf(ingest).forEach(key -> {
@@ -130,11 +133,15 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
             hasCaughtUp = true;
             allAreDue.set(true);
         }
-        TileMap before = map;
-        map = catalog.tileMap();
-        if (!map.differenceFor(self, before).isEmpty()) {
+        TileMap now = catalog.tileMap();
+        MapDifference difference = now.differenceFor(self, map);
+        if (difference.hasMoves()) {
             allAreDue.set(true);
+        } else if (!allAreDue.get()) {
+            catalog.ingestsAround(difference.splitTiles())
+                    .forEach(ingest -> due.add(ingest.batches().getFirst().id().ingest()));
         }
+        map = now;
     }
 
     private boolean noteHalos() {
