@@ -1,9 +1,8 @@
 package org.trixel.catalog;
 
-import java.util.stream.Stream;
-import org.trixel.model.tile.Tile;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.trixel.catalog.placement.CopyRule;
 import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.Splitting;
@@ -11,6 +10,7 @@ import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.JobRecord;
 

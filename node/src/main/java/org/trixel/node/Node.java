@@ -1,10 +1,9 @@
 package org.trixel.node;
 
-import org.trixel.node.work.Carriers;
-import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +19,7 @@ import org.trixel.node.net.GrpcServer;
 import org.trixel.node.net.Routes;
 import org.trixel.node.net.link.Links;
 import org.trixel.node.sweep.Ballast;
+import org.trixel.node.work.Carriers;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.security.Tls;

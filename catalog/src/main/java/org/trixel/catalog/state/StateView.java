@@ -1,7 +1,5 @@
 package org.trixel.catalog.state;
 
-import java.util.stream.LongStream;
-import org.trixel.model.tile.Tile;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Throwables;
@@ -17,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.Outline;
@@ -40,6 +39,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.JobRecord;
 
@@ -299,10 +299,14 @@ final class StateView implements CatalogView {
         LongStream.Builder serials = LongStream.builder();
         for (TimeRange period : baseTiles.stream().map(Tile::period).distinct().toList()) {
             Stream.concat(now.datasets().values().stream(), now.dropped().readable().values().stream())
-                    .forEach(dataset -> TimeIndex.searchAround(store, dataset, period, (serial, _) -> serials.add(serial)));
+                    .forEach(dataset ->
+                            TimeIndex.searchAround(store, dataset, period, (serial, _) -> serials.add(serial)));
         }
-        return serials.build().sorted().distinct().boxed().flatMap(serial -> ingestsAfter(serial - 1, 1).stream()
-                .filter(ingest -> ingest.serial() == serial));
+        return serials.build()
+                .sorted()
+                .distinct()
+                .boxed()
+                .flatMap(serial -> ingestsAfter(serial - 1, 1).stream().filter(ingest -> ingest.serial() == serial));
     }
 
     @Override

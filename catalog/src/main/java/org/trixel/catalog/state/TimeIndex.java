@@ -1,6 +1,5 @@
 package org.trixel.catalog.state;
 
-import org.trixel.model.dataset.Dataset;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +12,7 @@ import org.trixel.catalog.store.Changes;
 import org.trixel.catalog.store.Key;
 import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.model.dataset.Dataset;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 

@@ -81,23 +81,25 @@ class VisibilityTest {
 
     @Test
     void theIngestsAroundATileIncludeHiddenOnesAndThoseWhosePiecesLieFarFromTheirTimes() {
-try (TestLog log = new TestLog(folder)) {
-        long bucket = Tiling.DEFAULT.bucketMillis();
-        List<Long> serials = new ArrayList<>();
-        for (long time : List.of(5 * bucket / 2, 5 * bucket / 2, 50 * bucket)) {
-            log.commit(Samples.steps(log.view, time / Samples.HOUR));
-            serials.add(log.view.index());
+        try (TestLog log = new TestLog(folder)) {
+            long bucket = Tiling.DEFAULT.bucketMillis();
+            List<Long> serials = new ArrayList<>();
+            for (long time : List.of(5 * bucket / 2, 5 * bucket / 2, 50 * bucket)) {
+                log.commit(Samples.steps(log.view, time / Samples.HOUR));
+                serials.add(log.view.index());
+            }
+            List<Tile> tile = List.of(Samples.tile(2 * bucket));
+            assertThat(log.view.ingestsAround(tile).map(CatalogView.Ingest::serial))
+                    .isEqualTo(serials.subList(0, 2));
+
+            log.commit(Samples.manifest(Samples.RAIN)
+                    .addSteps(9 * bucket)
+                    .addBatches(
+                            Samples.batch(log.view, new TimeRange(9 * bucket, 9 * bucket + 1), tile, IntStream.of(0))));
+
+            assertThat(log.view.ingestsAround(tile).map(CatalogView.Ingest::serial))
+                    .containsExactly(serials.get(0), serials.get(1), log.view.index());
         }
-        List<Tile> tile = List.of(Samples.tile(2 * bucket));
-        assertThat(log.view.ingestsAround(tile).map(CatalogView.Ingest::serial)).isEqualTo(serials.subList(0, 2));
-
-        log.commit(Samples.manifest(Samples.RAIN)
-                .addSteps(9 * bucket)
-                .addBatches(Samples.batch(log.view, new TimeRange(9 * bucket, 9 * bucket + 1), tile, IntStream.of(0))));
-
-        assertThat(log.view.ingestsAround(tile).map(CatalogView.Ingest::serial))
-                .containsExactly(serials.get(0), serials.get(1), log.view.index());
-}
     }
 
     @Test

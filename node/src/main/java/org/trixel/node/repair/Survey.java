@@ -1,6 +1,5 @@
 package org.trixel.node.repair;
 
-import org.trixel.model.tile.Tile;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
 import org.trixel.node.data.Removals;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;

@@ -1,6 +1,5 @@
 package org.trixel.node.sweep;
 
-import org.trixel.catalog.placement.MapDifference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.CatalogView;
+import org.trixel.catalog.placement.MapDifference;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.state.Custody;
 import org.trixel.model.dataset.Dataset;

@@ -40,8 +40,11 @@ public final class Carriers implements AutoCloseable {
 
     private void check() {
         Thread probe = Thread.startVirtualThread(() -> {});
-        // Twice, since the whole process may have been frozen during one.
-        if (!hasRunInARound(probe) && !hasRunInARound(probe)) {
+        if (hasRunInARound(probe)) {
+            return;
+        }
+        // Once more, since the whole process may have been frozen.
+        if (!hasRunInARound(probe)) {
             addUntilItRuns(probe);
         }
     }

@@ -10,7 +10,9 @@ import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
+@Isolated
 class CarriersTest {
     private static final CountDownLatch RELEASED = new CountDownLatch(1);
 

@@ -7,6 +7,8 @@ import io.grpc.Metadata;
 import io.grpc.ServerCredentials;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.TlsServerCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 
@@ -27,11 +29,12 @@ public final class Tls {
                 .build();
     }
 
+    /** One context for all channels. gRPC would make one for each, and derive a key from a password twice every time. */
     public static ChannelCredentials forPeer(Credentials node) throws IOException {
-        return TlsChannelCredentials.newBuilder()
+        return NettySslContextChannelCredentials.create(GrpcSslContexts.forClient()
                 .keyManager(node.certificate().toFile(), node.key().toFile())
                 .trustManager(node.authority().toFile())
-                .build();
+                .build());
     }
 
     public static ChannelCredentials forClient(Token token) {

@@ -87,8 +87,9 @@ final class Users {
 
     void change(Change change) {
         long began = Clock.nanos;
-        Predicate<ErrorCode> isDropped =
-                code -> code == ErrorCode.UNKNOWN_DATASET && promises.wasAbsentSince(change.archive(), began) && !history.hasTakenEffect(Host.current());
+        Predicate<ErrorCode> isDropped = code -> code == ErrorCode.UNKNOWN_DATASET
+                && promises.wasAbsentSince(change.archive(), began)
+                && !history.hasTakenEffect(Host.current());
         requests.make("change", change, isDropped, client -> {
             history.attempts(Host.current(), change);
             history.acknowledged(Host.current(), change.makeThrough(client));
