@@ -3,6 +3,7 @@ package org.trixel.node.net.link;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.trixel.protocol.v1.Pong;
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
@@ -67,6 +68,7 @@ class HaulTest {
         Stream.of(ClientsGrpc.getServiceDescriptor(), PeersGrpc.getServiceDescriptor())
                 .flatMap(service -> service.getMethods().stream())
                 .forEach(method -> routes.stream(method, (_, _, _) -> {}));
+        routes.stream(ClientsGrpc.getPingMethod(), (_, _, pongs) -> pongs.accept(Pong.getDefaultInstance()));
         routes.stream(SCAN, (caller, request, frames) -> handler.handle(caller, request, frames));
         own(new GrpcServer(
                 HOST,
