@@ -11,4 +11,12 @@ import org.trixel.model.time.TimeRange;
  * @param bytes likewise
  * @param hasPiece whether a batch whose times overlap the bucket has a piece for a base trixel in it
  */
-public record Outline(TimeRange bucket, long cells, long bytes, Predicate<Trixel> hasPiece) {}
+public record Outline(TimeRange bucket, long cells, long bytes, Predicate<Trixel> hasPiece) {
+    /** The part of an amount, spread evenly over some times, that falls in a range. Parts add up to the whole exactly. */
+    public static long part(long amount, TimeRange spread, TimeRange range) {
+        TimeRange both = spread.intersection(range);
+        double aMillisecond = (double) amount / Math.max(1, spread.length());
+        return Math.round(aMillisecond * (both.end() - spread.start()))
+                - Math.round(aMillisecond * (both.start() - spread.start()));
+    }
+}

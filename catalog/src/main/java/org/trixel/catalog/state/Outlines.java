@@ -85,9 +85,8 @@ final class Outlines {
             TimeRange bucket = ModelWire.decode(period.getPeriod());
             if (bucket.overlaps(times) && !bucket.equals(TimeRange.ALWAYS)) {
                 Sums sums = changed.computeIfAbsent(bucket, this::stored);
-                double share = (double) owned.intersection(bucket).length() / owned.length();
-                sums.cells += sign * Math.round(batch.getCells() * share);
-                sums.bytes += sign * Math.round(batch.getBytes() * share);
+                sums.cells += sign * Outline.part(batch.getCells(), owned, bucket);
+                sums.bytes += sign * Outline.part(batch.getBytes(), owned, bucket);
                 for (int run = 0; run < period.getRunsCount(); run += 2) {
                     sums.step(period.getRuns(run), sign);
                     sums.step(period.getRuns(run) + period.getRuns(run + 1), -sign);

@@ -66,7 +66,7 @@ class OutlinesTest {
                         * batch.times().intersection(outline.bucket()).length()
                         / batch.times().length())
                 .sum();
-        assertThat((double) outline.cells()).isCloseTo(cells, within(0.5 * batches.size()));
+        assertThat((double) outline.cells()).isCloseTo(cells, within((double) batches.size()));
     }
 
     private void ingest(TestLog log, long first, long last) {

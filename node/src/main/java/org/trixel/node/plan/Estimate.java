@@ -59,9 +59,10 @@ public record Estimate(long cells, long resultBytes, long haloBytes) {
                 case Stretch.Outlined(Outline outline) -> ofOutline.applyAsLong(outline);
                 case Stretch.Listed(TimeRange times, List<StoredBatch> batches) ->
                     batches.stream()
-                            .mapToDouble(batch -> ofBatch.applyAsLong(batch)
-                                    * (dataset.schema().isTimeless() ? 1 : timeShare(batch, times))
-                                    * inRegion.applyAsDouble(batch))
+                            .mapToDouble(batch -> inRegion.applyAsDouble(batch)
+                                    * (dataset.schema().isTimeless()
+                                            ? ofBatch.applyAsLong(batch)
+                                            : Outline.part(ofBatch.applyAsLong(batch), ownedSpan(batch), times)))
                             .sum();
             };
         }
@@ -70,13 +71,12 @@ public record Estimate(long cells, long resultBytes, long haloBytes) {
                 : total;
     }
 
-    private static double timeShare(StoredBatch batch, TimeRange times) {
-        // A batch's own times also hold bounds and halos, which may be far longer than its cells last.
-        TimeRange owned = batch.ownedTimes().stream()
+    /** A batch's own times also hold bounds and halos, which may be far longer than its cells last. */
+    private static TimeRange ownedSpan(StoredBatch batch) {
+        return batch.ownedTimes().stream()
                 .map(OwnedTimes::times)
                 .reduce(TimeRange::span)
                 .orElse(batch.times());
-        return (double) owned.intersection(times).length() / owned.length();
     }
 
     private static long cellsIn(RectilinearGrid grid, Box region) {
