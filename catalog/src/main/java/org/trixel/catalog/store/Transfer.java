@@ -48,9 +48,10 @@ record Transfer(Path folder) implements AutoCloseable {
             }
         }
         DurableFile.syncFolder(folder);
-        try (Options options = new Options();
+        try (Options options = new Options().setMergeOperatorName(WriteCount.OPERATOR);
                 RocksDB database = RocksDB.openReadOnly(options, folder.toString())) {
             database.verifyChecksum();
+            WriteCount.check(database);
             return Optional.ofNullable(database.get(row.bytes()));
         } catch (RocksDBException e) {
             throw new IOException("The copy of the catalog is damaged: " + e.getMessage(), e);

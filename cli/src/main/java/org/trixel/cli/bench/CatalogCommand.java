@@ -13,7 +13,8 @@ import picocli.CommandLine.Option;
         name = "catalog",
         description = "Fills a catalog with an archive's metadata, then times planning and a new node's start.")
 final class CatalogCommand extends StagedCommand {
-    private static final long FEWEST_INGESTS = 10_000;
+    /** With fewer, the whole log would still be kept, and the new node would copy no state. */
+    private static final long FEWEST_INGESTS = 20_000;
 
     @Option(names = "--ingests", paramLabel = "N", description = "Splits and jobs scale with it (default: 3000000).")
     long ingests = 3_000_000;

@@ -3,7 +3,6 @@ package org.trixel.node.net.link;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.trixel.protocol.v1.Pong;
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
@@ -39,6 +38,7 @@ import org.trixel.protocol.v1.Answer;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.ScanRequest;
 
 /** Calls that cross in slices, over real sockets. */
