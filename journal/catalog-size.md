@@ -28,9 +28,28 @@ evenly, so "cold" finds next to nothing in the catalog's caches. In ms, at `47cd
 | The same, its batches cached | 100 | 20 | 124 | 12.8 | 19.2 | 19 | 74 | on a core, barely |
 
 Planning costs 8 to 16 µs for each batch in the job's time range, over half of it in fetching the record, and does not depend
-on the size of the rest. So long series miss the target. A row for each dataset and bucket, with the union of its footprints
-and its cells, would spare planning the batches. It was not built: it would count replaced cells, and so change what the limits
-refuse, and the scans of such a job load every batch anyway.
+on the size of the rest. So long series missed the target.
+
+### Outlines
+
+A row for each grid and bucket (`state/Outlines`) now sums the live batches' cells and bytes, and counts for each trixel how
+many have a piece there. A job loads batches only for the buckets at its two ends, and for those that changed after its snapshot.
+
+It was first rejected, since a union of footprints cannot forget a replaced batch and would change what the limits refuse. Counts
+can, so the tiles are the same as by the batches. So is the estimate, unless a batch skips a bucket that others fill. Shares
+rounded one by one were tried first, and made 518,400 cells 518,401. Each commit of a grid now rewrites a small row for each bucket.
+
+Measured on a smaller state, as the full one could not be made in time at a load of 300: the same 30 years of the driving grid in
+263,000 ingests, 30,000 splits, and next to nothing else. Earlier jobs had left some of its batches cached. In ms:
+
+| job, nothing compacted | runs | on a core, p50 | p99 | before, p50, at full size | wall p50 |
+|---|---|---|---|---|---|
+| Regional map | 1,000 | 1.0 | 3.0 | 1.4 | 1.2 |
+| A point's year | 50 | 1.8 | 7.5 | 71 | 7.2 |
+| A point's 30 years, the first time | 1 | 9.7 | | 4,349 | 47 |
+| The same, again | 100 | 8.5 | 10.1 | | 49 |
+
+On a core the target is met. By the wall clock, and at full size, that is yet to be shown. Swaths have no outlines.
 
 ## A new node
 
@@ -42,13 +61,23 @@ A real process with a heap of 1 GiB and an empty disk, beside eight voters. It l
 | Written to the table as they arrive | about 170 | 129 s | not measured | 245 s | 287 MiB |
 | The same, again | about 230 | state in place after 94 s | 44 s | | |
 
-**The heap is met. The minute is not shown**: no run was under it, though the new node itself needs 44 s of processor time.
-That the second way is faster is not shown either. It was kept because it lets the transfer overlap the writing, which had
-taken 37 s and 21 s in turn, and needs 2 GB less disk. Sending RocksDB's own tables would need no work for each row, and is
-the next thing to try.
+The heap was met, but not the minute, so a node now copies **the files of a RocksDB checkpoint** (`store/Transfer`). That takes no
+work for each row, and sends the 1.15 GB that are on the disk. The receiver checks every block's checksum, and that no table is
+missing, before it swaps the folders. The price: a sender whose disk is full cannot make a checkpoint, and readers of the
+receiver's catalog wait while it is reopened.
 
-In one of four starts at full size, two of the eight voters stopped answering pings some 10 s after their launch, logged
-nothing, and had not recovered ten minutes later. They still stopped when told to. The cause is unknown.
+With the full tile map, 11,000 ingests, and random rows to fill the state to 1.2 GB, the new node **followed the log after 10.3 s**
+(one run, as the load fell from 300 to 85). The copy should depend on the bytes alone, but the real state has not been timed. Two runs before that
+measured nothing: the whole log was still kept, so the node copied no state. The benchmark now refuses to run so small.
+
+The hang of two voters in one start has [its own page](pinned-carriers.md).
+
+## After a split
+
+The survey and the sweeper walked all batches after each change of the map. After a split they now ask the time index for the
+ingests around its period. A batch that it missed would make a proof false, and a manifest may name tiles at any distance from
+its times. So the catalog notes the greatest such distance for each dataset, and the search is widened by that or by the halo.
+The gain was not timed.
 
 ## Found by reading, and changed before the first run
 
@@ -62,7 +91,7 @@ These have no "before" figures.
 
 ## Left as it is
 
-- **Each change of the tile map makes the nodes that it concerns walk all batch records**, and their sweepers all their
-  ingests. The time index could name the batches of a split tile, but one that it missed would make a proof false.
+- **A move of a slot still makes the nodes that it concerns walk all batch records**, and their sweepers all their ingests: a slot
+  has tiles in every period.
 - **The ids of ingests, merges and deletes are kept for ever**, some 50 bytes each before compression. To forget one, a commit
   would need an expiry date, and a late repeat after that could no longer be told whether it had happened.

@@ -159,7 +159,7 @@ class ReplicaTest {
                 cutManifest(folder.resolve(name).resolve("state"), tenths);
                 try (Replica reopened = open(name, log)) {
                     log.entries.forEach(reopened::apply);
-                    assertThat(rows(reopened)).as(name).isEqualTo(rows(log.replica));
+                    assertThat(rows(store)).as(name).isEqualTo(rows(log.store));
                 }
             }
         }
