@@ -64,3 +64,5 @@ A shard is made of whole patches. Where more than 65,536 eligible cells lie in p
 a query visits each shard: from 50,000 to 200,000 such cells, `nearest` went from 1,300 to 4,300 for tiny granules
 scattered over a tile, and from 1,600 to 5,400 for a buoy. Shards cut by position would mend it, but would read each
 patch many times or hold the whole tile.
+
+Later work eased this, and put a short cut before the whole search: see [swath-speed.md](swath-speed.md).
