@@ -115,11 +115,11 @@ public final class Scanner {
             out = meter.replyingTo(caller, replies);
         }
 
-        /** Waits for memory first. An ordinary small job does not, since it is soon gone and large ones are not. */
+        /** Waits for memory first. An ordinary small job seldom fills its partial or its caches, so it counts for less. */
         void runLane() {
             long bytes = ChunkScan.bytesNeeded(plan.job()) + PARTIAL_BYTES;
-            boolean overtakes = share.isSmall() && bytes <= 2 * PARTIAL_BYTES;
-            memory.with(share, overtakes ? 0 : bytes, this::scanTiles);
+            boolean isLight = share.isSmall() && bytes <= 2 * PARTIAL_BYTES;
+            memory.with(share, isLight ? bytes / 4 : bytes, this::scanTiles);
         }
 
         private void scanTiles() {

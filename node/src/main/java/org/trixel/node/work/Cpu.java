@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.Pause;
+import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;
@@ -119,7 +120,7 @@ public final class Cpu implements AutoCloseable {
 
     private synchronized Slice enqueue(Share share, Runnable work) {
         if (threads.isShutdown()) {
-            throw TrixelException.interrupted();
+            throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "This node is stopping.");
         }
         Slice slice = new Slice(ledger.claim(share), work);
         waiting.add(slice);

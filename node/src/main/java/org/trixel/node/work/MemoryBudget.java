@@ -7,12 +7,14 @@ public final class MemoryBudget {
     /** Small jobs have this much again, and a line of their own: large ones hold their memory for minutes. */
     private static final double RESERVE = 0.25;
 
+    private static final int LEAST_RESERVE_UNITS = 16;
+
     private final FairQueue common;
     private final FairQueue reserve;
 
     public MemoryBudget(long bytes) {
         common = new FairQueue((int) Math.max(1, bytes / UNIT_BYTES));
-        reserve = new FairQueue((int) (RESERVE * common.capacity()));
+        reserve = new FairQueue(Math.max(LEAST_RESERVE_UNITS, (int) (RESERVE * common.capacity())));
     }
 
     /** Work that needs under a megabyte never waits; work that needs more than the budget runs alone. */
