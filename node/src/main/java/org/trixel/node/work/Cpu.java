@@ -33,6 +33,9 @@ public final class Cpu implements AutoCloseable {
     private static final int MOST_ITEMS_A_SLICE = 256;
     private static final long NANOS_BETWEEN_LOOKS = 500_000;
 
+    /** Long slices of one kind gain nothing by changing places more often, and each change wakes a thread. */
+    private static final long SHORTEST_TURN_NANOS = 25_000_000;
+
     /** If nothing has moved for this long, those that run may be waiting for something that a paused slice holds. */
     private static final Duration STANDSTILL = Duration.ofSeconds(2);
 
@@ -225,7 +228,7 @@ public final class Cpu implements AutoCloseable {
                     claim.hasTurn();
                     return false;
                 }
-                if (settledAt - turnBegan < next.claim.share.kind.graceNanos) {
+                if (settledAt - turnBegan < graceFor(next)) {
                     return false;
                 }
                 leaveCore();
@@ -233,6 +236,12 @@ public final class Cpu implements AutoCloseable {
                 fillCore();
                 return true;
             }
+        }
+
+        private long graceFor(Slice next) {
+            Kind kind = next.claim.share.kind;
+            boolean takesTurns = next.hasStarted && kind == claim.share.kind;
+            return takesTurns ? Math.max(kind.graceNanos, SHORTEST_TURN_NANOS) : kind.graceNanos;
         }
 
         private void resumeIfAllIsStuck() {

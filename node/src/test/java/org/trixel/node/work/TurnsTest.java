@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -91,6 +92,16 @@ class TurnsTest {
         queueScans("short", 1, SMALL, 10);
         runAll();
         assertThat(amongFirst(12, "short")).isEqualTo(10);
+    }
+
+    @Test
+    void twoLongSmallJobsDoNotChangePlacesAtEveryChance() {
+        holdCore(new Share("ann", SMALL), () -> scan("ann", 1000));
+        queueScans("bob", 1, SMALL, 1000);
+        runAll();
+        assertThat(amongFirst(1000, "bob")).isBetween(450, 550);
+        assertThat(IntStream.range(1, 2000).filter(at -> !patches.get(at).equals(patches.get(at - 1))))
+                .hasSizeLessThan(100);
     }
 
     @Test
