@@ -58,8 +58,27 @@ a sample, and raw and halo bytes were 0, within sites and across.
 - The first run doubled a storm's CPU time (2.7 s unsplit, 5.8 s split). `nearest` indexed up to 65,536 cells together whatever
   their times, so a small tile piled hundreds of passes on each other. Indexing pass by pass helped both: 0.8 s and 1.5 s.
 
+## On real machines
+
+One run on 30 one-core VMs, 40 to 120 ms apart. The same 31 splits took 63 s, while 165 jobs ran.
+All 290 answers had the same bits, and raw and halo bytes were 0, within sites and across.
+
+| | off | on | target |
+|---|---|---|---|
+| Fullest node over the median | 1.25 | 1.12 | 1.5: met |
+| Busiest node over the median | 2.42 | 1.72 | 1.5: **missed** |
+| Storm 1, wall s | 1.64 | 0.35 (4.7x) | 3x: met |
+| Storm 2 | 0.90 | 0.34 (2.7x) | **missed** |
+| Storm 3 | 0.71 | 0.37 (1.9x) | **missed** |
+| Arctic | 1.12 | 0.66 (1.7x) | **missed** |
+| Global | 1.62 | 1.41 | |
+
+Busy is measured in processor time, and these VMs' processors differ up to twofold, which may be why the same map gave 1.18 on one
+machine; we did not measure them. The storms' split jobs now spend about half their time outside the scan, the snapshot's write
+across sites included. Storm 3 and the Arctic are bounded by the ten nodes of a site.
+
 ## Not known
 
-Nothing ran on real machines, from a cold disk, with ingests during the splits, or with tiles near the default floor. Grids were
+Nothing ran from a cold disk, or with tiles near the default floor. Ingests ran during splits only in fault runs. Grids were
 split only in tests. The thresholds and costs are reasoned, and were tuned on this one archive. A report's size and the memory
 for heat are arithmetic.

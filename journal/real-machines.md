@@ -6,7 +6,7 @@ were at 100% CPU throughout. VM speeds vary up to twofold, and the archive (24 o
 
 **In short:** no acknowledged ingest was lost, no answer was wrong and no raw byte crossed a site. But the long run broke
 the promise that work goes on, in three ways. After the fixes only five faults were tried, and they showed a fourth.
-**The long run must be repeated on the present code.** The target for small jobs after a fault is missed.
+**The long run has not been repeated since**; a later run of nine faults, without the mix, was clean. The target for small jobs after a fault is missed.
 
 ## Without faults
 
@@ -89,6 +89,22 @@ lost power at once. Their segments were empty afterwards, and `status` said that
 the run: eight violations of `goes-on` and one of `recovers`. No answer was wrong; jobs over the lost cells failed clearly.
 The audit, which waits a minute for each lost version, was cut short, so its verdict on `saved` was only that it had not ended.
 
+## Reshaping under loss of power
+
+33 one-core VMs, with the same delays and links, ran the chaos workload for 7.5 minutes without the mix, at the commit that first had all
+of splitting, rebalancing and compaction. An operator drained and resumed nodes and split tiles throughout: 24 splits, five drains,
+and 85 batches merged into 31. There were nine faults: four nodes lost power, one froze, one was wiped, a whole site was wiped, and
+twice every node lost power at once.
+
+**Every promise held**: 196 acknowledged ingests, 559 answers, and every node ready again after both total losses. Jobs' p99 after a
+node's fault was 8 to 12 s.
+
+- The wiped site was slow to become whole, though a node held only 7 MB: over four minutes, with a total loss of power in between. Splits
+  and widened halos had made a great many tiny pieces. A drain and a split waited for that.
+- After a restart, one core is not enough to start a JVM and answer pings: nodes took each other for dead for up to 20 s.
+- Loading 557 MB of rain took 99 s, and 512 MB of temperature 54 s, on idle links of 1 Gbit/s. Whether the entry node's one core or the
+  [pacing](link-priority.md) was the limit is not known. Pacing has since learnt to discount a starved machine.
+
 ## Not done
 
-- Replacing a whole site on real machines, and so the budget for repair on a real link.
+- Refilling a site that holds much data, and so the budget for repair on a real link.

@@ -44,6 +44,11 @@ trusted and **the waits cannot**: they were as long after the growth as during i
 Each p99 is of 250 to 450 jobs. No job failed, and all that were checked were right. The time includes starting the new nodes.
 The bound of 32 MB on their way to a node is a guess, which has not been compared with others.
 
+**On 33 one-core VMs**, 40 to 120 ms apart, once: 9.3 GB stored, about seven small jobs a second, and one node joining at each site.
+8.4% of the data moved, none of it across sites, in 51 s from the new nodes' start. Small jobs' p99 was 5.0 s before, 7.4 s meanwhile
+(1.47 times; the target is 2) and 2.7 s after, each of 370 to 530 jobs. The first figure probably includes some warming up: against the last,
+the ratio is 2.7. The median went from 0.29 to 0.49 and 0.21 s. No job failed.
+
 ## The copy rule when the size changes
 
 It was a function of the member list, which cannot stay so: it would rise before the copies exist, and it is not monotonic.
