@@ -116,8 +116,9 @@ the others at `1f0f68e`. Each `corrupt` fault is followed by a wipe.
 **Wrong guesses.**
 
 - Every command was given 120 s beyond its timeout in all. But a timeout bounds only the time without progress, and the
-  drain of seed 31 had got from 0 to 100% between two outages. A drain now has the same 180 s from its last percent. By
-  that rule this one would have passed.
+  drain of seed 31 had got from 0 to 100% between two outages. Giving it 180 s from its last percent was too lax, since
+  it excused the 100 s that followed. A drain may now outlast the 180 s only while it shows progress within each timeout, so this
+  one would still fail.
 - The next join took the machines before a fault that was aimed at a removal could, so seed 33 missed that moment.
 - With every version kept, the storm makes a long run large: 600 MB on the disks after 15 minutes. A site then took 157 s to
   refill, of the 180 s allowed. On a loaded machine, prefer several runs of a few faults.

@@ -14,6 +14,8 @@ from ..history import PATIENT_SECONDS, now
 
 # A command that is still running this long after its timeout is killed, and recorded as hung.
 GRACE_SECONDS = 120
+# A drain may go on beyond that while it shows progress. It prints that only every 5 s.
+PROGRESS_SLACK_SECONDS = 10
 
 
 @dataclass(frozen=True)
@@ -98,7 +100,8 @@ def _await_end(process, command):
         except subprocess.TimeoutExpired as waiting:
             percent = max(map(int, re.findall(rb"(\d+)%", waiting.stderr or b"")), default=0)
             if percent > furthest:
-                furthest, deadline = percent, now() + seconds
+                furthest = percent
+                deadline = max(deadline, now() + command["timeout"] + PROGRESS_SLACK_SECONDS)
             elif now() > deadline:
                 raise
 
