@@ -83,6 +83,7 @@ class LinkTest {
 
     @Test
     void machinesWithoutAFreeProcessorFillTheLinkAndStillKeepTheOrder() {
+        // The limits on the queue were set from measurements. They guard against a regression, and are no target.
         link.starveMachines(Duration.ofMillis(40));
         Outcome outcome = start(repairs);
         assertThat(share(repairs)).isGreaterThan(0.6);
