@@ -2,11 +2,13 @@ package org.trixel.compute;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.trixel.compute.eval.Entries;
 import org.trixel.compute.eval.Program;
@@ -31,13 +33,14 @@ import org.trixel.model.result.ResultBlock;
  *     byte[] question = merge.question();
  *     // Have every tile of the chunk scanned with that question, and add partials that cover each exactly once.
  * } while (merge.nextPass());
- * ResultBlock block = merge.finish();
+ * merge.finish(groupsPerBlock).forEach(block -> use(block.get()));
  * }</pre>
  *
  * Only quantiles need more than one pass. If any method throws, the merge must be discarded.
  */
 public final class ChunkMerge {
     private static final int TABLE_BYTES_PER_GROUP = 48;
+    private static final long SPARE_PROGRAM_BYTES = 4 << 20;
 
     private final Job job;
     private final Chunk chunk;
@@ -65,17 +68,25 @@ public final class ChunkMerge {
         }
     }
 
-    /** The memory of a merge and its block. Sums of values that span over 2^100 can take more: up to 1 kB each. */
+    /** The memory of a merge and its blocks. Sums of values that span over 2^100 can take more: up to 1 kB each. */
     public static long bytesNeeded(Job job, Chunk chunk) {
         StatePlan plan = new StatePlan(job.aggregates());
         int groups = GroupTable.mostGroups(chunk);
         long bytesPerGroup = plan.momentBytesPerGroup()
                 + (long) Double.BYTES * job.entries().size()
                 + (chunk.isSparse() ? TABLE_BYTES_PER_GROUP : 0);
-        long programBytes = (long) Double.BYTES * Program.LENGTH * job.distinctSteps();
-        return programBytes
+        return programBytes(job)
                 + groups * bytesPerGroup
                 + Question.bytesNeeded(groups, plan.quantiles().size());
+    }
+
+    /** How many blocks may be made at once within {@link #bytesNeeded}, give or take a few megabytes. */
+    public int mostBlocksAtOnce() {
+        return (int) Math.max(1, SPARE_PROGRAM_BYTES / programBytes(job));
+    }
+
+    private static long programBytes(Job job) {
+        return (long) Double.BYTES * Program.LENGTH * job.distinctSteps();
     }
 
     private void grow(int capacity) {
@@ -134,16 +145,31 @@ public final class ChunkMerge {
         return open.length > 0;
     }
 
-    /** Only after {@link #nextPass} has returned false. A sparse block has the groups with any value, in order. */
-    public ResultBlock finish() {
+    /**
+     * Only after {@link #nextPass} has returned false. Gives the work of making each block, in the result's order; that
+     * may run on several threads at once. Sparse blocks have the groups with any value.
+     */
+    public List<Supplier<ResultBlock>> finish(int groupsPerBlock) {
         checkState(selections.isEmpty() || (!question.isFirst() && question.keys().length == 0), "Quantiles are open");
-        if (!chunk.isSparse()) {
-            return new ResultBlock.Dense(
-                    chunk.firstGroup(),
-                    entriesOf(IntStream.range(0, slotCount()).toArray()));
+        long[] keys = IntStream.range(0, sparseGroups.size())
+                .mapToLong(this::keyOf)
+                .sorted()
+                .toArray();
+        List<Supplier<ResultBlock>> blocks = new ArrayList<>();
+        for (int next = 0; next < slotCount(); next += groupsPerBlock) {
+            int from = next;
+            int to = Math.min(slotCount(), from + groupsPerBlock);
+            blocks.add(() -> chunk.isSparse() ? sparseBlock(Arrays.copyOfRange(keys, from, to)) : denseBlock(from, to));
         }
-        long[] keys =
-                IntStream.range(0, slotCount()).mapToLong(this::keyOf).sorted().toArray();
+        return blocks;
+    }
+
+    private ResultBlock denseBlock(int from, int to) {
+        return new ResultBlock.Dense(
+                chunk.firstGroup() + from, entriesOf(IntStream.range(from, to).toArray()));
+    }
+
+    private ResultBlock sparseBlock(long[] keys) {
         return new ResultBlock.Sparse(
                 Arrays.stream(keys)
                         .mapToInt(key -> chunk.firstPeriod() + (int) (key / chunk.spaceCount()))

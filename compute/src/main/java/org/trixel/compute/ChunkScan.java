@@ -53,6 +53,11 @@ public final class ChunkScan {
         return GridScanner.LAYOUT_BYTES + BYTES_PER_STEP * (job.distinctSteps() + 8);
     }
 
+    /** Whether a scan is quicker if it is given the tiles of one trixel one after the other. */
+    public static boolean reusesLayouts(Job job) {
+        return GridScanner.canScan(job);
+    }
+
     /** The size of what {@link #drain} would free. */
     public long bytesHeld() {
         return state.bytesHeld();

@@ -15,6 +15,8 @@ import org.trixel.model.result.ResultBlock;
 
 /** Runs a job as nodes might: small chunks, tiles dealt out to scans at random, and partials merged in any order. */
 final class ShuffledRun {
+    private static final int GROUPS_PER_BLOCK = 777;
+
     interface Scans {
         ChunkScan start(Job job, Chunk chunk, byte[] question, boolean mayShareValues);
     }
@@ -50,7 +52,10 @@ final class ShuffledRun {
             do {
                 scan(chunk, tiles, merge.question()).forEach(merge::add);
             } while (merge.nextPass());
-            collect(merge.finish());
+            merge.finish(GROUPS_PER_BLOCK).parallelStream()
+                    .map(block -> block.get())
+                    .toList()
+                    .forEach(this::collect);
             cellsScanned += merge.cellsScanned();
             merge.unmatched().forEach((alias, cells) -> unmatched.merge(alias, cells, Long::sum));
         } catch (TooManyGroups e) {

@@ -185,7 +185,7 @@ public final class ScanBenchmark {
                 bytes += pass(job, chunk, merge, mayShareValues);
                 passes = Math.max(passes, ++pass);
             } while (merge.nextPass());
-            merge.finish();
+            merge.finish(job.groupsPerChunk()).forEach(block -> block.get());
             cells += merge.cellsScanned();
         }
         return new Run(

@@ -31,6 +31,7 @@ import org.trixel.node.work.MemoryBudget;
 import org.trixel.node.work.Share;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.ResultWire;
+import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.v1.Answer;
 import org.trixel.protocol.v1.ChunkDone;
@@ -52,6 +53,9 @@ public final class Merger {
 
     /** About what a tile costs here while it is being asked for. */
     private static final int BYTES_A_TILE = 512;
+
+    /** Blocks are finished side by side, and the first is on its way while later ones are made. */
+    private static final int GROUPS_A_BLOCK = 16_384;
 
     private final Network network;
     private final CatalogView catalog;
@@ -137,9 +141,12 @@ public final class Merger {
             do {
                 scanEachOnce(chunk, tiles, count, merge);
             } while (cpu.compute(share, merge::nextPass));
-            ResultWire.encode(
-                    cpu.compute(share, merge::finish),
-                    block -> out.accept(JobFrame.newBuilder().setBlock(block)));
+            Crew.inOrder(
+                    cpu.compute(share, () -> merge.finish(GROUPS_A_BLOCK)),
+                    Math.min(cpu.cores(), merge.mostBlocksAtOnce()),
+                    block -> cpu.compute(share, block::get),
+                    block -> ResultWire.encode(
+                            block, part -> out.accept(JobFrame.newBuilder().setBlock(part))));
             done.setCellsScanned(done.getCellsScanned() + merge.cellsScanned());
             merge.unmatched()
                     .forEach((alias, cells) -> done.putUnmatched(alias, done.getUnmatchedOrThrow(alias) + cells));

@@ -4,12 +4,11 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.trixel.catalog.CatalogView;
 import org.trixel.compute.ChunkScan;
@@ -34,7 +33,6 @@ import org.trixel.node.work.Lanes;
 import org.trixel.node.work.MemoryBudget;
 import org.trixel.node.work.Share;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.v1.Answer;
 import org.trixel.protocol.v1.Empty;
@@ -48,6 +46,9 @@ public final class Scanner {
     private static final long PARTIAL_BYTES = 4 << 20;
 
     private static final Duration PARTIAL_AGE = Duration.ofSeconds(2);
+
+    private static final long LEAST_EARLY_BYTES = 128 << 10;
+    private static final int EARLY_SHRINKING = 4;
 
     private final Network network;
     private final CatalogView catalog;
@@ -85,10 +86,7 @@ public final class Scanner {
     public void scan(Member caller, ScanRequest request, Consumer<JobFrame> replies) {
         Task task = new Task(caller, request, replies);
         try {
-            lanes.with(
-                    task.share,
-                    request.getTilesCount(),
-                    count -> Crew.forEach(Collections.nCopies(count, task), Task::runLane));
+            lanes.run(task.share, request.getTilesCount(), task::runLane);
         } catch (TooManyGroups _) {
             task.out.accept(JobFrame.newBuilder().setTooManyGroups(Empty.getDefaultInstance()));
         }
@@ -103,7 +101,9 @@ public final class Scanner {
         private final Share share;
         private final Meter meter = new Meter(network);
         private final Consumer<JobFrame.Builder> out;
-        private final AtomicInteger nextItem = new AtomicInteger();
+        private final List<Tile> tiles;
+        private final boolean isByTrixel;
+        private final TileQueue queue;
 
         Task(Member caller, ScanRequest request, Consumer<JobFrame> replies) {
             this.request = request;
@@ -113,6 +113,9 @@ public final class Scanner {
             mayShareValues = network.isAtThisSite(caller);
             share = plan.share(request.getJobCells());
             out = meter.replyingTo(caller, replies);
+            tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
+            isByTrixel = ChunkScan.reusesLayouts(plan.job());
+            queue = isByTrixel ? TileQueue.byTrixel(tiles) : TileQueue.inOrder(tiles.size());
         }
 
         /** Waits for memory first. An ordinary small job seldom fills its partial or its caches, so it counts for less. */
@@ -126,8 +129,10 @@ public final class Scanner {
             ChunkScan scan = newScan();
             List<Integer> covered = new ArrayList<>();
             Patience age = new Patience(PARTIAL_AGE);
-            for (int item; (item = nextItem.getAndIncrement()) < request.getTilesCount(); ) {
-                Tile tile = ModelWire.decode(request.getTiles(item));
+            int leftWhenSent = queue.left();
+            TileQueue.Cursor cursor = queue.newCursor();
+            for (OptionalInt item; (item = cursor.next()).isPresent(); ) {
+                Tile tile = tiles.get(item.getAsInt());
                 TileReading reading = new TileReading(plan, tile, pieces);
                 Optional<TileInput> input = reading.attempt(() -> input(tile, reading));
                 if (input.isEmpty()) {
@@ -139,13 +144,25 @@ public final class Scanner {
                     covered.clear();
                     continue;
                 }
-                covered.add(item);
-                if (scan.bytesHeld() >= PARTIAL_BYTES || age.isOver()) {
+                covered.add(item.getAsInt());
+                if (scan.bytesHeld() >= PARTIAL_BYTES || age.isOver() || isWorthSendingEarly(scan, leftWhenSent)) {
                     send(scan, covered);
                     age.progressed();
+                    leftWhenSent = queue.left();
                 }
             }
             send(scan, covered);
+        }
+
+        /**
+         * Partials are merged one at a time, so they shrink towards the end, when no scan is left to run beside that.
+         * Other trixels have other groups, so this sends little more; but to another site even that is too much.
+         */
+        private boolean isWorthSendingEarly(ChunkScan scan, int leftWhenSent) {
+            return isByTrixel
+                    && mayShareValues
+                    && queue.left() < leftWhenSent / EARLY_SHRINKING
+                    && scan.bytesHeld() >= LEAST_EARLY_BYTES;
         }
 
         private ChunkScan newScan() {

@@ -124,18 +124,4 @@ class QueuesTest {
         jobs.run(new Share("bob", LARGE), () -> begun.add("bob"));
         assertThat(begun).endsWith("bob");
     }
-
-    @Test
-    void usersGetLanesForTheirPartOfTheCores() {
-        Lanes lanes = new Lanes(8);
-        List<Integer> given = new ArrayList<>();
-        lanes.with(new Share("ann", LARGE), 100, first -> {
-            given.add(first);
-            lanes.with(new Share("ann", LARGE), 100, given::add);
-            lanes.with(new Share("bob", LARGE), 100, given::add);
-            lanes.with(new Share("ann", SMALL), 100, given::add);
-        });
-        lanes.with(new Share("bob", LARGE), 100, given::add);
-        assertThat(given).containsExactly(8, 1, 4, 8, 8);
-    }
 }

@@ -1,11 +1,15 @@
 package org.trixel.protocol.rpc;
 
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.trixel.model.error.TrixelException;
 
 /**
@@ -28,6 +32,20 @@ public final class Crew implements AutoCloseable {
         try (Crew crew = new Crew(Integer.MAX_VALUE)) {
             items.forEach(item -> crew.start(() -> action.accept(item)));
             crew.awaitAll();
+        }
+    }
+
+    /** Works on up to {@code width} items at once, and uses the results on this thread, in the items' order. */
+    public static <T, R> void inOrder(List<T> items, int width, Function<T, R> work, Consumer<R> use) {
+        try (Crew crew = new Crew(width)) {
+            Queue<Future<R>> results = new ArrayDeque<>();
+            for (T item : items) {
+                if (results.size() == width) {
+                    use.accept(Waits.join(results.remove()));
+                }
+                results.add(crew.threads.submit(() -> work.apply(item)));
+            }
+            results.forEach(result -> use.accept(Waits.join(result)));
         }
     }
 
