@@ -21,10 +21,6 @@
       <artifactId>trixel-storage</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.google.protobuf</groupId>
-      <artifactId>protobuf-java</artifactId>
-    </dependency>
-    <dependency>
       <groupId>org.trixel</groupId>
       <artifactId>trixel-testing</artifactId>
       <scope>test</scope>

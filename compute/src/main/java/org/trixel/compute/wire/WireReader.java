@@ -1,30 +1,30 @@
 package org.trixel.compute.wire;
 
-import com.google.protobuf.CodedInputStream;
-import java.io.IOException;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.storage.codec.ByteReader;
 
 /** Reads what a {@link WireWriter} wrote. Whatever is cut short or out of bounds is {@link ErrorCode#CORRUPT_DATA}. */
 public final class WireReader {
-    private final CodedInputStream in;
+    private final ByteReader in;
     private final int length;
 
     public WireReader(byte[] bytes) {
-        in = CodedInputStream.newInstance(bytes);
+        in = new ByteReader(bytes, 0, bytes.length);
         length = bytes.length;
     }
 
     public long readUnsigned() {
         try {
-            return in.readRawVarint64();
-        } catch (IOException e) {
+            return in.readVarint();
+        } catch (TrixelException e) {
             throw damaged().causedBy(e);
         }
     }
 
     public long readSigned() {
-        return CodedInputStream.decodeZigZag64(readUnsigned());
+        long zigzag = readUnsigned();
+        return zigzag >>> 1 ^ -(zigzag & 1);
     }
 
     public double readDouble() {
@@ -34,12 +34,12 @@ public final class WireReader {
     /** Reads how many items follow. Each takes at least a byte, which bounds what a reader will allocate. */
     public int readLength() {
         long items = readUnsigned();
-        require(items >= 0 && items <= length - in.getTotalBytesRead());
+        require(items >= 0 && items <= in.remaining());
         return (int) items;
     }
 
     public boolean isAtEnd() {
-        return in.getTotalBytesRead() == length;
+        return in.remaining() == 0;
     }
 
     public void require(boolean condition) {
@@ -52,7 +52,7 @@ public final class WireReader {
         return new TrixelException(
                 ErrorCode.CORRUPT_DATA,
                 "A partial result is damaged at byte %d of %d. Check that all nodes run the same version.",
-                in.getTotalBytesRead(),
+                length - in.remaining(),
                 length);
     }
 }

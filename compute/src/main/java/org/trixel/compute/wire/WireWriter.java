@@ -1,26 +1,18 @@
 package org.trixel.compute.wire;
 
-import com.google.protobuf.CodedOutputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import org.trixel.storage.codec.ByteWriter;
 
-/** Writes untagged protobuf primitives to memory. States have millions of small fields, too many for messages. */
+/** Writes untagged numbers to memory. States have millions of small fields, too many for messages. */
 public final class WireWriter {
-    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    private final CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+    private final ByteWriter out = new ByteWriter(1024);
 
     /** One byte for every seven bits, taken as unsigned. */
     public void writeUnsigned(long value) {
-        try {
-            out.writeUInt64NoTag(value);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        out.writeVarint(value);
     }
 
     public void writeSigned(long value) {
-        writeUnsigned(CodedOutputStream.encodeZigZag64(value));
+        out.writeSigned(value);
     }
 
     /** Short mantissas take few bytes: zero takes one, a float32 six, and the longest ten. */
@@ -29,15 +21,10 @@ public final class WireWriter {
     }
 
     public int size() {
-        return out.getTotalBytesWritten();
+        return out.size();
     }
 
     public byte[] toBytes() {
-        try {
-            out.flush();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return bytes.toByteArray();
+        return out.toByteArray();
     }
 }

@@ -48,7 +48,6 @@ public final class Scanner {
     private static final Duration PARTIAL_AGE = Duration.ofSeconds(2);
 
     private static final long LEAST_EARLY_BYTES = 128 << 10;
-    private static final int EARLY_SHRINKING = 4;
 
     private final Network network;
     private final CatalogView catalog;
@@ -161,7 +160,7 @@ public final class Scanner {
         private boolean isWorthSendingEarly(ChunkScan scan, int leftWhenSent) {
             return isByTrixel
                     && mayShareValues
-                    && queue.left() < leftWhenSent / EARLY_SHRINKING
+                    && queue.left() < leftWhenSent / 2
                     && scan.bytesHeld() >= LEAST_EARLY_BYTES;
         }
 

@@ -34,7 +34,25 @@ public final class ByteReader {
         return Bytes.longAt(bytes, skip(Long.BYTES));
     }
 
+    /** Takes up to eight bytes at once: in a run of floats, a branch on each byte would often be mispredicted. */
     public long readVarint() {
+        if (remaining() < Long.BYTES) {
+            return readVarintByBytes();
+        }
+        long word = Bytes.longAt(bytes, position);
+        if ((byte) word >= 0) {
+            position++;
+            return (byte) word;
+        }
+        long lastBytes = ~word & ~Bytes.LOW_SEVEN_BITS;
+        if (lastBytes == 0) {
+            return readVarintByBytes();
+        }
+        position += Long.numberOfTrailingZeros(lastBytes) / Byte.SIZE + 1;
+        return Long.compress(word & (lastBytes - 1 ^ lastBytes), Bytes.LOW_SEVEN_BITS);
+    }
+
+    private long readVarintByBytes() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             int next = readByte();

@@ -41,6 +41,12 @@ public final class ByteWriter {
     /** Seven bits a byte, lowest first. */
     public void writeVarint(long value) {
         reserve(10);
+        if (value >= 0x80 && value < 1L << 7 * Long.BYTES) {
+            int bytesBeforeLast = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value)) / 7;
+            long goesOn = ~Bytes.LOW_SEVEN_BITS & (1L << Byte.SIZE * bytesBeforeLast) - 1;
+            writeLowBytes(Long.expand(value, Bytes.LOW_SEVEN_BITS) | goesOn, bytesBeforeLast + 1);
+            return;
+        }
         for (; (value & ~0x7FL) != 0; value >>>= 7) {
             bytes[size++] = (byte) (value | 0x80);
         }

@@ -7,6 +7,9 @@ import java.util.zip.CRC32C;
 
 /** Little-endian numbers and checksums at any place in an array. */
 public final class Bytes {
+    /** Of each byte. */
+    static final long LOW_SEVEN_BITS = 0x7F7F7F7F7F7F7F7FL;
+
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -30,8 +33,7 @@ public final class Bytes {
 
     /** Bit {@code i} is set if byte {@code i} is not zero. */
     static int nonZeroBytes(long word) {
-        long lowSeven = 0x7F7F7F7F7F7F7F7FL;
-        return (int) Long.compress(((word & lowSeven) + lowSeven) | word, ~lowSeven);
+        return (int) Long.compress(((word & LOW_SEVEN_BITS) + LOW_SEVEN_BITS) | word, ~LOW_SEVEN_BITS);
     }
 
     public static int checksum(byte[] bytes, int offset, int length) {
