@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.trixel.catalog.CatalogView;
 import org.trixel.compute.ChunkScan;
@@ -103,6 +104,7 @@ public final class Scanner {
         private final List<Tile> tiles;
         private final boolean isByTrixel;
         private final TileQueue queue;
+        private final AtomicInteger lanesSending = new AtomicInteger();
 
         Task(Member caller, ScanRequest request, Consumer<JobFrame> replies) {
             this.request = request;
@@ -155,11 +157,13 @@ public final class Scanner {
 
         /**
          * Partials are merged one at a time, so they shrink towards the end, when no scan is left to run beside that.
+         * A lane may have to wait until its partial is merged, so the lanes take turns.
          * Other trixels have other groups, so this sends little more; but to another site even that is too much.
          */
         private boolean isWorthSendingEarly(ChunkScan scan, int leftWhenSent) {
             return isByTrixel
                     && mayShareValues
+                    && lanesSending.get() == 0
                     && queue.left() < leftWhenSent / 2
                     && scan.bytesHeld() >= LEAST_EARLY_BYTES;
         }
@@ -178,12 +182,14 @@ public final class Scanner {
 
         private void send(ChunkScan scan, List<Integer> covered) {
             if (!covered.isEmpty()) {
+                lanesSending.incrementAndGet();
                 Partial partial = cpu.compute(share, scan::drain);
                 out.accept(JobFrame.newBuilder()
                         .setPartial(Answer.newBuilder()
                                 .addAllItems(covered)
                                 .setContent(UnsafeByteOperations.unsafeWrap(partial.bytes()))
                                 .setRawBytes(partial.rawBytes())));
+                lanesSending.decrementAndGet();
                 covered.clear();
             }
         }
