@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -185,7 +186,9 @@ public final class ScanBenchmark {
                 bytes += pass(job, chunk, merge, mayShareValues);
                 passes = Math.max(passes, ++pass);
             } while (merge.nextPass());
-            merge.finish(job.groupsPerChunk()).forEach(block -> block.get());
+            var _ = merge.finish(job.groupsPerChunk()).stream()
+                    .map(Supplier::get)
+                    .toList();
             cells += merge.cellsScanned();
         }
         return new Run(
