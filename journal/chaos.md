@@ -126,3 +126,7 @@ the others at `1f0f68e`. Each `corrupt` fault is followed by a wipe.
 **Planted bugs**, one run each. `unpinned-jobs` broke `kept` 8 times. `unproven-switch` left tiles without a copy and broke
 `goes-on` 7 times; that run was stopped before its audit. `stale-snapshot`, `unlisted-loans` and the halo tests'
 `narrow-in-space` no longer applied, and were written again, but have not been run since.
+
+**The fixes.** Each write to the catalog's state now adds one to a tally and records the count so far. A state whose two numbers differ
+has lost a table, and is set aside and copied again (`WriteCount`; `ReplicaTest` cuts a manifest at each tenth, and fails without it).
+`split` and `member drain` now count only the progress that they show.

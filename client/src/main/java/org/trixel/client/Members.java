@@ -43,7 +43,6 @@ public final class Members {
         List<NodeStatus> now = beginDrain(names);
         long atFirst = Math.max(1, slotsOf(now));
         Patience patience = new Patience(timeout);
-        long copied = piecesCopied();
         while (!now.stream().allMatch(Members::holdsNothing)) {
             Waits.sleep(POLL);
             List<NodeStatus> before = now;
@@ -53,9 +52,7 @@ public final class Members {
             if (slotsOf(now) < slotsOf(before)) {
                 patience.progressed();
             } else if (patience.isOver()) {
-                // One slot of a large archive takes longer than any timeout.
-                copied = checkCopiedMoreThan(copied, now);
-                patience.progressed();
+                throw stalled(now);
             }
         }
         return now;
@@ -83,25 +80,14 @@ public final class Members {
         }
     }
 
-    private long checkCopiedMoreThan(long before, List<NodeStatus> draining) {
-        long copied = piecesCopied();
-        if (copied == before) {
-            throw new TrixelException(
-                    ErrorCode.TOO_FEW_COPIES,
-                    "The drain is stuck, with %d slots and %d seats left: nodes that it needs are down or full. It goes on when they are back; see 'trixel status'. 'trixel member resume' cancels it.",
-                    slotsOf(draining),
-                    draining.stream().filter(NodeStatus::getVoter).count());
-        }
-        return copied;
-    }
-
-    private long piecesCopied() {
-        return nodes
-                .call(ClientsGrpc.getStatusMethod(), _ -> Empty.getDefaultInstance(), timeout)
-                .getNodesList()
-                .stream()
-                .mapToLong(NodeStatus::getRepairedPieces)
-                .sum();
+    private static TrixelException stalled(List<NodeStatus> draining) {
+        return new TrixelException(
+                ErrorCode.TOO_FEW_COPIES,
+                "The drain is stuck or slow, with %d slots and %d seats left. Nodes that it needs may be down or full; see"
+                        + " 'trixel status'. It goes on: repeat this with a longer --timeout to wait for it, or cancel it"
+                        + " with 'trixel member resume'.",
+                slotsOf(draining),
+                draining.stream().filter(NodeStatus::getVoter).count());
     }
 
     private List<NodeStatus> call(List<String> names, MembersRequest.Builder request) {

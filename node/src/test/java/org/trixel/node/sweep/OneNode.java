@@ -49,7 +49,7 @@ final class OneNode implements AutoCloseable {
 
     /** The example of {@code docs/storage-format.md}. */
     static final byte[] PIECE = HexFormat.of()
-            .parseHex("545850430100000015000000bd6774ce010100d00f000001000000050000000200020001"
+            .parseHex("545850430200000015000000bd6774ce010100d00f000001000000050000000200020001"
                     + "10070a040a01010a0200000000680e1ca6");
 
     final Federation federation = new Federation(
