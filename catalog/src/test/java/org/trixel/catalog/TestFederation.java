@@ -208,7 +208,11 @@ final class TestFederation implements AutoCloseable {
 
     void signal(String name, String signal) throws IOException, InterruptedException {
         String kill = "kill -%s %d".formatted(signal, processes.get(name).pid());
-        assertThat(new ProcessBuilder("sh", "-c", kill).start().waitFor()).isZero();
+        assertThat(new ProcessBuilder("sh", "-c", kill).start().waitFor())
+                .as(
+                        "%s has ended (%s). Its log: %s",
+                        name, processes.get(name), Files.readString(root.resolve(name + ".log")))
+                .isZero();
     }
 
     void kill(String name) throws InterruptedException {
