@@ -155,3 +155,7 @@ there, in three JVMs; they have not been timed on a quiet machine.
 - The splitter never chooses a split. No fault lasts the two minutes after which the steward cancels a change; the
   schedules cancel by hand. The copy rule never rises, and seats pass by a stand-in for Raft.
 - Data is destroyed only within the promise. What happens beyond it is not simulated.
+
+**A refusal that was not final** (seed 2326 at `bc61513`). A delete was refused because its dataset had been dropped. Its proposal entered
+the log a second time after the name had been created again, and deleted from the new dataset. A refused drop could have dropped it. The
+catalog now remembers such refusals (`Refusals`, with a case in `CollectionTest`).

@@ -52,8 +52,10 @@ final class Rules {
             return unchanged(head, map, null);
         }
         Transition transition = new Transition(store, head.toBuilder(), map, before.copyRule());
+        Command command = Command.getDefaultInstance();
         try {
-            Command command = Proposals.unpack(entry.getProposal());
+            command = Proposals.unpack(entry.getProposal());
+            Refusals.repeat(store, command);
             long value = run(command, before, transition);
             return new Outcome(
                     transition.head().build(),
@@ -66,7 +68,7 @@ final class Rules {
         } catch (StoreFailure e) {
             throw e;
         } catch (TrixelException e) {
-            return unchanged(head, map, e);
+            return new Outcome(head, map, Refusals.record(command, e), Set.of(), Command.KindCase.KIND_NOT_SET, 0, e);
         } catch (RuntimeException e) {
             // It is in the log, so every node meets it, and again after each restart. All refuse it alike.
             return unchanged(

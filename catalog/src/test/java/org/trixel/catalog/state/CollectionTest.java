@@ -225,6 +225,22 @@ class CollectionTest {
     }
 
     @Test
+    void aLateRepeatOfARefusedRequestIsRefusedWhateverHasTheNameByThen() {
+        UUID drop = UUID.randomUUID();
+        Command.Builder delete = Command.newBuilder().setDelete(Samples.deleteHours(0, 1));
+        assertRefused(ErrorCode.DATASET_EXISTS, () -> log.create("rival", RAIN));
+        keeping.drop(UUID.randomUUID(), "rain", WAIT);
+        assertRefused(ErrorCode.DATASET_EXISTS, () -> log.create("rival", RAIN));
+        assertRefused(ErrorCode.UNKNOWN_DATASET, () -> log.append(delete));
+        assertRefused(ErrorCode.UNKNOWN_DATASET, () -> keeping.drop(drop, "rain", WAIT));
+
+        log.create("second", RAIN);
+        assertRefused(ErrorCode.UNKNOWN_DATASET, () -> log.append(delete));
+        assertRefused(ErrorCode.UNKNOWN_DATASET, () -> keeping.drop(drop, "rain", WAIT));
+        assertThat(log.view.dataset("rain")).isPresent();
+    }
+
+    @Test
     void aDroppedDatasetIsKeptForItsJobsAloneAndThenLeavesNoRows() {
         long version = log.commit(manyBatches(2500));
         log.confirm("before");
