@@ -130,3 +130,19 @@ the others at `1f0f68e`. Each `corrupt` fault is followed by a wipe.
 **The fixes.** Each write to the catalog's state now adds one to a tally and records the count so far. A state whose two numbers differ
 has lost a table, and is set aside and copied again (`WriteCount`; `ReplicaTest` cuts a manifest at each tenth, and fails without it).
 `split` and `member drain` now count only the progress that they show.
+
+**The slow refill of seed 33** was a defect, not only load. A copy of that run's 16 disks was started again with the pieces
+of the same eight nodes removed, so that about 810,000 pieces and rims were missing. In 8 of 8 thread dumps the refill was
+waiting for rims. Each was gathered anew, with a cut and a reply for every neighbour, although other holders had it; and
+each few thousand duties waited for their rims before the next pieces were asked for. Now all pieces come first, and a rim
+is copied as a piece is. It is gathered only if no holder gives it, and then by one twin for both. Rims over 8 KiB are not
+copied across sites; that bound is a guess. One run each, at `1f0f68e` without and with the change, with no clients, on the
+shared machine (load 30 to 115 before, about 105 after). Times are from when all nodes served.
+
+| | every tile meets the copy rule | whole | repair's bytes across sites |
+|---|---|---|---|
+| before | not within 117 s | not within 117 s: 310,000 missing, falling by about 2,700 a second | 45 MB by then, without what rims took |
+| after | 24 s | 31 s | 118 MB |
+
+The price is that small rims now cross links, also after a split or a merge if another site has gathered them first. Pacing,
+twins and repeated reviews were suspected too, and left as they were. The fault run itself has not been repeated.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
@@ -89,11 +90,11 @@ public final class Caretaker implements AutoCloseable {
                         .forEach(lacking::add);
             }
             if (lacking.size() >= FETCHED_AT_ONCE) {
-                refill.fetch(lacking, false);
+                refill.gather(lacking);
                 lacking.clear();
             }
         });
-        refill.fetch(lacking, false);
+        refill.gather(lacking);
     }
 
     private void review(String dataset, StoredBatch batch) {
@@ -111,9 +112,9 @@ public final class Caretaker implements AutoCloseable {
         private final Map<StoredBatch, String> datasets = new HashMap<>();
         private final List<Duties.Duty> lacking = new ArrayList<>();
 
-        void add(String dataset, StoredBatch batch) {
+        void add(String dataset, StoredBatch batch, Stream<Duties.Duty> wanted) {
             datasets.put(batch, dataset);
-            gaps.lacking(dataset, batch).forEach(lacking::add);
+            wanted.filter(duty -> !pieces.has(duty.key())).forEach(lacking::add);
             if (lacking.size() + datasets.size() >= FETCHED_AT_ONCE) {
                 fetch();
             }
@@ -133,9 +134,17 @@ public final class Caretaker implements AutoCloseable {
     }
 
     private void fetch() {
-        Order order = new Order();
-        gaps.forEachBatch(order::add);
-        order.fetch();
+        // All pieces come before any rim, since only they are at risk.
+        Order ofPieces = new Order();
+        gaps.forEachBatch((dataset, batch) -> ofPieces.add(dataset, batch, duties.pieces(dataset, batch)));
+        ofPieces.fetch();
+        Order ofRims = new Order();
+        gaps.forEachBatch((dataset, batch) -> {
+            if (duties.hasRims(dataset, batch)) {
+                ofRims.add(dataset, batch, duties.rims(dataset, batch));
+            }
+        });
+        ofRims.fetch();
         if (!gaps.isEmpty()) {
             Waits.sleep(RETRY_PAUSE);
             fetchDue.release();

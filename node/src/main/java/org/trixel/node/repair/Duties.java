@@ -65,12 +65,16 @@ final class Duties {
 
     /** By the dataset's halo as it is now. None if it was dropped, and no job reads it any more. */
     Stream<Duty> all(String id, StoredBatch batch) {
-        return catalog.datasetById(id).stream()
-                .flatMap(dataset -> Stream.concat(pieces(dataset, batch), rims(dataset, batch, dataset.halo())));
+        return Stream.concat(pieces(id, batch), rims(id, batch));
     }
 
-    private Stream<Duty> pieces(Dataset dataset, StoredBatch batch) {
-        return mine(batch.footprint().stream(), dataset, batch, Halo.NONE);
+    Stream<Duty> pieces(String id, StoredBatch batch) {
+        return catalog.datasetById(id).stream()
+                .flatMap(dataset -> mine(batch.footprint().stream(), dataset, batch, Halo.NONE));
+    }
+
+    Stream<Duty> rims(String id, StoredBatch batch) {
+        return catalog.datasetById(id).stream().flatMap(dataset -> rims(dataset, batch, dataset.halo()));
     }
 
     boolean hasRims(String dataset, StoredBatch batch) {

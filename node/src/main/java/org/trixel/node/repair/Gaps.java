@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.model.tile.PieceKey;
 
@@ -47,16 +46,14 @@ final class Gaps {
         this.isHere = isHere;
     }
 
-    Stream<Duties.Duty> lacking(String dataset, StoredBatch batch) {
-        return duties.all(dataset, batch).filter(duty -> !isHere.test(duty.key()));
-    }
-
     /**
      * Compares a batch with the disk, and tells whether anything is missing. One at a time, so that an older finding
      * never replaces a newer one.
      */
     synchronized boolean review(String dataset, StoredBatch batch) {
-        List<Duties.Duty> lacking = lacking(dataset, batch).toList();
+        List<Duties.Duty> lacking = duties.all(dataset, batch)
+                .filter(duty -> !isHere.test(duty.key()))
+                .toList();
         if (lacking.isEmpty()) {
             gaps.remove(Place.of(batch));
             return false;

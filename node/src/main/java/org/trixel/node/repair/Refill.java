@@ -20,6 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
@@ -48,6 +49,8 @@ public final class Refill {
     private static final Logger LOG = LoggerFactory.getLogger(Refill.class);
     private static final int BYTES_A_SYNC = 4 << 20;
     private static final int RIMS_AT_ONCE = 4;
+    /** A larger rim is gathered within the site, to spare the link. */
+    private static final int LARGEST_CROSSING_RIM_BYTES = 8 << 10;
 
     private final Network network;
     private final CatalogView catalog;
@@ -70,9 +73,11 @@ public final class Refill {
     }
 
     /**
-     * Stores those that can be had now, and leaves the rest.
+     * Stores those that can be had now, and leaves the rest. A rim is gathered only if no holder gives a copy of it, since
+     * that takes a cut and a reply for each of its neighbours.
      *
-     * @param waitsForTwins whether to leave it to a tile's first holder at this site to bring a piece across a link
+     * @param waitsForTwins whether to leave it to a tile's first holder at this site to bring a piece across a link,
+     *     or to gather a rim
      */
     void fetch(List<Duties.Duty> duties, boolean waitsForTwins) {
         if (!pieces.hasRoom()) {
@@ -80,11 +85,21 @@ public final class Refill {
         }
         Sources replicas = new Sources(catalog.tileMap());
         Scatter.Task<Duties.Duty> task = (node, some, answers) -> copyFrom(node, some, waitsForTwins, answers);
-        new Scatter<>(network, replicas, task, new Patience(Duration.ZERO), () -> {})
-                .run(duties.stream().filter(duty -> !duty.isRim()).toList());
+        List<Duties.Duty> left =
+                new Scatter<>(network, replicas, task, new Patience(Duration.ZERO), () -> {}).run(duties);
+        gather(left.stream()
+                .filter(duty ->
+                        duty.isRim() && (!waitsForTwins || crossesFor(duty.key().tile())))
+                .toList());
+    }
+
+    /** Makes rims from the pieces that own their cells, as far as those can be had now. */
+    void gather(List<Duties.Duty> rims) {
+        if (!pieces.hasRoom()) {
+            return;
+        }
         try (Crew crew = new Crew(RIMS_AT_ONCE)) {
-            gatheredTogether(duties.stream().filter(Duties.Duty::isRim))
-                    .forEach(rims -> crew.start(() -> buildRims(rims)));
+            gatheredTogether(rims.stream()).forEach(alike -> crew.start(() -> buildRims(alike)));
             crew.awaitAll();
         }
     }
@@ -233,8 +248,10 @@ public final class Refill {
     private Optional<CopiedPiece.Builder> offer(PieceKey key, CutProto cut, boolean near) {
         // Before reading, since the piece may arrive in between.
         boolean onItsWay = near && crossing.contains(key);
-        return readOrCut(key, cut)
-                .map(piece -> CopiedPiece.newBuilder().setPiece(UnsafeByteOperations.unsafeWrap(piece)))
+        Optional<byte[]> held = key.rim().equals(Halo.NONE)
+                ? readOrCut(key, cut)
+                : pieces.readIntact(key).filter(rim -> near || rim.length <= LARGEST_CROSSING_RIM_BYTES);
+        return held.map(piece -> CopiedPiece.newBuilder().setPiece(UnsafeByteOperations.unsafeWrap(piece)))
                 .or(() -> onItsWay ? Optional.of(CopiedPiece.newBuilder().setOnItsWay(true)) : Optional.empty());
     }
 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.state.Replica;
 import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.Halo;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
@@ -61,5 +62,28 @@ class RefillTest {
         assertThat(copies).hasSize(2);
         assertThat(budget.reserve(A2.site(), 1)).isZero();
         assertThat(budget.reserve(B1.site(), 1).toHours()).isEqualTo(PIECE.length - 1);
+    }
+
+    @Test
+    void aRimIsServedOnlyUnderItsOwnHalo(@TempDir Path folder) {
+        Federation federation = new Federation(List.of(A1, A2, B1, B2), Tiling.DEFAULT);
+        BatchId batch = new BatchId(UUID.randomUUID(), 0);
+        Tile tile = new Tile(new Trixel(128), Tiling.DEFAULT.bucketOf(0));
+        PieceKey held = new PieceKey(batch, tile, new Halo(1000, 0));
+        CopyRequest.Builder request = CopyRequest.newBuilder();
+        for (PieceKey key : List.of(new PieceKey(batch, tile, new Halo(2000, 0)), held)) {
+            request.addKeys(ModelWire.encode(key)).addCuts(CutProto.getDefaultInstance());
+        }
+        List<CopiedPiece> copies = new ArrayList<>();
+        try (PieceStore store = DiskPieceStore.open(folder.resolve("pieces"));
+                Replica replica = new Replica(folder.resolve("catalog"), federation, 100, () -> {});
+                Cpu cpu = new Cpu(1)) {
+            store.put(Map.of(new PieceKey(batch, tile), PIECE, held, PIECE));
+            Refill refill = new Refill(
+                    new FakeNetwork(new LinkBudget(() -> 1e9)), replica.view(), new LocalPieces(store), null, cpu);
+            refill.serve(A2, request.build(), copies::add);
+            refill.serve(B1, request.build(), copies::add);
+        }
+        assertThat(copies).extracting(CopiedPiece::getItem).containsExactly(1, 1);
     }
 }
