@@ -159,3 +159,6 @@ there, in three JVMs; they have not been timed on a quiet machine.
 **A refusal that was not final** (seed 2326 at `bc61513`). A delete was refused because its dataset had been dropped. Its proposal entered
 the log a second time after the name had been created again, and deleted from the new dataset. A refused drop could have dropped it. The
 catalog now remembers such refusals (`Refusals`, with a case in `CollectionTest`).
+
+**A slot for a drained node** (seed 3049 at `bc61513`). A node that held nothing was drained, and then a move that had been planned
+before the drain gave it slots, so its removal was refused. The catalog now refuses such a move (`RollTest`).

@@ -134,6 +134,13 @@ record MapChanges(Transition transition) {
                         && transition.copyRule().isMet(holders),
                 "the holders %s break the copy rule",
                 holders);
+        // A drain does not change the map's index, so the move may have been planned without knowing of it.
+        if (holders.stream()
+                .anyMatch(node -> !map.federation().isActive(node)
+                        && !map.holdersOfSlot(move.getSlot()).contains(node))) {
+            throw new TrixelException(
+                    ErrorCode.STALE_MAP, "A node that was to get slot %d is draining.", move.getSlot());
+        }
         return holders;
     }
 

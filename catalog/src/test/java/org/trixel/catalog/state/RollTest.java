@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.Reshaping;
 import org.trixel.catalog.Samples;
 import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.Voters;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
@@ -83,6 +84,16 @@ class RollTest {
         enrolment.restand(List.of(A6), old -> new Standing(old.weight(), false), WAIT);
         log.append(drain.toBuilder());
         assertThat(log.view.federation().isActive(A6)).isTrue();
+    }
+
+    @Test
+    void aMovePlannedBeforeADrainGivesTheNodeNoSlot() {
+        TileMap planned = log.view.tileMap();
+        List<Member> next = new ArrayList<>(planned.holdersOfSlot(0));
+        next.set(0, A6);
+        drain(A6);
+        Reshaping reshaping = new Reshaping((command, _) -> log.append(command.toBuilder()));
+        assertRefused(() -> reshaping.begin(planned, Map.of(0, next), List.of(), WAIT), "draining");
     }
 
     @Test
