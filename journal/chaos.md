@@ -146,3 +146,19 @@ shared machine (load 30 to 115 before, about 105 after). Times are from when all
 
 The price is that small rims now cross links, also after a split or a merge if another site has gathered them first. Pacing,
 twins and repeated reviews were suspected too, and left as they were. The fault run itself has not been repeated.
+
+**After the fixes.** Each run had an eight-core VM to itself, which is too few cores for its nodes and clients, so jobs took 2 to 9 s at the median.
+
+| code | seed | faults | verdict |
+|---|---|---|---|
+| before rims were copied | 32, collecting | 5 | A split and a removal timed out while two wiped nodes took 125 s to refill. |
+| the same | 33 and 34 | 5 and 6 | Every promise held. With one site deaf, jobs took up to 24 s. |
+| `77cf099` | 32, the same faults | 5 | Every promise held; that refill took 76 s. |
+| `77cf099` | 33 and 34 | 4 and 5 | Every promise held. |
+
+The last three had 120 splits, nine joins and removals, and 70 merges. They did not go through every kind of fault.
+
+**Two tests raced their own set-up.** A drain could end before the loss that was meant to fall in its middle; now two of the victims go first,
+which holds it up. So that test no longer loses all eight at once, nor is sure of moves in flight; `wipe:site+movers@drain-pending` does both, and was
+among the faults at `77cf099`. And the first scrub could mend damaged pieces before the job that was meant to meet them. The test damages them
+again only if the logs show that.

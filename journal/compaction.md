@@ -57,3 +57,8 @@ Patches are as long as the format allows, 32 steps, because that is what a bulk 
   its index block had outgrown a shard of the 16 MiB cache, and was read again for every key. It is partitioned now, and a scan takes 10 s.
 - A merged swath would have changed what `dataset describe` says after a delete, since a batch's cells are shared equally among its
   units. So each unit of a merged batch keeps its own ingest's cells and times.
+
+## On a quiet machine
+
+One run of `./trixel bench compaction` at `77cf099`, on 32 cores that ran nothing else. The 8,760 ingests took 73 s and compacting them 70 s.
+Against the bulk load, the global scan went from 6.02 times to **0.97** (target 1.2), and the point series from 1.93 to 1.04.

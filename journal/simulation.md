@@ -162,3 +162,5 @@ catalog now remembers such refusals (`Refusals`, with a case in `CollectionTest`
 
 **A slot for a drained node** (seed 3049 at `bc61513`). A node that held nothing was drained, and then a move that had been planned
 before the drain gave it slots, so its removal was refused. The catalog now refuses such a move (`RollTest`).
+
+Seeds 5523 and 6730 failed with the same refusal. After both fixes, seeds 1 to 10,000 were clean at `77cf099`.

@@ -1,5 +1,7 @@
 """A dead node's work moves to another replica and counts once. With no replica there is no answer."""
 
+import contextlib
+from datetime import datetime
 from pathlib import Path
 
 from harness.weather import MAIN_JOB
@@ -51,19 +53,37 @@ def test_no_replica_no_answer(federation, weather):
     cluster.await_full_replication()
 
 
-def test_damaged_pieces_are_never_read_as_data(federation, weather):
-    cluster = federation.cluster
-    site = cluster.sites()[0]
+def damage_pieces(cluster, site):
     segments = [
         file for name in cluster.names(site) for file in Path(cluster.node(name)["dir"]).glob("pieces/**/*.segment")
     ]
     assert segments
     for segment in segments:
-        with segment.open("r+b") as file:
+        # A node that has noticed the first damage may be rewriting its segments already.
+        with contextlib.suppress(FileNotFoundError), segment.open("r+b") as file:
             for offset in range(1000, segment.stat().st_size - 4, 20_011):
                 file.seek(offset)
                 file.write(b"rot!")
 
-    assert federation.check(MAIN_JOB, site=site)["retried_tasks"] > 0
+
+def first_discard(cluster):
+    lines = (line for log in (cluster.folder / "logs").glob("*.log") for line in log.read_text().splitlines())
+    return min(datetime.fromisoformat(line.split()[0]).timestamp() for line in lines if "Discarding" in line)
+
+
+def test_damaged_pieces_are_never_read_as_data(federation, weather, tmp_path):
+    cluster = federation.cluster
+    site = cluster.sites()[0]
+    damage_pieces(cluster, site)
+    report = federation.check(MAIN_JOB, site=site)
+    retried = report["retried_tasks"]
+    if not retried:
+        # The first scrub, 20 s after the start, may get to the damage before the job. It then rests for longer.
+        submitted = max(result.stat().st_mtime for result in tmp_path.glob("job-*.nc")) - report["seconds"]
+        assert first_discard(cluster) < submitted, "the job met damage, and counted no retry"
+        cluster.await_full_replication()
+        damage_pieces(cluster, site)
+        retried = federation.check(MAIN_JOB, site=site)["retried_tasks"]
+    assert retried > 0
     cluster.await_full_replication()
     federation.check(MAIN_JOB, site=site)

@@ -109,6 +109,8 @@ def test_a_site_and_two_nodes_are_lost_in_the_middle_of_a_drain(tmp_path, seed):
         leaver, dead = cluster.names(first)[5], cluster.names(third)[5]
         before = settled(cluster)
         held = before[leaver]["slots"]
+        # Two of those to be lost go first. The slots that both share with the leaver cannot move, so the drain lasts.
+        cluster.kill(cluster.names(first)[0], cluster.names(second)[0])
         cluster.json("member", "drain", leaver, no_wait=True)
 
         def slots():
@@ -116,7 +118,8 @@ def test_a_site_and_two_nodes_are_lost_in_the_middle_of_a_drain(tmp_path, seed):
 
         eventually(lambda: slots() < held, "the first slots have moved")
         lost = cluster.names(second) + cluster.names(first)[:2]
-        assert len(voters(before) & set(lost)) == 7, "the catalog must lose all the voters that it can spare"
+        seated = voters({node["name"]: node for node in cluster.status()["nodes"]})
+        assert len(seated & set(lost)) == 7, "the catalog must lose all the voters that it can spare"
         cluster.wipe(*lost)
         assert slots() > 0, "the drain ended too soon for this test"
         mirror.check(MAIN_JOB)
