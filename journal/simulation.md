@@ -127,7 +127,7 @@ Several are caught by one seed in a hundred, so the usual 300 may miss them. The
 
 With both fixes, 2,916 schedules were clean on `288a27d` with the simulation of `7d12891`: 129 million steps. They held
 3,691 splits (831 nested), 4,995 switches of moves, 441 joins, 295 leaves, 7,984 batches merged, 6,072 collected, and 3,555
-faults at the steps of those. Another 3,240 were clean at other commits. **The run of 10,000 was not finished**: the
+faults at the steps of those. Another 3,240 were clean at other commits. The run of 10,000 was not finished then (it has been since: see the end): the
 machine was shared, at a load of 100 to 300 on 32 cores, and gave about three schedules a second. The usual 300 took 247 s
 there, in three JVMs; they have not been timed on a quiet machine.
 
