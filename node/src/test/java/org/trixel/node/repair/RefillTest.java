@@ -8,7 +8,6 @@ import static org.trixel.node.net.FakeNetwork.B2;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -23,6 +22,7 @@ import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.data.LocalPieces;
+import org.trixel.node.data.SamplePiece;
 import org.trixel.node.net.FakeNetwork;
 import org.trixel.node.net.LinkBudget;
 import org.trixel.node.work.Cpu;
@@ -34,10 +34,7 @@ import org.trixel.storage.disk.DiskPieceStore;
 import org.trixel.storage.disk.PieceStore;
 
 class RefillTest {
-    /** The example of {@code docs/storage-format.md}. */
-    private static final byte[] PIECE = HexFormat.of()
-            .parseHex("545850430200000015000000bd6774ce010100d00f000001000000050000000200020001"
-                    + "10070a040a01010a0200000000680e1ca6");
+    private static final byte[] PIECE = SamplePiece.bytes();
 
     @Test
     void onlyAPieceForAnotherSiteComesOutOfTheBudget(@TempDir Path folder) {

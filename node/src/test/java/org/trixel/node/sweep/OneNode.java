@@ -1,7 +1,6 @@
 package org.trixel.node.sweep;
 
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -32,6 +31,7 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 import org.trixel.node.data.Removals;
+import org.trixel.node.data.SamplePiece;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
@@ -47,10 +47,7 @@ final class OneNode implements AutoCloseable {
     static final Tile TILE = new Tile(new Trixel(128), Tiling.DEFAULT.bucketOf(0));
     static final Halo HALO = Halo.DEFAULT;
 
-    /** The example of {@code docs/storage-format.md}. */
-    static final byte[] PIECE = HexFormat.of()
-            .parseHex("545850430200000015000000bd6774ce010100d00f000001000000050000000200020001"
-                    + "10070a040a01010a0200000000680e1ca6");
+    static final byte[] PIECE = SamplePiece.bytes();
 
     final Federation federation = new Federation(
             Stream.of("a", "b", "c")
