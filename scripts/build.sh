@@ -78,13 +78,15 @@ remove_old_builds() {
 }
 
 # Records the classes that a rehearsal of the common commands loads (JEP 483). Without them Trixel is only slower.
+# It cannot hold the Vector API's.
 make_startup_cache() {
     [[ -f $jvm_options ]] && return
     local cache=${jvm_options%.options}.aot log=$root/.build/rehearsal.log
     say "preparing for quick starts"
     cp "$root/scripts/jvm.options" "$jvm_options.new"
     JAVA_TOOL_OPTIONS='' JDK_JAVA_OPTIONS='' "$JAVA_HOME/bin/java" "@$jvm_options.new" -Xmx1g -XX:+UseG1GC \
-        "-XX:AOTCacheOutput=$cache" -cp "$build/trixel.jar" org.trixel.cli.Rehearsal >"$log" 2>&1 ||
+        -Dtrixel.vectors=never "-XX:AOTCacheOutput=$cache" -cp "$build/trixel.jar" org.trixel.cli.Rehearsal \
+        >"$log" 2>&1 ||
         say "commands may start slowly, since the rehearsal failed; see $log"
     if [[ -s $cache ]]; then echo "\"-XX:AOTCache=$cache\"" >>"$jvm_options.new"; fi
     mv "$jvm_options.new" "$jvm_options"
