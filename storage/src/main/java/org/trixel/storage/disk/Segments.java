@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The segment files of a folder, and reading from them. Thread-safe.
@@ -40,6 +41,7 @@ final class Segments implements AutoCloseable {
     private final Path folder;
     private final NavigableMap<Integer, Long> lengths = new ConcurrentSkipListMap<>();
     private final LoadingCache<Integer, AsynchronousFileChannel> channels;
+    private final Mappings mappings = new Mappings();
     private volatile boolean isClosed;
 
     Segments(Path folder, int maxOpenFiles) throws IOException {
@@ -101,11 +103,23 @@ final class Segments implements AutoCloseable {
         lengths.remove(segment);
         Files.deleteIfExists(path(segment));
         channels.invalidate(segment);
+        mappings.forget(segment);
     }
 
     /** Of a segment that once was here: whether it is gone by {@link #delete}, rather than behind our back. */
     boolean wasDeleted(int segment) {
         return !lengths.containsKey(segment);
+    }
+
+    /** A mapping through which some bytes can be read without waiting for the disk, if there is one. */
+    @Nullable
+    Mapping inMemory(int segment, long offset, long length) {
+        long known = lengths.getOrDefault(segment, 0L);
+        Mapping mapping = mappings.find(segment, known);
+        if (mapping == null && known > 0) {
+            mapping = mappings.open(segment, known, path(segment));
+        }
+        return mapping != null && mapping.isInMemory(offset, length) ? mapping : null;
     }
 
     byte[] read(int segment, long offset, int length) throws IOException {
@@ -129,6 +143,7 @@ final class Segments implements AutoCloseable {
     public void close() {
         isClosed = true;
         channels.invalidateAll();
+        mappings.close();
     }
 
     /** Returns 0 if the file was closed to make room for another, so that the caller tries again. */

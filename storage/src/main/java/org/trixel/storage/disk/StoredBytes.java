@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.storage.codec.Damage;
@@ -14,16 +15,34 @@ import org.trixel.storage.piece.PieceBytes;
 /**
  * The bytes of a piece in a segment. The piece's own checksums guard what is read. If a rewrite moves the piece, reads
  * follow it.
+ *
+ * <p>A scan reads many small blocks, and a system call for each would cost more than its bytes. So after the first few
+ * reads, those parts of the piece that are in the page cache are copied from a {@link Mapping}.
  */
 final class StoredBytes implements PieceBytes {
+    private static final int READS_BEFORE_MAPPING = 4;
+    /** A piece is asked about in up to 64 parts, of at least 2 to this power of bytes. */
+    private static final int LEAST_PART_BITS = 19;
+
+    /** Which parts of the piece, at one place in a segment, were asked about, and which of them were in memory. */
+    private record Parts(
+            Location location,
+            long asked,
+            long inMemory,
+            @Nullable Mapping mapping) {}
+
     private final Segments segments;
     private final Inventory inventory;
     private volatile RecordHeader record;
+    private volatile Parts parts;
+    /** Counts may be lost between threads, which does no harm. */
+    private int reads;
 
     private StoredBytes(Segments segments, Inventory inventory, RecordHeader record) {
         this.segments = segments;
         this.inventory = inventory;
         this.record = record;
+        this.parts = new Parts(record.location(), 0, 0, null);
     }
 
     static Optional<PieceBytes> open(Segments segments, Inventory inventory, byte[] key) {
@@ -38,6 +57,9 @@ final class StoredBytes implements PieceBytes {
     @Override
     public void read(int offset, int length, byte[] into) {
         Objects.checkFromIndexSize(offset, length, length());
+        if (++reads > READS_BEFORE_MAPPING && length > 0 && copy(offset, length, into)) {
+            return;
+        }
         while (true) {
             Location location = record.location();
             if (readUnlessMoved(segments, location, RecordHeader.BYTES + offset, length, into)) {
@@ -50,6 +72,32 @@ final class StoredBytes implements PieceBytes {
                     .orElseThrow(() ->
                             new TrixelException(ErrorCode.DATA_UNAVAILABLE, "A piece was removed while it was read."));
         }
+    }
+
+    private boolean copy(int offset, int length, byte[] into) {
+        int partBits = Math.max(LEAST_PART_BITS, Integer.SIZE - 6 - Integer.numberOfLeadingZeros(length()));
+        long wanted = (2L << (offset + length - 1 >> partBits)) - (1L << (offset >> partBits));
+        Parts known = parts;
+        if ((wanted & ~known.asked()) != 0) {
+            known = ask(known, wanted, partBits);
+            parts = known;
+        }
+        return (wanted & ~known.inMemory()) == 0
+                && known.mapping().copy(known.location().pieceOffset() + offset, length, into);
+    }
+
+    private Parts ask(Parts known, long wanted, int partBits) {
+        Location location = known.location();
+        long fresh = wanted & ~known.asked();
+        long start = (long) Long.numberOfTrailingZeros(fresh) << partBits;
+        long end = Math.min(location.length(), (long) (Long.SIZE - Long.numberOfLeadingZeros(fresh)) << partBits);
+        Mapping mapping = segments.inMemory(location.segment(), location.pieceOffset() + start, end - start);
+        if (mapping == null) {
+            return new Parts(location, known.asked() | fresh, known.inMemory(), known.mapping());
+        }
+        return mapping == known.mapping() || known.mapping() == null
+                ? new Parts(location, known.asked() | fresh, known.inMemory() | fresh, mapping)
+                : new Parts(location, fresh, fresh, mapping);
     }
 
     /** Checks that the record there is the one meant: another piece's checksums would be just as good. */
