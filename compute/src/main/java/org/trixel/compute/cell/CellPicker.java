@@ -9,8 +9,6 @@ final class CellPicker {
     private final double[] block = new double[GridPatch.MAX_CELLS];
     private final double[] picked = new double[GridPatch.MAX_CELLS];
     private final int[] places = new int[RowBitmaps.LIST_LENGTH];
-    private final long[] missing = new long[GridPatch.ROWS];
-    private final long[] nonZero = new long[GridPatch.ROWS];
     private final long[] chosen = new long[GridPatch.ROWS];
 
     /** By place. Only the cells that were last picked have their values. */
@@ -20,9 +18,10 @@ final class CellPicker {
 
     /** The cells must all be the layer's. */
     void pick(Layer layer, int step, long[] cells) {
-        layer.bitmaps(step, missing, nonZero);
+        long[] missing = layer.missing(step);
+        long[] nonZero = layer.nonZero(step);
         int count = RowBitmaps.intersect(cells, nonZero, chosen);
-        layer.pick(step, chosen, nonZero, places, picked, 0);
+        layer.pick(step, chosen, places, picked, 0);
         for (int i = 0; i < count; i++) {
             block[places[i]] = picked[i];
         }

@@ -98,8 +98,6 @@ public final class PartnerGrid {
     private final TestedBlock[] nearbyTests = new TestedBlock[NEARBY];
     private final OpenLayer[] nearbyLayers = new OpenLayer[NEARBY_LAYERS];
     private final double[][] nearbyValues = new double[NEARBY][];
-    private final long[] missing = new long[GridPatch.ROWS];
-    private final long[] nonZero = new long[GridPatch.ROWS];
     private final long[] passed = new long[GridPatch.ROWS];
     private final double[] decoded = new double[Patch.MAX_CELLS];
     private @Nullable CellPicker picker;
@@ -235,9 +233,7 @@ public final class PartnerGrid {
         }
         long[] cells = tested.done == null ? tested.passed : passed;
         System.arraycopy(part.source.rows, 0, cells, 0, cells.length);
-        Layer layer = layerOf(part, test.layer());
-        layer.bitmaps(part.step, missing, nonZero);
-        test.narrow(layer, part.step, missing, nonZero, cells);
+        test.narrow(layerOf(part, test.layer()), part.step, cells);
         for (int row = 0; cells == passed && row < GridPatch.ROWS; row++) {
             tested.passed[row] |= cells[row];
         }

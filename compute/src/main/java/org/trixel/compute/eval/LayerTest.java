@@ -84,7 +84,9 @@ public final class LayerTest {
     }
 
     /** Clears the cells of a bitmap for which the condition is not true. It is laid out as the step's own two are. */
-    public void narrow(Layer stored, int step, long[] missing, long[] nonZero, long[] cells) {
+    public void narrow(Layer stored, int step, long[] cells) {
+        long[] missing = stored.missing(step);
+        long[] nonZero = stored.nonZero(step);
         if (ignoresSize && (whenZero == whenOne || !stored.mayHideZeros(step))) {
             keep(missing, nonZero, whenOne, cells);
             return;
@@ -143,7 +145,7 @@ public final class LayerTest {
         if (takesAll) {
             count = stored.nonZeros(step, values);
         } else {
-            stored.pick(step, asked, nonZero, places, values, 0);
+            stored.pick(step, asked, places, values, 0);
         }
         if (!allPass(count)) {
             retain(takesAll ? nonZero : asked, cells);

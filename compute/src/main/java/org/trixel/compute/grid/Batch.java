@@ -63,7 +63,7 @@ final class Batch {
 
     /** As {@link #add}, if the frame's is the only stored value, and is non-zero in all of the cells. */
     void addNonZeros(DriverFrame frame, long[] cells, int count) {
-        frame.layer().pick(frame.step(), cells, frame.nonZero(), places, stored[0].values(), size);
+        frame.layer().pick(frame.step(), cells, places, stored[0].values(), size);
         size += count;
     }
 

@@ -10,18 +10,14 @@ import org.trixel.storage.piece.Patch;
 
 /** One layer of the driving patch in hand, at one step. The layer is read from storage when it is first needed. */
 final class DriverFrame {
-    private static final int NO_STEP = -1;
-
     private final int number;
     private final BlockBuffer buffer = new BlockBuffer();
-    private final long[] missing = new long[GridPatch.ROWS];
-    private final long[] nonZero = new long[GridPatch.ROWS];
     private final long[] chosen = new long[GridPatch.ROWS];
     private final int[] ranks;
     private final double[] decoded;
     private @Nullable Patch patch;
     private Layer layer;
-    private int step = NO_STEP;
+    private int step;
 
     /** The arrays are scratch space, which the frames of all layers share. */
     DriverFrame(int number, int[] ranks, double[] decoded) {
@@ -34,12 +30,8 @@ final class DriverFrame {
         if (patch != this.patch) {
             layer = patch.layer(number, buffer);
             this.patch = patch;
-            this.step = NO_STEP;
         }
-        if (step != this.step) {
-            layer.bitmaps(step, missing, nonZero);
-            this.step = step;
-        }
+        this.step = step;
         return this;
     }
 
@@ -52,15 +44,17 @@ final class DriverFrame {
     }
 
     long[] missing() {
-        return missing;
+        return layer.missing(step);
     }
 
     long[] nonZero() {
-        return nonZero;
+        return layer.nonZero(step);
     }
 
     /** Writes those of some cells that are zero, and returns whether there are any. */
     boolean findZeros(long[] cells, long[] zeros) {
+        long[] missing = missing();
+        long[] nonZero = nonZero();
         long any = 0;
         for (int row = 0; row < GridPatch.ROWS; row++) {
             zeros[row] = cells[row] & ~(missing[row] | nonZero[row]);
@@ -71,19 +65,19 @@ final class DriverFrame {
 
     /** Writes the places and values of the {@code count} cells of a row bitmap, in order and from index {@code at} on. */
     void read(long[] cells, int count, int[] places, double[] values, int at) {
-        int nonZeros = RowBitmaps.intersect(cells, nonZero, chosen);
+        int nonZeros = RowBitmaps.intersect(cells, nonZero(), chosen);
         if (nonZeros == count) {
-            layer.pick(step, chosen, nonZero, places, values, at);
+            layer.pick(step, chosen, places, values, at);
             return;
         }
         RowBitmaps.listPlaces(cells, places, at);
         Arrays.fill(values, at, at + count, 0);
-        layer.pick(step, chosen, nonZero, ranks, decoded, 0);
+        layer.pick(step, chosen, ranks, decoded, 0);
         RowBitmaps.listRanks(chosen, cells, ranks);
         for (int i = 0; i < nonZeros; i++) {
             values[at + ranks[i]] = decoded[i];
         }
-        int missings = RowBitmaps.intersect(cells, missing, chosen);
+        int missings = RowBitmaps.intersect(cells, missing(), chosen);
         if (missings > 0) {
             RowBitmaps.listRanks(chosen, cells, ranks);
             for (int i = 0; i < missings; i++) {

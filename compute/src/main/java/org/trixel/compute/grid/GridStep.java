@@ -81,7 +81,7 @@ final class GridStep {
     void narrow(int join, LayerTest test, long[] bitmap) {
         if (join == Expression.Value.DRIVER) {
             DriverFrame frame = driver(test.layer());
-            test.narrow(frame.layer(), step, frame.missing(), frame.nonZero(), bitmap);
+            test.narrow(frame.layer(), step, bitmap);
         } else {
             layout.rowMap(join).narrow(partners.get(join), partnerSteps[join], test, bitmap);
         }

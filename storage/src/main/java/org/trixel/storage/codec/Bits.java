@@ -7,6 +7,14 @@ public final class Bits {
 
     private Bits() {}
 
+    public static int count(long[] bits) {
+        int count = 0;
+        for (int word = 0; word < WORDS; word++) {
+            count += Long.bitCount(bits[word]);
+        }
+        return count;
+    }
+
     /** Writes the stream's bits, in order, at the places that are set in {@code places}, and clears the others. */
     public static void deposit(long[] stream, long[] places, long[] rows) {
         for (int row = 0, bit = 0; row < WORDS; row++) {

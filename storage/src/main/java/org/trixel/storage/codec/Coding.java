@@ -180,7 +180,7 @@ enum Coding {
 
     /** Writes two numbers, in either order, that those of all the codes lie between. They may be infinite. */
     void bound(PackedCodes codes, double[] bounds) {
-        long greatest = codes.codeOf(codes.mask());
+        long greatest = codes.codeOf(codes.largest());
         if (this == FLOAT64) {
             bounds[0] = Double.NEGATIVE_INFINITY;
             bounds[1] = Double.POSITIVE_INFINITY;

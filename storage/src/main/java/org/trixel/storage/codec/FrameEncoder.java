@@ -31,14 +31,15 @@ public final class FrameEncoder {
         floatEncoder = new FloatEncoder(maxCells, missing, nonZero);
     }
 
-    /** Encodes the values at the first {@code count} of the indexes. */
-    public byte[] encode(Values values, int[] indexes, int count) {
+    /** Encodes the value at an index for each cell. */
+    public byte[] encode(Values values, int[] indexes, Cells cells) {
+        int count = cells.count();
         out.clear();
         out.writeByte(0);
         boolean isUsual = values instanceof Values.Floats(float[] stored, Packing packing)
                 && packing.equals(Packing.NONE)
                 && floatEncoder.classify(stored, indexes, count);
-        int flags = isUsual ? writeBitmaps(count) | floatEncoder.writeNonZeros(out) : writeAny(values, indexes, count);
+        int flags = isUsual ? writeBitmaps(cells) | floatEncoder.writeNonZeros(out) : writeAny(values, indexes, cells);
         out.array()[0] = (byte) flags;
         return out.toByteArray();
     }
@@ -56,18 +57,19 @@ public final class FrameEncoder {
     }
 
     /** Returns the flags that describe what it wrote. */
-    private int writeAny(Values values, int[] indexes, int count) {
+    private int writeAny(Values values, int[] indexes, Cells cells) {
+        int count = cells.count();
         if (numbers.length < count) {
             numbers = new double[missing.length * Long.SIZE];
             codes = new long[numbers.length];
         }
         gather(values, indexes, count);
         int nonZeros = classify(values.packing(), count);
-        return writeBitmaps(count) | (nonZeros == 0 ? 0 : writeNonZeros(values.packing(), nonZeros));
+        return writeBitmaps(cells) | (nonZeros == 0 ? 0 : writeNonZeros(values.packing(), nonZeros));
     }
 
-    private int writeBitmaps(int count) {
-        return Bitmaps.write(missing, count, out) | Bitmaps.write(nonZero, count, out) << NON_ZERO_SHIFT;
+    private int writeBitmaps(Cells cells) {
+        return Bitmaps.write(missing, cells, out) | Bitmaps.write(nonZero, cells, out) << NON_ZERO_SHIFT;
     }
 
     private void gather(Values values, int[] indexes, int count) {

@@ -17,12 +17,12 @@ public final class FrameSlicer {
         bitmap = new long[Bitmaps.words(maxCells) + 2];
     }
 
-    /** Keeps the {@code count} cells of a bitmap, which is laid out as {@link Frames#missing} is. */
-    public byte[] slice(Frames frame, long[] kept, int count) {
+    /** Keeps the cells of a bitmap, which is laid out as {@link Frames#missing} is. They become {@code cells}. */
+    public byte[] slice(Frames frame, long[] kept, Cells cells) {
         out.clear();
         out.writeByte(0);
-        int flags = Bitmaps.write(compress(frame.missing(), kept), count, out);
-        flags |= Bitmaps.write(compress(frame.nonZero(), kept), count, out) << FrameEncoder.NON_ZERO_SHIFT;
+        int flags = Bitmaps.write(compress(frame.missing(), kept), cells, out);
+        flags |= Bitmaps.write(compress(frame.nonZero(), kept), cells, out) << FrameEncoder.NON_ZERO_SHIFT;
         int nonZeros = gatherCodes(frame, kept);
         if (nonZeros > 0) {
             flags |= frame.coding().ordinal() << FrameEncoder.CODING_SHIFT;

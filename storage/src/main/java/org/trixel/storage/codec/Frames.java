@@ -13,24 +13,27 @@ public final class Frames {
     private final BlockBuffer block;
     private final byte[] bytes;
     private final int[] starts;
-    private final int cells;
-    private final long[] missing;
-    private final long[] nonZero;
+    private final Cells cells;
+    private final long[] missing = new long[Bits.WORDS];
+    private final long[] nonZero = new long[Bits.WORDS];
     private final int[] firstRanks = new int[Bits.WORDS];
 
     private int current = -1;
-    private boolean hasMissing;
+    private int flags;
+    /** Where the frame goes on after its bitmaps. */
+    private int valuesStart;
+    /** Null, with the two after it, until the frame's values are first asked for. */
+    private @Nullable PackedCodes codes;
+
     private int nonZeros;
-    private Coding coding = Coding.INTEGER;
-    private PackedCodes codes = PackedCodes.NONE;
     private @Nullable Packing packing;
 
     /** Verifies the block's checksum. */
-    public Frames(byte[] block, int frameCount, int cells) {
+    public Frames(byte[] block, int frameCount, Cells cells) {
         this(new BlockBuffer(block), frameCount, cells);
     }
 
-    public Frames(BlockBuffer block, int frameCount, int cells) {
+    public Frames(BlockBuffer block, int frameCount, Cells cells) {
         this.block = block;
         ByteReader in = Block.open(block);
         int[] lengths = new int[frameCount];
@@ -45,21 +48,19 @@ public final class Frames {
         this.starts[frameCount] = in.skip(0);
         this.bytes = in.array();
         this.cells = cells;
-        this.missing = new long[Bits.WORDS];
-        this.nonZero = new long[missing.length];
     }
 
-    /** Moves to a frame, and checks its bounds. The other methods speak of that frame. */
+    /** Moves to a frame. The other methods speak of that frame. */
     public Frames at(int frame) {
         if (frame != current) {
             current = -1;
-            parse(new ByteReader(bytes, starts[frame], starts[frame + 1]));
+            readBitmaps(new ByteReader(bytes, starts[frame], starts[frame + 1]));
             current = frame;
         }
         return this;
     }
 
-    /** Cell {@code c} is bit {@code c % 64} of word {@code c / 64}. Valid until the cursor moves. */
+    /** Laid out as its {@link Cells} are. Valid until the cursor moves. */
     public long[] missing() {
         return missing;
     }
@@ -75,49 +76,55 @@ public final class Frames {
     }
 
     Coding coding() {
-        return coding;
+        return Coding.numbered((flags & ~FrameEncoder.PACKED_FLAG) >> FrameEncoder.CODING_SHIFT);
     }
 
     PackedCodes codes() {
-        return codes;
+        return codes == null ? readValues() : codes;
     }
 
     @Nullable
     Packing packing() {
+        codes();
         return packing;
     }
 
     /** A power of two that divides every value, or 0 unless they can be had as {@link #floats}. */
     public double floatQuantum() {
-        return packing == null && coding.givesFloats(codes) && codes.comeInPairs() ? coding.quantum(codes) : 0;
+        return packing() == null && coding().givesFloats(codes) && codes.comeInPairs() ? coding().quantum(codes) : 0;
     }
 
     public boolean hasMissing() {
-        return hasMissing;
+        return (flags & FORM_MASK) != Bitmaps.EMPTY;
+    }
+
+    public boolean hasNonZeros() {
+        return nonZeroForm(flags) != Bitmaps.EMPTY;
     }
 
     public boolean mayHideZeros() {
-        return packing != null || coding == Coding.FLOAT32 || coding == Coding.FLOAT64;
+        return (flags & FrameEncoder.PACKED_FLAG) != 0 || coding() == Coding.FLOAT32 || coding() == Coding.FLOAT64;
     }
 
     public int nonZeros(double[] values) {
-        coding.decode(codes, nonZeros, values);
+        coding().decode(codes(), nonZeros, values);
         unpack(values, 0, nonZeros);
         return nonZeros;
     }
 
-    /** {@code coded} is the non-zero bitmap in any layout that keeps the cells' order, and holds the chosen ones. */
-    public void pick(long[] chosen, long[] coded, int[] places, double[] values, int at) {
-        unpack(values, at, coding.pick(codes, chosen, coded, firstRanks, places, values, at));
+    /** The chosen cells must all be non-zero. */
+    public void pick(long[] chosen, int[] places, double[] values, int at) {
+        unpack(values, at, coding().pick(codes(), chosen, nonZero, firstRanks, places, values, at));
     }
 
     public int nonZeroCount() {
+        codes();
         return nonZeros;
     }
 
     /** Writes a number that no non-zero value lies below, and one that none lies above. They are NaN if unknown. */
     public void bound(double[] bounds) {
-        coding.bound(codes, bounds);
+        coding().bound(codes(), bounds);
         unpack(bounds, 0, 2);
         double least = Math.min(bounds[0], bounds[1]);
         bounds[1] = Math.max(bounds[0], bounds[1]);
@@ -126,9 +133,9 @@ public final class Frames {
 
     /** Writes the value of each offset that the codes could have, and returns their number; 0 if there are too many. */
     public int palette(double[] values) {
-        int count = codes.width() > PackedCodes.WIDEST_MATCHED ? 0 : 1 << codes.width();
+        int count = codes().width() > PackedCodes.WIDEST_MATCHED ? 0 : (int) codes.largest() + 1;
         for (int offset = 0; offset < count; offset++) {
-            values[offset] = coding.numberOf(codes.codeOf(offset));
+            values[offset] = coding().numberOf(codes.codeOf(offset));
         }
         unpack(values, 0, count);
         return count;
@@ -136,7 +143,7 @@ public final class Frames {
 
     /** Writes a stream of {@link Bits}: whether each non-zero value is in a set of places in a palette of several. */
     public void match(int chosen, long[] stream) {
-        codes.match(chosen, nonZeros, stream);
+        codes().match(chosen, nonZeros, stream);
     }
 
     private void unpack(double[] values, int from, int to) {
@@ -150,52 +157,78 @@ public final class Frames {
     /** Writes each non-zero value, or +0 if its bit in a stream of {@link Bits} is clear. */
     public int floats(long[] kept, float[] values) {
         checkState(floatQuantum() > 0, "These values cannot be had as floats");
-        block.floats().decode(coding, codes, nonZeros, kept, values);
+        block.floats().decode(coding(), codes, nonZeros, kept, values);
         return nonZeros;
     }
 
     /** Writes every cell's value, with NaN for missing. */
     public void decode(double[] values) {
         int left = nonZeros(values);
-        if (left == cells) {
+        int first = cells.count();
+        if (left == first) {
             return;
         }
         // Spread the non-zeros from the last one down: none moves to a lower index, so none is overwritten unread.
-        Arrays.fill(values, left, cells, 0);
-        for (int word = Bitmaps.words(cells) - 1; word >= 0; word--) {
-            for (long bits = Long.reverse(nonZero[word]); bits != 0; bits &= bits - 1) {
+        Arrays.fill(values, left, first, 0);
+        for (int word = Bits.WORDS - 1; word >= 0; word--) {
+            long places = cells.words()[word];
+            first -= Long.bitCount(places);
+            for (long bits = Long.reverse(Long.compress(nonZero[word], places)); bits != 0; bits &= bits - 1) {
                 double value = values[--left];
                 values[left] = 0;
-                values[word * Long.SIZE + Long.SIZE - 1 - Long.numberOfTrailingZeros(bits)] = value;
+                values[first + Long.SIZE - 1 - Long.numberOfTrailingZeros(bits)] = value;
             }
         }
-        for (int word = 0; word < missing.length; word++) {
-            for (long bits = missing[word]; bits != 0; bits &= bits - 1) {
-                values[word * Long.SIZE + Long.numberOfTrailingZeros(bits)] = Double.NaN;
+        for (int word = 0; hasMissing() && word < Bits.WORDS; word++) {
+            long places = cells.words()[word];
+            for (long bits = Long.compress(missing[word], places); bits != 0; bits &= bits - 1) {
+                values[first + Long.numberOfTrailingZeros(bits)] = Double.NaN;
             }
+            first += Long.bitCount(places);
         }
     }
 
-    private void parse(ByteReader in) {
-        int flags = in.readByte();
-        hasMissing = Bitmaps.read(in, flags & FORM_MASK, cells, missing) > 0;
-        nonZeros = Bitmaps.read(in, flags >> FrameEncoder.NON_ZERO_SHIFT & FORM_MASK, cells, nonZero);
-        if (hasMissing) {
-            checkBitmapsAreDisjoint();
-        }
-        coding = Coding.numbered((flags & ~FrameEncoder.PACKED_FLAG) >> FrameEncoder.CODING_SHIFT);
-        packing = (flags & FrameEncoder.PACKED_FLAG) == 0
-                ? null
-                : new Packing(Double.longBitsToDouble(in.readLong()), Double.longBitsToDouble(in.readLong()));
-        codes = nonZeros == 0 ? PackedCodes.NONE : PackedCodes.read(in, nonZeros);
-        in.expectEnd();
-    }
-
-    private void checkBitmapsAreDisjoint() {
+    /** Checks all of the frame. A scan checks only the bounds of what it reads. */
+    public void verify() {
         long both = 0;
-        for (int word = Bitmaps.words(cells) - 1; word >= 0; word--) {
+        for (int word = 0; word < Bits.WORDS; word++) {
             both |= missing[word] & nonZero[word];
         }
         Damage.check(both == 0, "a missing cell has a value");
+        codes();
+    }
+
+    private void readBitmaps(ByteReader in) {
+        int before = flags;
+        int now = in.readByte();
+        // Until both are read, neither bitmap is known to be empty or full.
+        flags = -1;
+        readBitmap(in, now & FORM_MASK, before & FORM_MASK, missing);
+        readBitmap(in, nonZeroForm(now), nonZeroForm(before), nonZero);
+        flags = now;
+        valuesStart = in.skip(0);
+        codes = null;
+    }
+
+    private void readBitmap(ByteReader in, int form, int formBefore, long[] bitmap) {
+        if (form > Bitmaps.FULL || form != formBefore) {
+            Bitmaps.read(in, form, cells, bitmap);
+        }
+    }
+
+    private static int nonZeroForm(int flags) {
+        return flags >> FrameEncoder.NON_ZERO_SHIFT & FORM_MASK;
+    }
+
+    private PackedCodes readValues() {
+        ByteReader in = new ByteReader(bytes, valuesStart, starts[current + 1]);
+        nonZeros = nonZeroForm(flags) == Bitmaps.FULL ? cells.count() : Bits.count(nonZero);
+        packing = (flags & FrameEncoder.PACKED_FLAG) == 0
+                ? null
+                : new Packing(Double.longBitsToDouble(in.readLong()), Double.longBitsToDouble(in.readLong()));
+        PackedCodes read = nonZeros == 0 ? PackedCodes.NONE : PackedCodes.read(in, nonZeros);
+        in.expectEnd();
+        codes = read;
+        return read;
     }
 }

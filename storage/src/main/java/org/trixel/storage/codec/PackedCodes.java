@@ -3,9 +3,11 @@ package org.trixel.storage.codec;
 /**
  * Whole numbers as {@code base + (offset << shift)}, each offset in {@code width} bits. Neighbouring cells share their
  * high bits, and data that was once rounded shares its low bits; both are stored once. Any code is one load away.
+ *
+ * @param largest no offset is larger. Its highest eight bits are stored, which lets scans skip many frames.
  */
-record PackedCodes(byte[] bytes, int start, long base, int shift, int width) {
-    static final PackedCodes NONE = new PackedCodes(new byte[Long.BYTES], 0, 0, 0, 0);
+record PackedCodes(byte[] bytes, int start, long base, int shift, int width, long largest) {
+    static final PackedCodes NONE = new PackedCodes(new byte[Long.BYTES], 0, 0, 0, 0, 0);
 
     static final int WIDEST_MATCHED = 4;
     private static final int WIDEST_PAIRED = 29;
@@ -28,12 +30,17 @@ record PackedCodes(byte[] bytes, int start, long base, int shift, int width) {
         int shift = Long.numberOfTrailingZeros(differing) % Long.SIZE;
         int width = Long.SIZE - Long.numberOfLeadingZeros((most - least) >>> shift);
         width = width > WIDEST_UNALIGNED ? Long.SIZE : width;
-        out.writeByte(width);
-        out.writeByte(shift);
-        out.writeSigned(least);
+        writeHeader(width, shift, (most - least) >>> shift, least, out);
         if (width > 0) {
             writeOffsets(codes, count, least, shift, width, out);
         }
+    }
+
+    private static void writeHeader(int width, int shift, long largest, long base, ByteWriter out) {
+        out.writeByte(width);
+        out.writeByte(shift);
+        out.writeByte((int) (largest >>> Math.max(0, width - Byte.SIZE)));
+        out.writeSigned(base);
     }
 
     private static void writeOffsets(long[] codes, int count, long base, int shift, int width, ByteWriter out) {
@@ -65,9 +72,7 @@ record PackedCodes(byte[] bytes, int start, long base, int shift, int width) {
         }
         int shift = Integer.numberOfTrailingZeros(differing) % Integer.SIZE;
         int width = Integer.SIZE - Integer.numberOfLeadingZeros((most - least) >>> shift);
-        out.writeByte(width);
-        out.writeByte(shift);
-        out.writeSigned(least + bias);
+        writeHeader(width, shift, Integer.toUnsignedLong(most - least) >>> shift, least + bias, out);
         if (width > 0) {
             int start = out.claim(Math.ceilDiv(count * width, Byte.SIZE));
             writeOffsets(codes, count, least, shift, width, out.array(), start);
@@ -104,8 +109,10 @@ record PackedCodes(byte[] bytes, int start, long base, int shift, int width) {
         int width = in.readByte();
         int shift = in.readByte();
         Damage.check((width <= WIDEST_UNALIGNED || width == Long.SIZE) && shift < Long.SIZE, "codes have a bad width");
+        long largest = (in.readByte() + 1L << Math.max(0, width - Byte.SIZE)) - 1 & maskOf(width);
         long base = in.readSigned();
-        return new PackedCodes(in.array(), in.skip(Math.ceilDiv(count * width, Byte.SIZE)), base, shift, width);
+        int start = in.skip(Math.ceilDiv(count * width, Byte.SIZE));
+        return new PackedCodes(in.array(), start, base, shift, width, largest);
     }
 
     long get(int index) {
@@ -124,8 +131,12 @@ record PackedCodes(byte[] bytes, int start, long base, int shift, int width) {
         return Long.expand(Bytes.longAt(bytes, start + (bit >>> 3)) >>> (bit & 7), lanes);
     }
 
-    /** The largest offset. */
+    /** All the bits of an offset. */
     long mask() {
+        return maskOf(width);
+    }
+
+    private static long maskOf(int width) {
         return (1L << width) - 1 | -(width >> 6);
     }
 

@@ -91,7 +91,7 @@ final class BandFrames {
             frames[index * layers + layer] = encoder.encode(
                     values,
                     selection.indexes(topRow, scratch),
-                    selection.shape().cellCount());
+                    selection.shape().cells());
         }
     }
 }

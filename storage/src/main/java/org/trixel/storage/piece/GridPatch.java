@@ -16,4 +16,10 @@ public non-sealed interface GridPatch extends Patch {
 
     /** Bit {@code i} is set if the patch has the cell at {@code firstRow() + row} and {@code firstColumn() + i}. */
     long rowMask(int row);
+
+    /** Every {@link #rowMask}, in an array that the caller must not change. */
+    long[] rowMasks();
+
+    /** The time of each step. Patches of one piece share this array if they can, and the caller must not change it. */
+    long[] stepTimes();
 }

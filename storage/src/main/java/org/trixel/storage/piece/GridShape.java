@@ -1,32 +1,25 @@
 package org.trixel.storage.piece;
 
-import java.util.stream.LongStream;
-import org.trixel.storage.codec.Bits;
 import org.trixel.storage.codec.ByteReader;
 import org.trixel.storage.codec.ByteWriter;
+import org.trixel.storage.codec.Cells;
 import org.trixel.storage.codec.Damage;
 
 /** The cells of a {@link GridPatch}: a mask for each of the {@link GridPatch#ROWS} rows of its rectangle. */
 public final class GridShape implements Shape {
-    private static final long[] ALL =
-            LongStream.generate(() -> -1).limit(GridPatch.ROWS).toArray();
     private static final int MAX_RECTANGLES = 1 << 24;
 
     private final int firstRow;
     private final int firstColumn;
     private final long[] rowMasks;
-    private final int cellCount;
+    private final Cells cells;
 
     /** Takes the masks over. */
     public GridShape(int firstRow, int firstColumn, long[] rowMasks) {
-        int cells = 0;
-        for (long mask : rowMasks) {
-            cells += Long.bitCount(mask);
-        }
         this.firstRow = firstRow;
         this.firstColumn = firstColumn;
-        this.rowMasks = cells == Patch.MAX_CELLS ? ALL : rowMasks;
-        this.cellCount = cells;
+        this.cells = Cells.of(rowMasks);
+        this.rowMasks = cells.words();
     }
 
     public int firstRow() {
@@ -43,7 +36,12 @@ public final class GridShape implements Shape {
 
     @Override
     public int cellCount() {
-        return cellCount;
+        return cells.count();
+    }
+
+    @Override
+    public Cells cells() {
+        return cells;
     }
 
     @Override
@@ -52,7 +50,7 @@ public final class GridShape implements Shape {
     }
 
     public boolean isFull() {
-        return cellCount == Patch.MAX_CELLS;
+        return cells.count() == Patch.MAX_CELLS;
     }
 
     /** Writes each cell's row-major index in an array of the given width, whose row 0 is the grid's {@code topRow}. */
@@ -71,31 +69,6 @@ public final class GridShape implements Shape {
                 }
             }
         }
-    }
-
-    void copyRowsTo(long[] bitmap) {
-        System.arraycopy(rowMasks, 0, bitmap, 0, GridPatch.ROWS);
-    }
-
-    /** Turns a bitmap with a bit for each cell into one with a word for each row. */
-    void spread(long[] byCell, long[] byRow) {
-        if (isFull()) {
-            System.arraycopy(byCell, 0, byRow, 0, GridPatch.ROWS);
-        } else {
-            Bits.deposit(byCell, rowMasks, byRow);
-        }
-    }
-
-    /** Undoes {@link #spread}. */
-    long[] gather(long[] byRow) {
-        long[] byCell = new long[GridPatch.ROWS + 1];
-        for (int row = 0, cell = 0; row < GridPatch.ROWS; row++) {
-            long bits = Long.compress(byRow[row], rowMasks[row]);
-            byCell[cell >> 6] |= bits << cell;
-            byCell[(cell >> 6) + 1] |= bits >>> 1 >>> ~cell;
-            cell += Long.bitCount(rowMasks[row]);
-        }
-        return byCell;
     }
 
     /** Rows are written only where they differ from the one before, as the columns at which runs begin and end. */
@@ -133,7 +106,7 @@ public final class GridShape implements Shape {
             rowMasks[row] = mask;
         }
         GridShape shape = new GridShape(firstRow, firstColumn, rowMasks);
-        Damage.check(shape.cellCount > 0, "a patch has no cell");
+        Damage.check(shape.cellCount() > 0, "a patch has no cell");
         return shape;
     }
 }

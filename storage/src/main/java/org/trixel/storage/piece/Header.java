@@ -15,7 +15,7 @@ record Header(List<Steps> stepLists, List<PatchEntry> patches) {
     /** "TXPC" */
     private static final int MAGIC = 0x43505854;
 
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
 
     static byte[] withPrefix(byte[] body) {
         ByteWriter out = new ByteWriter(PREFIX_BYTES + body.length + Long.BYTES);

@@ -15,8 +15,17 @@ public interface Layer {
     /** Writes the value of each of the patch's cells, with NaN for missing, from index 0 on. */
     void decode(int step, double[] values);
 
-    /** Writes both bitmaps, which never overlap, without touching any value. */
-    void bitmaps(int step, long[] missing, long[] nonZero);
+    /** The layer's own array, which is good until another step is asked for. No value is touched. */
+    long[] missing(int step);
+
+    /** As {@link #missing}, which it never overlaps. */
+    long[] nonZero(int step);
+
+    /** False only if that bitmap is empty. */
+    boolean hasMissing(int step);
+
+    /** As {@link #hasMissing}. */
+    boolean hasNonZeros(int step);
 
     /** Writes the values of the cells in the non-zero bitmap, in order and from index 0 on, and returns their number. */
     int nonZeros(int step, double[] values);
@@ -25,7 +34,7 @@ public interface Layer {
      * Writes the values of some cells of the step's non-zero bitmap, and the numbers of their bits there, in order and
      * from index {@code at} on.
      */
-    void pick(int step, long[] chosen, long[] nonZero, int[] places, double[] values, int at);
+    void pick(int step, long[] chosen, int[] places, double[] values, int at);
 
     /** Writes a number that no non-zero value lies below and one that none lies above, or NaN. Reads no value. */
     void bound(int step, double[] bounds);

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.Positions;
 import org.trixel.storage.codec.Block;
+import org.trixel.storage.codec.Cells;
 import org.trixel.storage.codec.FrameEncoder;
 import org.trixel.storage.codec.FrameSlicer;
 import org.trixel.storage.codec.Frames;
@@ -51,9 +52,9 @@ public final class PatchSlicer {
             }
             return new EncodedPatch(isOwned, shape, units(steps), sliced);
         }
-        long[] byCell = shape instanceof GridShape grid ? grid.gather(cells) : cells;
+        Cells remaining = shape instanceof GridShape ? Cells.of(cells) : Cells.first(count);
         for (int block = shape.leadingBlocks(); block < blocks.length; block++) {
-            sliced.add(someCells(block, steps, byCell, count));
+            sliced.add(someCells(block, steps, cells, remaining));
         }
         if (shape instanceof GridShape grid) {
             GridShape part = new GridShape(grid.firstRow(), grid.firstColumn(), cells.clone());
@@ -76,9 +77,9 @@ public final class PatchSlicer {
                 .toList());
     }
 
-    private byte[] someCells(int block, int[] steps, long[] cells, int count) {
+    private byte[] someCells(int block, int[] steps, long[] cells, Cells remaining) {
         return FrameEncoder.seal(Arrays.stream(steps)
-                .mapToObj(step -> slicer.slice(frame(block, step), cells, count))
+                .mapToObj(step -> slicer.slice(frame(block, step), cells, remaining))
                 .toList());
     }
 
@@ -93,7 +94,10 @@ public final class PatchSlicer {
 
     private Frames frame(int block, int step) {
         if (frames[block] == null) {
-            frames[block] = new Frames(verified(block), patch.steps.frameCount(), patch.cellCount());
+            frames[block] = new Frames(
+                    verified(block),
+                    patch.steps.frameCount(),
+                    patch.entry.shape().cells());
         }
         return frames[block].at(patch.steps.frames()[step]);
     }

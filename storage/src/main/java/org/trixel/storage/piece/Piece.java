@@ -93,8 +93,8 @@ public final class Piece {
         int frameCount = stepsOf(entry).entries().size();
         for (int block = entry.shape().leadingBlocks(); block < entry.blockCount(); block++) {
             Frames frames = new Frames(
-                    entry.readBlock(bytes, block), frameCount, entry.shape().cellCount());
-            IntStream.range(0, frameCount).forEach(frames::at);
+                    entry.readBlock(bytes, block), frameCount, entry.shape().cells());
+            IntStream.range(0, frameCount).forEach(frame -> frames.at(frame).verify());
         }
     }
 

@@ -4,6 +4,7 @@ import org.trixel.mesh.Box;
 import org.trixel.model.time.TimeRange;
 import org.trixel.storage.codec.ByteReader;
 import org.trixel.storage.codec.ByteWriter;
+import org.trixel.storage.codec.Cells;
 import org.trixel.storage.codec.Damage;
 
 /**
@@ -13,6 +14,11 @@ import org.trixel.storage.codec.Damage;
  */
 public record PointShape(int cellCount, Box extent, TimeRange times) implements Shape {
     static final TimeRange NO_TIMES = new TimeRange(0, 0);
+
+    @Override
+    public Cells cells() {
+        return Cells.first(cellCount);
+    }
 
     @Override
     public int leadingBlocks() {

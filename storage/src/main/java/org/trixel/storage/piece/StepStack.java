@@ -19,7 +19,7 @@ final class StepStack {
         }
 
         Frames frames(int block) {
-            return new Frames(block(block), frameCount, patch.shape().cellCount());
+            return new Frames(block(block), frameCount, patch.shape().cells());
         }
     }
 

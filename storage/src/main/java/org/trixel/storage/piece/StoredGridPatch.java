@@ -37,6 +37,16 @@ final class StoredGridPatch extends StoredPatch implements GridPatch {
     }
 
     @Override
+    public long[] rowMasks() {
+        return shape.cells().words();
+    }
+
+    @Override
+    public long[] stepTimes() {
+        return steps.stepTimes();
+    }
+
+    @Override
     public int latitude(int cell) {
         return grid.latitude(firstRow() + place(cell) / COLUMNS);
     }
@@ -58,7 +68,7 @@ final class StoredGridPatch extends StoredPatch implements GridPatch {
 
     @Override
     public long time(int step, int cell) {
-        return steps.time(step);
+        return steps.stepTimes()[step];
     }
 
     private int place(int cell) {

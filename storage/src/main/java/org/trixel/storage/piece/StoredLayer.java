@@ -1,18 +1,15 @@
 package org.trixel.storage.piece;
 
-import java.util.Arrays;
 import org.trixel.storage.codec.BlockBuffer;
 import org.trixel.storage.codec.Frames;
 
 /** A layer whose block has been read and verified. */
 final class StoredLayer implements Layer {
-    private final Shape shape;
     private final Frames frames;
     private final int[] frameOfStep;
 
     StoredLayer(Shape shape, VisibleSteps steps, BlockBuffer block) {
-        this.shape = shape;
-        this.frames = new Frames(block, steps.frameCount(), shape.cellCount());
+        this.frames = new Frames(block, steps.frameCount(), shape.cells());
         this.frameOfStep = steps.frames();
     }
 
@@ -22,20 +19,23 @@ final class StoredLayer implements Layer {
     }
 
     @Override
-    public void bitmaps(int step, long[] missing, long[] nonZero) {
-        Frames frame = at(step);
-        if (frame.hasMissing()) {
-            layOut(frame.missing(), missing);
-        } else {
-            Arrays.fill(missing, 0, WORDS, 0);
-        }
-        if (frame.nonZeroCount() == 0) {
-            Arrays.fill(nonZero, 0, WORDS, 0);
-        } else if (frame.nonZeroCount() == shape.cellCount() && shape instanceof GridShape grid) {
-            grid.copyRowsTo(nonZero);
-        } else {
-            layOut(frame.nonZero(), nonZero);
-        }
+    public long[] missing(int step) {
+        return at(step).missing();
+    }
+
+    @Override
+    public long[] nonZero(int step) {
+        return at(step).nonZero();
+    }
+
+    @Override
+    public boolean hasMissing(int step) {
+        return at(step).hasMissing();
+    }
+
+    @Override
+    public boolean hasNonZeros(int step) {
+        return at(step).hasNonZeros();
     }
 
     @Override
@@ -44,8 +44,8 @@ final class StoredLayer implements Layer {
     }
 
     @Override
-    public void pick(int step, long[] chosen, long[] nonZero, int[] places, double[] values, int at) {
-        at(step).pick(chosen, nonZero, places, values, at);
+    public void pick(int step, long[] chosen, int[] places, double[] values, int at) {
+        at(step).pick(chosen, places, values, at);
     }
 
     @Override
@@ -80,13 +80,5 @@ final class StoredLayer implements Layer {
 
     private Frames at(int step) {
         return frames.at(frameOfStep[step]);
-    }
-
-    private void layOut(long[] byCell, long[] bitmap) {
-        if (shape instanceof GridShape grid) {
-            grid.spread(byCell, bitmap);
-        } else {
-            System.arraycopy(byCell, 0, bitmap, 0, WORDS);
-        }
     }
 }

@@ -50,7 +50,7 @@ final class StoredPointPatch extends StoredPatch implements PointPatch {
 
     @Override
     public long time(int step, int cell) {
-        return shape.hasTimes() ? points().positions().times()[cell] : steps.time(step);
+        return shape.hasTimes() ? points().positions().times()[cell] : steps.stepTimes()[step];
     }
 
     @Override

@@ -13,8 +13,9 @@ import org.trixel.model.time.TimeRange;
  *
  * @param frames for each of them, its place among the {@code frameCount} that are stored
  * @param times holds the time of each step of a grid
+ * @param stepTimes of a grid's steps
  */
-record VisibleSteps(List<Steps.Entry> entries, int[] frames, int frameCount, TimeRange times) {
+record VisibleSteps(List<Steps.Entry> entries, int[] frames, int frameCount, TimeRange times, long[] stepTimes) {
     static VisibleSteps of(Steps steps, Schema schema, Predicate<Steps.Entry> isVisible) {
         List<Steps.Entry> all = steps.entries();
         List<Steps.Entry> entries = new ArrayList<>(all.size());
@@ -28,11 +29,9 @@ record VisibleSteps(List<Steps.Entry> entries, int[] frames, int frameCount, Tim
         TimeRange times = schema.isTimeless() || steps.isGranule() || entries.isEmpty()
                 ? TimeRange.ALWAYS
                 : new TimeRange(timeOf(entries.getFirst()), timeOf(entries.getLast()) + 1);
-        return new VisibleSteps(entries, Arrays.copyOf(frames, entries.size()), frames.length, times);
-    }
-
-    long time(int step) {
-        return timeOf(entries.get(step));
+        long[] stepTimes = new long[steps.isGranule() ? 0 : entries.size()];
+        Arrays.setAll(stepTimes, step -> timeOf(entries.get(step)));
+        return new VisibleSteps(entries, Arrays.copyOf(frames, entries.size()), frames.length, times, stepTimes);
     }
 
     private static long timeOf(Steps.Entry entry) {

@@ -41,10 +41,10 @@ class FloatEncoderTest {
             int[] indexes =
                     IntStream.range(0, count).map(i -> (i + turn) % count).toArray();
 
-            assertThat(reused.encode(new Values.Floats(floats, Packing.NONE), indexes, count))
+            assertThat(reused.encode(new Values.Floats(floats, Packing.NONE), indexes, Cells.first(count)))
                     .as("round %d", round)
-                    .isEqualTo(
-                            new FrameEncoder(count).encode(new Values.Doubles(doubles, Packing.NONE), indexes, count));
+                    .isEqualTo(new FrameEncoder(count)
+                            .encode(new Values.Doubles(doubles, Packing.NONE), indexes, Cells.first(count)));
         }
     }
 

@@ -67,8 +67,7 @@ class LayerPropertiesTest {
     }
 
     private static void checkPickAndFloats(Layer layer, double[] nonZeros, Random random) {
-        long[] nonZero = new long[Layer.WORDS];
-        layer.bitmaps(0, new long[Layer.WORDS], nonZero);
+        long[] nonZero = layer.nonZero(0);
         long[] chosen = Arrays.stream(nonZero)
                 .map(word -> random.nextInt(4) == 0 ? word & random.nextLong() : word)
                 .toArray();
@@ -81,7 +80,7 @@ class LayerPropertiesTest {
 
         int[] places = new int[ranks.length];
         double[] picked = new double[ranks.length];
-        layer.pick(0, chosen, nonZero, places, picked, 0);
+        layer.pick(0, chosen, places, picked, 0);
         assertThat(places)
                 .isEqualTo(Arrays.stream(ranks).map(rank -> allPlaces[rank]).toArray());
         assertThat(Arrays.mismatch(
@@ -110,10 +109,9 @@ class LayerPropertiesTest {
     }
 
     private static double[] fromSparseView(Layer layer, GridShape shape) {
-        long[] missing = new long[Layer.WORDS];
-        long[] nonZero = new long[Layer.WORDS];
+        long[] missing = layer.missing(0);
+        long[] nonZero = layer.nonZero(0);
         double[] nonZeros = new double[shape.cellCount()];
-        layer.bitmaps(0, missing, nonZero);
         int count = layer.nonZeros(0, nonZeros);
         assertThat(Arrays.stream(nonZeros, 0, count).allMatch(value -> Double.doubleToLongBits(value) != 0))
                 .isTrue();
@@ -134,10 +132,10 @@ class LayerPropertiesTest {
     private static Layer layerOf(GridShape shape, Values values) {
         int count = values.length();
         byte[] frame =
-                new FrameEncoder(count).encode(values, IntStream.range(0, count).toArray(), count);
+                new FrameEncoder(count).encode(values, IntStream.range(0, count).toArray(), shape.cells());
         assertThat((double) frame.length)
                 .isLessThanOrEqualTo(FrameEncoder.MAX_OVERHEAD_BYTES + count * FrameEncoder.MAX_BYTES_PER_CELL);
-        VisibleSteps steps = new VisibleSteps(List.of(), new int[] {0}, 1, TimeRange.ALWAYS);
+        VisibleSteps steps = new VisibleSteps(List.of(), new int[] {0}, 1, TimeRange.ALWAYS, new long[1]);
         return new StoredLayer(shape, steps, new BlockBuffer(FrameEncoder.seal(List.of(frame))));
     }
 

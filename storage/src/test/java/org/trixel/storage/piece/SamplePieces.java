@@ -40,7 +40,7 @@ final class SamplePieces {
     private static void readFully(Patch patch, Layer layer) {
         for (int step = 0; step < patch.stepCount(); step++) {
             layer.decode(step, new double[patch.cellCount()]);
-            layer.bitmaps(step, new long[Layer.WORDS], new long[Layer.WORDS]);
+            layer.nonZero(step);
             if (layer.floatQuantum(step) > 0) {
                 layer.floats(step, new long[Layer.WORDS], new float[patch.cellCount()]);
             }

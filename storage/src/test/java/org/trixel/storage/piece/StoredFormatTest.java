@@ -17,10 +17,10 @@ import org.trixel.storage.cut.Scenario;
 /** Pieces outlive releases. This one is worked through in {@code docs/storage-format.md}; it must stay readable. */
 class StoredFormatTest {
     private static final byte[] EXAMPLE = HexFormat.ofDelimiter(" ").parseHex("""
-            54 58 50 43 02 00 00 00 15 00 00 00 bd 67 74 ce \
+            54 58 50 43 03 00 00 00 15 00 00 00 be e4 1f 3c \
             01 01 00 d0 0f 00 00 \
-            01 00 00 00 05 00 00 00 02 00 02 00 01 10 \
-            07 0a 04 0a 01 01 0a 02 00 00 00 00 68 0e 1c a6""");
+            01 00 00 00 05 00 00 00 02 00 02 00 01 11 \
+            08 0a 04 0a 01 01 01 0a 02 00 00 00 00 5c d7 8b 4e""");
 
     @Test
     void theDocumentedPieceIsStillRead() {
