@@ -69,6 +69,11 @@ public final class Cover {
         return Shape.of(trixel).isWithin(Reach.of(millimetres), Vector.near(latitude, longitude));
     }
 
+    /** The x, y and z of three unit vectors, each normal to an edge's great circle and pointing into the trixel. */
+    public static double[][] inwardNormals(Trixel trixel) {
+        return Shape.of(trixel).inwardNormals();
+    }
+
     /** Holds every position of the trixel. The owner of a pole gets all longitudes, since a pole may have any. */
     public static Box bounds(Trixel trixel) {
         return Shape.of(trixel).bounds();

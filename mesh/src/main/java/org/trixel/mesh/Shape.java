@@ -102,6 +102,15 @@ final class Shape {
         return sharesPole || box.overlaps(other);
     }
 
+    double[][] inwardNormals() {
+        double[][] normals = new double[edges.length][];
+        for (int edge = 0; edge < edges.length; edge++) {
+            Vector normal = edges[edge].normal;
+            normals[edge] = new double[] {normal.x(), normal.y(), normal.z()};
+        }
+        return normals;
+    }
+
     boolean allEdges(Predicate<Vector> testOfInwardNormal) {
         for (Edge edge : edges) {
             if (!testOfInwardNormal.test(edge.normal)) {

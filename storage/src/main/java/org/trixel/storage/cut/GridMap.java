@@ -13,21 +13,26 @@ import org.trixel.storage.piece.GridPatch;
 import org.trixel.storage.piece.GridShape;
 
 /**
- * Maps a rectilinear grid to trixels. A block of cells that only one trixel is near belongs to it whole; any other is
- * halved. So single cells are looked at only along the trixels' edges and in their halos.
+ * Maps a rectilinear grid to trixels. A block of cells that only one trixel is near belongs to it whole, and one that many
+ * are near is halved. In the others, {@link GridSides} leaves few cells for the exact rules.
  */
 final class GridMap {
     /** Asking about a block costs as much as asking about a few cells. */
     private static final int SMALLEST_BLOCK_CELLS = 2;
 
+    /** As many as meet at a corner. */
+    private static final int MOST_TRIXELS_SIFTED = 6;
+
     private final RectilinearGrid grid;
     private final GridExtents extents;
+    private final GridSides sides;
     private final HaloRule rule;
     private final int level;
 
     GridMap(RectilinearGrid grid, HaloRule rule, int level) {
         this.grid = grid;
         this.extents = GridExtents.of(grid);
+        this.sides = new GridSides(grid, rule.halo());
         this.rule = rule;
         this.level = level;
     }
@@ -80,11 +85,12 @@ final class GridMap {
             int height = bottom - top;
             int width = right - left;
             if (near.size() == 1) {
-                mark(inside, near.getFirst(), top, bottom, left, right);
-            } else if (height * width <= SMALLEST_BLOCK_CELLS) {
-                for (int cell = 0; cell < height * width; cell++) {
-                    assignCell(top + cell / width, left + cell % width, near);
+                long[] masks = masksOf(inside, near.getFirst());
+                for (int row = top; row < bottom; row++) {
+                    masks[row - firstRow] |= -1L >>> -width << left;
                 }
+            } else if (near.size() <= MOST_TRIXELS_SIFTED || height * width <= SMALLEST_BLOCK_CELLS) {
+                sift(top, bottom, left, right, near);
             } else if (height > width) {
                 narrowAndAssign(top, top + height / 2, left, right, near);
                 narrowAndAssign(top + height / 2, bottom, left, right, near);
@@ -105,22 +111,58 @@ final class GridMap {
             assign(top, bottom, left, right, near);
         }
 
-        private void assignCell(int row, int column, List<Trixel> near) {
-            Trixel owner = locator.trixelOf(grid.latitude(row), grid.longitude(column));
-            mark(inside, owner, row, row + 1, column, column + 1);
+        private void sift(int top, int bottom, int left, int right, List<Trixel> near) {
+            long[] insideAndClose = new long[2];
+            long[] owned = new long[GridPatch.ROWS];
+            long[][] close = new long[near.size()][GridPatch.ROWS];
+            List<GridSides.Border> borders = new ArrayList<>();
             for (Trixel trixel : near) {
-                if (!trixel.equals(owner) && rule.reaches(trixel, grid, row, column)) {
-                    mark(halo, trixel, row, row + 1, column, column + 1);
+                GridSides.Border border = sides.borderOf(trixel, left, right);
+                for (int row = top; row < bottom; row++) {
+                    border.sift(row, insideAndClose);
+                    mark(inside, trixel, row, insideAndClose[0]);
+                    owned[row - firstRow] |= insideAndClose[0];
+                    close[borders.size()][row - firstRow] = insideAndClose[1];
+                }
+                borders.add(border);
+            }
+            for (int row = top; row < bottom; row++) {
+                locate(row, -1L >>> left - right << left & ~owned[row - firstRow]);
+                for (int index = 0; index < near.size(); index++) {
+                    markHalo(near.get(index), borders.get(index), row, close[index][row - firstRow]);
                 }
             }
         }
 
-        private void mark(Map<Trixel, long[]> cells, Trixel trixel, int top, int bottom, int left, int right) {
-            long[] masks = cells.computeIfAbsent(trixel, _ -> new long[GridPatch.ROWS]);
-            long columns = -1L >>> -(right - left) << (left - firstColumn);
-            for (int row = top; row < bottom; row++) {
-                masks[row - firstRow] |= columns;
+        private void locate(int row, long cells) {
+            for (; cells != 0; cells &= cells - 1) {
+                int longitude = grid.longitude(firstColumn + Long.numberOfTrailingZeros(cells));
+                mark(inside, locator.trixelOf(grid.latitude(row), longitude), row, Long.lowestOneBit(cells));
             }
+        }
+
+        private void markHalo(Trixel trixel, GridSides.Border border, int row, long close) {
+            long[] own = close == 0 ? null : inside.get(trixel);
+            long reached = 0;
+            for (long cells = own == null ? close : close & ~own[row - firstRow]; cells != 0; cells &= cells - 1) {
+                int column = firstColumn + Long.numberOfTrailingZeros(cells);
+                GridSides.Side side = border.sideOf(row, column);
+                if (side == GridSides.Side.TOUCHING
+                        || (side == GridSides.Side.UNCLEAR && rule.reaches(trixel, grid, row, column))) {
+                    reached |= Long.lowestOneBit(cells);
+                }
+            }
+            mark(halo, trixel, row, reached);
+        }
+
+        private void mark(Map<Trixel, long[]> all, Trixel trixel, int row, long cells) {
+            if (cells != 0) {
+                masksOf(all, trixel)[row - firstRow] |= cells;
+            }
+        }
+
+        private static long[] masksOf(Map<Trixel, long[]> all, Trixel trixel) {
+            return all.computeIfAbsent(trixel, _ -> new long[GridPatch.ROWS]);
         }
     }
 }
