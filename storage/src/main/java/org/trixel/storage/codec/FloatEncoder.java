@@ -1,5 +1,9 @@
 package org.trixel.storage.codec;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+
 /**
  * The usual frames, of float32 that is not packed, encoded in 32 bits throughout: most loops then run on vectors. The
  * bytes are those that {@link FrameEncoder} makes of the same numbers as float64. Not thread-safe.
@@ -9,9 +13,12 @@ final class FloatEncoder {
     /** From here on, whole numbers and their differences may not fit an int. */
     private static final int TOO_LARGE = Float.floatToRawIntBits(0x1p30f);
 
+    private static final int[] ZEROS = new int[Long.SIZE];
+
     /** Of the non-zero numbers. */
     private final int[] bits;
 
+    private final MemorySegment bitsAsMemory;
     private final int[] codes;
     private final long[] missing;
     private final long[] nonZero;
@@ -20,19 +27,27 @@ final class FloatEncoder {
     /** @param missing and {@code nonZero} are the bitmaps that {@link #classify} fills */
     FloatEncoder(int maxCells, long[] missing, long[] nonZero) {
         this.bits = new int[maxCells];
+        this.bitsAsMemory = MemorySegment.ofArray(bits);
         this.codes = new int[maxCells];
         this.missing = missing;
         this.nonZero = nonZero;
     }
 
     /** Returns false if some number is too large for this encoder. */
-    boolean classify(float[] stored, int[] indexes, int count) {
-        nonZeros = 0;
+    boolean classify(float[] cells, int count) {
+        // A loop over floatToRawIntBits would not become vector code.
+        MemorySegment.copy(cells, 0, bitsAsMemory, ValueLayout.JAVA_FLOAT, 0, count);
         int words = Bitmaps.words(count);
-        for (int word = 0; word < words; word++) {
-            int first = word * Long.SIZE;
-            nonZero[word] = gather(stored, indexes, first, Math.min(Long.SIZE, count - first));
-            missing[word] = 0;
+        Arrays.fill(missing, 0, words, 0);
+        if (hasZero(count)) {
+            nonZeros = 0;
+            for (int word = 0; word < words; word++) {
+                nonZero[word] = dropZeros(word * Long.SIZE, Math.min(count, (word + 1) * Long.SIZE));
+            }
+        } else {
+            nonZeros = count;
+            Arrays.fill(nonZero, 0, words, -1);
+            nonZero[words - 1] = -1L >>> -count;
         }
         if (largestMagnitude() < TOO_LARGE) {
             return true;
@@ -51,39 +66,35 @@ final class FloatEncoder {
         return coding.ordinal() << FrameEncoder.CODING_SHIFT;
     }
 
-    /** Appends the numbers that are not zero, and returns their bitmap. Most words have all or none. */
-    private long gather(float[] stored, int[] indexes, int first, int count) {
-        int[] into = bits;
-        int start = nonZeros;
-        int any = 0;
+    private boolean hasZero(int count) {
+        int[] numbers = bits;
+        if (numbers[0] == 0) {
+            return true;
+        }
         int all = -1;
         for (int i = 0; i < count; i++) {
-            int number = Float.floatToRawIntBits(stored[indexes[first + i]]);
-            into[start + i] = number;
-            any |= number;
-            all &= number | -number;
+            all &= numbers[i] | -numbers[i];
         }
-        if (all < 0) {
-            nonZeros += count;
-            return -1L >>> -count;
-        }
-        return any == 0 ? 0 : dropZeros(count);
+        return all >= 0;
     }
 
-    private long dropZeros(int count) {
+    /** Moves one word's non-zero numbers up to those before them, and returns their bitmap. */
+    private long dropZeros(int from, int to) {
         int[] numbers = bits;
-        int start = nonZeros;
-        int kept = start;
-        long bitmap = 0;
-        for (int i = 0; i < count; i++) {
-            int number = numbers[start + i];
+        if (numbers[from] == 0 && Arrays.equals(numbers, from, to, ZEROS, 0, to - from)) {
+            return 0;
+        }
+        int kept = nonZeros;
+        long reversed = 0;
+        for (int i = from; i < to; i++) {
+            int number = numbers[i];
             int isKept = (number | -number) >>> 31;
             numbers[kept] = number;
             kept += isKept;
-            bitmap |= (long) isKept << i;
+            reversed = 2 * reversed + isKept;
         }
         nonZeros = kept;
-        return bitmap;
+        return Long.reverse(reversed) >>> from - to;
     }
 
     private void dropMissing(int words) {

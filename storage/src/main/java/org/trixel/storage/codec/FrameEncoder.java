@@ -1,6 +1,7 @@
 package org.trixel.storage.codec;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.trixel.model.cells.Packing;
 import org.trixel.model.cells.Values;
 
@@ -31,17 +32,28 @@ public final class FrameEncoder {
         floatEncoder = new FloatEncoder(maxCells, missing, nonZero);
     }
 
-    /** Encodes the value at an index for each cell. */
-    public byte[] encode(Values values, int[] indexes, Cells cells) {
+    /** Whether they are float32 that is not packed, whose cells {@link #encode(float[], Cells)} takes. */
+    public static boolean areUsual(Values values) {
+        return values instanceof Values.Floats && values.packing().equals(Packing.NONE);
+    }
+
+    /** Encodes a value for each cell. */
+    public byte[] encode(float[] values, Cells cells) {
         int count = cells.count();
-        out.clear();
-        out.writeByte(0);
-        boolean isUsual = values instanceof Values.Floats(float[] stored, Packing packing)
-                && packing.equals(Packing.NONE)
-                && floatEncoder.classify(stored, indexes, count);
-        int flags = isUsual ? writeBitmaps(cells) | floatEncoder.writeNonZeros(out) : writeAny(values, indexes, cells);
-        out.array()[0] = (byte) flags;
-        return out.toByteArray();
+        if (!floatEncoder.classify(values, count)) {
+            return encode(
+                    new Values.Floats(values, Packing.NONE),
+                    IntStream.range(0, count).toArray(),
+                    cells);
+        }
+        begin();
+        return end(writeBitmaps(cells) | floatEncoder.writeNonZeros(out));
+    }
+
+    /** Encodes any values, at an index for each cell. The usual ones get the same bytes either way. */
+    public byte[] encode(Values values, int[] indexes, Cells cells) {
+        begin();
+        return end(writeAny(values, indexes, cells));
     }
 
     /** Joins the frames of successive steps into a {@link Block}, which {@link Frames} reads. */
@@ -54,6 +66,16 @@ public final class FrameEncoder {
         frames.forEach(frame -> content.writeVarint(frame.length));
         frames.forEach(content::write);
         return Block.seal(content);
+    }
+
+    private void begin() {
+        out.clear();
+        out.writeByte(0);
+    }
+
+    private byte[] end(int flags) {
+        out.array()[0] = (byte) flags;
+        return out.toByteArray();
     }
 
     /** Returns the flags that describe what it wrote. */

@@ -3,6 +3,9 @@ package org.trixel.storage.cut;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.Values;
@@ -13,6 +16,9 @@ import org.trixel.storage.piece.Patch;
 /** One unit's values in one band, encoded: a frame for each selection and layer. */
 final class BandFrames {
     private static final int SELECTIONS_PER_TASK = 96;
+
+    /** It grows only to the number of threads that encode at once. */
+    private static final Queue<Scratch> SCRATCH = new ConcurrentLinkedQueue<>();
 
     private final byte[][] frames;
     private final int layers;
@@ -83,15 +89,29 @@ final class BandFrames {
     }
 
     private void encode(Values values, int topRow, int layer, List<? extends Selection> selections, int from, int to) {
-        int maxCells = Math.min(Patch.MAX_CELLS, values.length());
-        FrameEncoder encoder = new FrameEncoder(maxCells);
-        int[] scratch = new int[maxCells];
+        Scratch scratch = Objects.requireNonNullElseGet(SCRATCH.poll(), Scratch::new);
+        boolean isUsual = FrameEncoder.areUsual(values);
         for (int index = from; index < to; index++) {
-            Selection selection = selections.get(index);
-            frames[index * layers + layer] = encoder.encode(
-                    values,
-                    selection.indexes(topRow, scratch),
-                    selection.shape().cells());
+            frames[index * layers + layer] = isUsual
+                    ? scratch.encode(((Values.Floats) values).stored(), topRow, selections.get(index))
+                    : scratch.encode(values, topRow, selections.get(index));
+        }
+        SCRATCH.add(scratch);
+    }
+
+    private record Scratch(FrameEncoder encoder, float[] cells, int[] indexes) {
+        Scratch() {
+            this(new FrameEncoder(Patch.MAX_CELLS), new float[Patch.MAX_CELLS], new int[Patch.MAX_CELLS]);
+        }
+
+        byte[] encode(float[] usual, int topRow, Selection selection) {
+            selection.gather(usual, topRow, cells);
+            return encoder.encode(cells, selection.shape().cells());
+        }
+
+        byte[] encode(Values any, int topRow, Selection selection) {
+            return encoder.encode(
+                    any, selection.indexes(topRow, indexes), selection.shape().cells());
         }
     }
 }

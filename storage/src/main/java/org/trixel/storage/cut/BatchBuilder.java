@@ -15,6 +15,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.storage.codec.Block;
 import org.trixel.storage.piece.EncodedPatch;
+import org.trixel.storage.piece.GridShape;
 import org.trixel.storage.piece.PieceWriter;
 import org.trixel.storage.piece.PointShape;
 import org.trixel.storage.piece.Steps;
@@ -39,6 +40,8 @@ final class BatchBuilder {
 
     private @Nullable TimeRange times;
     private @Nullable Steps lastNoted;
+    private @Nullable Steps lastOwned;
+    private @Nullable TimeRange lastOwnedPeriod;
     private long bytes;
     private long cells;
     private int number;
@@ -91,6 +94,7 @@ final class BatchBuilder {
         units.clear();
         times = null;
         lastNoted = null;
+        lastOwned = null;
         bytes = 0;
         cells = 0;
         sink.accept(batch);
@@ -98,6 +102,11 @@ final class BatchBuilder {
 
     private void noteOwned(TimeRange period, EncodedPatch patch) {
         cells += (long) patch.shape().cellCount() * patch.steps().entries().size();
+        if (patch.shape() instanceof GridShape && patch.steps().equals(lastOwned) && period.equals(lastOwnedPeriod)) {
+            return;
+        }
+        lastOwned = patch.steps();
+        lastOwnedPeriod = period;
         for (Steps.Entry entry : patch.steps().entries()) {
             TimeRange reached = switch (entry.unit()) {
                 case Unit.Granule _ -> ((PointShape) patch.shape()).times();

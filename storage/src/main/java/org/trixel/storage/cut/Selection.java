@@ -21,6 +21,9 @@ sealed interface Selection {
     /** Returns each cell's index in the values from {@code topRow} on, in the given scratch array or in another. */
     int[] indexes(int topRow, int[] scratch);
 
+    /** Copies the values that lie at the {@link #indexes}. */
+    void gather(float[] values, int topRow, float[] cells);
+
     /** Puts the blocks of the layers together with whatever else the patch needs. */
     EncodedPatch toPatch(boolean isOwned, Steps steps, List<byte[]> layers);
 
@@ -33,6 +36,11 @@ sealed interface Selection {
         public int[] indexes(int topRow, int[] scratch) {
             shape.indexes(topRow, columns, scratch);
             return scratch;
+        }
+
+        @Override
+        public void gather(float[] values, int topRow, float[] cells) {
+            shape.gather(values, topRow, columns, cells);
         }
 
         @Override
@@ -56,6 +64,13 @@ sealed interface Selection {
         @Override
         public int[] indexes(int topRow, int[] scratch) {
             return cells;
+        }
+
+        @Override
+        public void gather(float[] values, int topRow, float[] gathered) {
+            for (int cell = 0; cell < cells.length; cell++) {
+                gathered[cell] = values[cells[cell]];
+            }
         }
 
         @Override

@@ -6,7 +6,7 @@ import org.trixel.storage.piece.GridPatch;
 
 /** Rows of a band that are few enough to stay in the processor's cache while they are read, and their selections. */
 record Strip(Band rows, int firstSelection, int endSelection) {
-    private static final int CELLS = 256 << 10;
+    private static final int CELLS = 128 << 10;
 
     /** The selections of a grid must be in the order of their rows. Points may lie anywhere, so theirs is one strip. */
     static List<Strip> covering(Band band, List<? extends Selection> selections, int columns, int chunkRows) {

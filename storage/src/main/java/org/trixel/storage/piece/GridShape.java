@@ -58,15 +58,25 @@ public final class GridShape implements Shape {
         int cell = 0;
         for (int row = 0; row < GridPatch.ROWS; row++) {
             int start = (firstRow + row - topRow) * width + firstColumn;
-            if (rowMasks[row] == -1) {
-                for (int column = 0; column < GridPatch.COLUMNS; column++) {
-                    indexes[cell + column] = start + column;
-                }
-                cell += GridPatch.COLUMNS;
-            } else {
-                for (long bits = rowMasks[row]; bits != 0; bits &= bits - 1) {
-                    indexes[cell++] = start + Long.numberOfTrailingZeros(bits);
-                }
+            for (long bits = rowMasks[row]; bits != 0; bits &= bits - 1) {
+                indexes[cell++] = start + Long.numberOfTrailingZeros(bits);
+            }
+        }
+    }
+
+    /** Copies the values that lie at the {@link #indexes}, a run of cells at a time. */
+    public void gather(float[] values, int topRow, int width, float[] cells) {
+        int cell = 0;
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            int start = (firstRow + row - topRow) * width + firstColumn;
+            for (long bits = rowMasks[row]; bits != 0; ) {
+                // The carry clears the lowest run, and sets the bit after it.
+                long carried = bits + (bits & -bits);
+                int from = Long.numberOfTrailingZeros(bits);
+                int length = Long.numberOfTrailingZeros(carried) - from;
+                System.arraycopy(values, start + from, cells, cell, length);
+                cell += length;
+                bits &= carried;
             }
         }
     }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.trixel.storage.codec.ByteWriter;
 
 /** Gathers patches into the bytes of one piece. It shares their blocks until the end. */
@@ -14,13 +15,19 @@ public final class PieceWriter {
     private final ByteWriter entries = new ByteWriter(32);
     private final List<byte[]> blocks = new ArrayList<>();
     private long blockBytes;
+    private @Nullable Steps lastSteps;
+    private int lastStepsNumber;
 
     public void add(EncodedPatch patch) {
-        int steps = stepListNumbers.computeIfAbsent(patch.steps(), list -> {
-            list.write(stepLists);
-            return stepListNumbers.size();
-        });
-        PatchEntry.write(patch, steps, entries);
+        // Many patches in a row share one list, which is slow to hash.
+        if (!patch.steps().equals(lastSteps)) {
+            lastSteps = patch.steps();
+            lastStepsNumber = stepListNumbers.computeIfAbsent(lastSteps, list -> {
+                list.write(stepLists);
+                return stepListNumbers.size();
+            });
+        }
+        PatchEntry.write(patch, lastStepsNumber, entries);
         blocks.addAll(patch.blocks());
         blockBytes += patch.size();
     }

@@ -37,11 +37,8 @@ class FloatEncoderTest {
             float[] floats = field(random, count);
             double[] doubles =
                     IntStream.range(0, count).mapToDouble(i -> floats[i]).toArray();
-            int turn = random.nextInt(count);
-            int[] indexes =
-                    IntStream.range(0, count).map(i -> (i + turn) % count).toArray();
-
-            assertThat(reused.encode(new Values.Floats(floats, Packing.NONE), indexes, Cells.first(count)))
+            int[] indexes = IntStream.range(0, count).toArray();
+            assertThat(reused.encode(floats, Cells.first(count)))
                     .as("round %d", round)
                     .isEqualTo(new FrameEncoder(count)
                             .encode(new Values.Doubles(doubles, Packing.NONE), indexes, Cells.first(count)));

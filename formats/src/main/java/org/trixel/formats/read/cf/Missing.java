@@ -1,5 +1,7 @@
 package org.trixel.formats.read.cf;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -32,16 +34,20 @@ sealed interface Missing {
         }
 
         void blank(float[] values) {
+            int[] bits = new int[Math.min(RUN, values.length)];
+            MemorySegment bitsAsMemory = MemorySegment.ofArray(bits);
             for (int from = 0; from < values.length; ) {
-                int to = from + Math.min(RUN, values.length - from);
-                if (!admitsUpTo(largestMagnitude(values, from, to))) {
-                    blank(values, from, to);
+                int count = Math.min(RUN, values.length - from);
+                // A loop over floatToRawIntBits would not become vector code.
+                MemorySegment.copy(values, from, bitsAsMemory, ValueLayout.JAVA_FLOAT, 0, count);
+                if (!admitsUpTo(largestMagnitude(bits, count))) {
+                    blank(values, from, from + count);
                 }
-                from = to;
+                from += count;
             }
         }
 
-        private boolean admitsUpTo(float magnitude) {
+        boolean admitsUpTo(float magnitude) {
             for (double mark : marks) {
                 if (Math.abs((float) mark) <= magnitude) {
                     return false;
@@ -51,10 +57,10 @@ sealed interface Missing {
         }
 
         /** Of those that are not NaN already. Unlike the test for each number, this runs on vectors. */
-        private static float largestMagnitude(float[] values, int from, int to) {
+        private static float largestMagnitude(int[] bits, int count) {
             int largest = NAN_OVERFLOWS;
-            for (int i = from; i < to; i++) {
-                largest = Math.max(largest, (Float.floatToRawIntBits(values[i]) & Integer.MAX_VALUE) + NAN_OVERFLOWS);
+            for (int i = 0; i < count; i++) {
+                largest = Math.max(largest, (bits[i] & Integer.MAX_VALUE) + NAN_OVERFLOWS);
             }
             return Float.intBitsToFloat(largest - NAN_OVERFLOWS);
         }

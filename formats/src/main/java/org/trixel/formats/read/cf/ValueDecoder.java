@@ -98,7 +98,10 @@ final class ValueDecoder {
                 values[i] = shorts[i] & mask;
             }
         }
-        rule.asFloats().blank(values);
+        Missing.Floats floatRule = rule.asFloats();
+        if (!floatRule.admitsUpTo(1 << Byte.SIZE * type.bytes())) {
+            floatRule.blank(values);
+        }
         return new Values.Floats(values, packing);
     }
 
