@@ -3,6 +3,7 @@ package org.trixel.client;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -15,6 +16,7 @@ import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.LayoutProto;
 import org.trixel.protocol.v1.ResultFrame;
+import org.trixel.protocol.v1.SubmitRequest;
 import org.trixel.protocol.v1.Usage;
 
 /** Collects one result. After a failover it asks only for the chunks that it does not yet have whole. */
@@ -31,6 +33,7 @@ final class Download {
     private Usage usage = Usage.getDefaultInstance();
     private OptionalLong snapshot = OptionalLong.empty();
     private double farthest;
+    private Optional<SubmitRequest> unconfirmed = Optional.empty();
 
     Download(String job, ResultSink sink, ProgressListener progress, Duration timeout) {
         this.job = job;
@@ -40,6 +43,12 @@ final class Download {
         this.patience = new Patience(timeout);
     }
 
+    /** Submits the job with the same call, which saves a round trip and lets the node begin sooner. */
+    Download submitting(SubmitRequest submission) {
+        unconfirmed = Optional.of(submission);
+        return this;
+    }
+
     JobReport from(Nodes nodes) {
         nodes.withFailover(patience, node -> node.stream(ClientsGrpc.getFetchMethod(), request(), this::accept));
         sink.finish();
@@ -47,12 +56,15 @@ final class Download {
     }
 
     private FetchRequest request() {
-        return FetchRequest.newBuilder()
+        long millis = Nodes.millisForTry(patience);
+        FetchRequest.Builder request = FetchRequest.newBuilder()
                 .setJob(job)
                 .addAllDoneChunks(doneChunks)
                 .setTimeoutMillis(timeout.toMillis())
-                .setCatalogTimeoutMillis(Nodes.millisForTry(patience))
-                .build();
+                .setCatalogTimeoutMillis(millis);
+        unconfirmed.ifPresent(
+                submission -> request.setSubmission(submission.toBuilder().setTimeoutMillis(millis)));
+        return request.build();
     }
 
     private void accept(ResultFrame frame) {
@@ -76,6 +88,10 @@ final class Download {
     }
 
     private void begin(LayoutProto layout) {
+        if (unconfirmed.isPresent()) {
+            unconfirmed = Optional.empty();
+            patience.progressed();
+        }
         if (snapshot.isEmpty()) {
             snapshot = OptionalLong.of(layout.getSnapshot());
             sink.begin(ResultWire.decode(layout));

@@ -254,7 +254,11 @@ public final class TrixelClient implements AutoCloseable {
 
     /** Returns once the job's snapshot is fixed. The federation then computes the result, for {@link #result}. */
     public Confirmation submit(JobText job, OptionalLong snapshot) {
-        return confirm(submission(job, snapshot).setDetached(true));
+        SubmitRequest.Builder request = submission(job, snapshot).setDetached(true);
+        return nodes.call(
+                ClientsGrpc.getSubmitMethod(),
+                millis -> request.setTimeoutMillis(millis).build(),
+                timeout);
     }
 
     public JobReport result(String job, ResultSink sink, ProgressListener progress) {
@@ -262,14 +266,10 @@ public final class TrixelClient implements AutoCloseable {
     }
 
     public JobReport run(JobText job, OptionalLong snapshot, ResultSink sink, ProgressListener progress) {
-        return result(confirm(submission(job, snapshot)).getJob(), sink, progress);
-    }
-
-    private Confirmation confirm(SubmitRequest.Builder request) {
-        return nodes.call(
-                ClientsGrpc.getSubmitMethod(),
-                millis -> request.setTimeoutMillis(millis).build(),
-                timeout);
+        SubmitRequest submission = submission(job, snapshot).build();
+        return new Download(submission.getId(), sink, progress, timeout)
+                .submitting(submission)
+                .from(nodes);
     }
 
     private SubmitRequest.Builder submission(JobText job, OptionalLong snapshot) {

@@ -29,6 +29,7 @@ class SimulationTest {
     private static final String[] MUST_HAPPEN = {
         "change failed",
         "job done after retries",
+        "job begun again after an ingest",
         "fetch done",
         "widening done",
         "piece handed back",

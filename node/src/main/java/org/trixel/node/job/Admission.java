@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.trixel.catalog.Catalog;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -40,12 +41,19 @@ public final class Admission {
         this.limits = limits;
     }
 
-    public Plan confirm(SubmitRequest request) {
+    /** @param beforeWrite is told the record that the log will have if no commit comes first, if peers can work from it */
+    Plan confirm(SubmitRequest request, Consumer<JobRecord> beforeWrite) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         OptionalLong snapshot = request.hasSnapshot() ? OptionalLong.of(request.getSnapshot()) : OptionalLong.empty();
         // A repeat stands by the first confirmation, whatever has been dropped or has expired since.
         while (catalog.view().job(request.getId()).isEmpty()) {
             JobRecord record = plans.check(record(request), timeout);
+            JobRecord guess = record.toBuilder()
+                    .setSnapshot(snapshot.orElseGet(catalog.view()::version))
+                    .build();
+            if (!guess.getDetached() && Plan.isSentWhole(guess)) {
+                beforeWrite.accept(guess);
+            }
             try {
                 catalog.confirm(record, snapshot, timeout);
             } catch (TrixelException e) {
@@ -62,6 +70,14 @@ public final class Admission {
     /** A job's size is known only at its snapshot, so a confirmed job may yet be refused: at each fetch too. */
     Plan admitted(String id, Duration timeout) {
         Plan plan = plans.ofId(id, timeout);
+        checkLimits(plan);
+        return plan;
+    }
+
+    /** For a record that is not in the log yet, and may never be. */
+    Plan guessed(JobRecord record, Duration timeout) {
+        catalog.keeping().check(record);
+        Plan plan = plans.of(record, timeout);
         checkLimits(plan);
         return plan;
     }

@@ -25,6 +25,7 @@ import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.ResultFrame;
 import org.trixel.protocol.v1.SubmitRequest;
@@ -63,7 +64,7 @@ public final class Coordinator {
     }
 
     public Confirmation submit(SubmitRequest request) {
-        Plan plan = admission.confirm(request);
+        Plan plan = admission.confirm(request, _ -> {});
         LOG.debug("Job {} reads version {}", request.getId(), plan.snapshot());
         if (plan.record().getDetached()) {
             Thread.startVirtualThread(() -> computeAhead(plan));
@@ -91,17 +92,33 @@ public final class Coordinator {
     }
 
     public void fetch(FetchRequest request, Consumer<ResultFrame> replies) {
-        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        Plan plan = admission.admitted(request.getJob(), Duration.ofMillis(request.getCatalogTimeoutMillis()));
-        replies.accept(ResultFrame.newBuilder()
-                .setLayout(ResultWire.encode(plan.job().layout(plan.snapshot())))
-                .build());
-        Set<Integer> delivered = Set.copyOf(request.getDoneChunksList());
+        Duration wait = Duration.ofMillis(request.getCatalogTimeoutMillis());
         Meter meter = new Meter(network);
+        Plan plan;
+        try (HeadStart early = new HeadStart(replies)) {
+            Consumer<JobRecord> begin =
+                    guess -> early.begin(guess, out -> deliver(admission.guessed(guess, wait), request, meter, out));
+            plan = request.hasSubmission()
+                    ? admission.confirm(request.getSubmission(), begin)
+                    : admission.admitted(request.getJob(), wait);
+            replies.accept(ResultFrame.newBuilder()
+                    .setLayout(ResultWire.encode(plan.job().layout(plan.snapshot())))
+                    .build());
+            if (early.finish(plan.record())) {
+                return;
+            }
+        }
+        deliver(plan, request, meter, replies);
+    }
+
+    private void deliver(Plan plan, FetchRequest request, Meter meter, Consumer<ResultFrame> replies) {
+        Set<Integer> delivered = Set.copyOf(request.getDoneChunksList());
         Delivery delivery = new Delivery(replies, meter, limits, plan.chunks().size(), delivered);
         mergeAll(
                 plan,
-                MergeRequest.newBuilder().setTimeoutMillis(timeout.toMillis()).build(),
+                MergeRequest.newBuilder()
+                        .setTimeoutMillis(request.getTimeoutMillis())
+                        .build(),
                 delivered,
                 meter,
                 delivery::newAttempt);

@@ -55,11 +55,20 @@ public final class Plan {
 
     /** How a request names this job. */
     public JobRecord reference() {
-        return record.getSerializedSize() <= LARGEST_SENT_RECORD_BYTES
+        return referenceTo(record);
+    }
+
+    /** Whether a peer learns all of the record from a request, and need not find it in the catalog. */
+    public static boolean isSentWhole(JobRecord record) {
+        return record.getSerializedSize() <= LARGEST_SENT_RECORD_BYTES;
+    }
+
+    static JobRecord referenceTo(JobRecord record) {
+        return isSentWhole(record)
                 ? record
                 : JobRecord.newBuilder()
                         .setId(record.getId())
-                        .setSnapshot(snapshot())
+                        .setSnapshot(record.getSnapshot())
                         .build();
     }
 

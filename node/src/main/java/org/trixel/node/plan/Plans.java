@@ -24,19 +24,14 @@ public final class Plans {
 
     private static final int PLAN_BYTES = 16 << 10;
 
-    /** A submission that is repeated after its job was forgotten has the same id, but maybe another snapshot. */
-    private record Key(String job, long snapshot) {
-        static Key of(JobRecord record) {
-            return new Key(record.getId(), record.getSnapshot());
-        }
-    }
-
     private final Catalog catalog;
     private final Datasets datasets;
     private final Tiling tiling;
-    private final Cache<Key, Plan> plans = Caffeine.newBuilder()
+    /** By reference. An id is not enough: a guess at a job's record may differ from the one that is confirmed. */
+    private final Cache<JobRecord, Plan> plans = Caffeine.newBuilder()
             .maximumWeight(32 << 20)
-            .<Key, Plan>weigher((_, plan) -> PLAN_BYTES + 2 * plan.record().getSerializedSize())
+            .<JobRecord, Plan>weigher(
+                    (_, plan) -> PLAN_BYTES + 2 * plan.record().getSerializedSize())
             .expireAfterAccess(Duration.ofMinutes(5))
             .executor(Runnable::run)
             .build();
@@ -94,13 +89,12 @@ public final class Plans {
                         id,
                         Durations.format(
                                 catalog.keeping().state().policy().jobs().toMillis())));
-        Plan plan = plans.getIfPresent(Key.of(record));
-        return plan != null ? plan : of(record, timeout);
+        return of(record, timeout);
     }
 
     /** For a peer's request, which names the job by {@link Plan#reference}. */
     public Plan ofReference(JobRecord reference) {
-        Plan plan = plans.getIfPresent(Key.of(reference));
+        Plan plan = plans.getIfPresent(reference);
         if (plan != null) {
             return plan;
         }
@@ -111,11 +105,15 @@ public final class Plans {
         return plan;
     }
 
-    private Plan of(JobRecord record, Duration timeout) {
+    public Plan of(JobRecord record, Duration timeout) {
+        Plan known = plans.getIfPresent(Plan.referenceTo(record));
+        if (known != null) {
+            return known;
+        }
         // Only a node that has seen every commit up to the snapshot can tell "empty" from "missing".
         catalog.awaitVersion(record.getSnapshot(), timeout);
         Plan plan = draft(record, timeout);
-        return plans.get(Key.of(record), _ -> plan);
+        return plans.get(plan.reference(), _ -> plan);
     }
 
     private Job bind(JobRecord record, Duration timeout) {

@@ -34,6 +34,7 @@ import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.v1.Answer;
 import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.SummariseRequest;
 
@@ -48,7 +49,8 @@ public final class Summaries {
     private final LocalPieces pieces;
     private final Cpu cpu;
 
-    private record Key(String job, String alias, Trixel trixel, TimeRange times) {
+    /** @param job its reference: work that began from a wrong guess at the snapshot has the same id */
+    private record Key(JobRecord job, String alias, Trixel trixel, TimeRange times) {
         boolean overlaps(Trixel other) {
             return trixel.contains(other) || other.contains(trixel);
         }
@@ -61,8 +63,9 @@ public final class Summaries {
     /** All the tiles of a trixel and period need the same summaries. */
     private final Cache<Key, List<byte[]>> recent = Caffeine.newBuilder()
             .maximumWeight(32 << 20)
-            .<Key, List<byte[]>>weigher((_, parts) ->
-                    256 + parts.stream().mapToInt(part -> part.length).sum())
+            .<Key, List<byte[]>>weigher((key, parts) -> 256
+                    + key.job().getSerializedSize()
+                    + parts.stream().mapToInt(part -> part.length).sum())
             .expireAfterAccess(Duration.ofMinutes(1))
             .executor(Runnable::run)
             .build();
@@ -87,7 +90,7 @@ public final class Summaries {
     List<byte[]> gather(Plan plan, Join join, Trixel trixel, TimeRange drivingTimes, Meter meter) {
         TimeRange times =
                 join.dataset().schema().isTimeless() ? TimeRange.ALWAYS : partnerTimes(plan, join, drivingTimes);
-        Key key = new Key(plan.record().getId(), join.alias(), trixel, times);
+        Key key = new Key(plan.reference(), join.alias(), trixel, times);
         List<byte[]> summaries = recent.getIfPresent(key);
         if (summaries == null) {
             summaries = fetch(plan, join, key, meter);

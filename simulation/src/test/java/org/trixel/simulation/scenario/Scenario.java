@@ -96,6 +96,13 @@ final class Scenario {
             new Overtaking(cluster, reshaper).during(() -> users.run(Question.draw(dice)));
             awaitOrder(false);
         }
+        if (dice.chance(0.2)) {
+            new FalseStart(cluster)
+                    .between(
+                            () -> users.change(Change.drawIngest(Archive.RAIN, dice)),
+                            () -> users.run(Question.draw(dice)));
+            awaitOrder(false);
+        }
         if (dice.chance(0.5)) {
             loseTheWorst();
         }
