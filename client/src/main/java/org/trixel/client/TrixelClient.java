@@ -4,10 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -17,7 +15,6 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.ResultSink;
-import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.DatasetWire;
@@ -52,9 +49,6 @@ import org.trixel.protocol.v1.SubmitRequest;
  * Failures are {@link TrixelException}s.
  */
 public final class TrixelClient implements AutoCloseable {
-    /** An ingest starts again if a halo was widened or a disk or its lease was lost, which seldom happens twice. */
-    private static final int MOST_INGEST_ATTEMPTS = 5;
-
     private final Nodes nodes;
     private final Duration timeout;
     private final String user;
@@ -191,11 +185,13 @@ public final class TrixelClient implements AutoCloseable {
     }
 
     public List<DatasetInfo> datasets() {
-        return describe("").getDatasetsList().stream().map(DatasetInfo::of).toList();
+        return describe("", /* mayBeStale= */ false).getDatasetsList().stream()
+                .map(DatasetInfo::of)
+                .toList();
     }
 
     public DatasetInfo dataset(String name) {
-        return DatasetInfo.of(describeOne(name).getDatasets(0));
+        return DatasetInfo.of(describeOne(name, /* mayBeStale= */ false).getDatasets(0));
     }
 
     /**
@@ -204,25 +200,7 @@ public final class TrixelClient implements AutoCloseable {
      * @param files each opens one file for the given dataset; they are opened one at a time, and maybe more than once
      */
     public IngestReport ingest(String dataset, List<Function<Dataset, CellSource>> files, ProgressListener progress) {
-        Set<String> targets = new HashSet<>();
-        for (int attempt = 1; ; attempt++) {
-            DatasetList list = describeOne(dataset);
-            Dataset target = DatasetWire.decode(list.getDatasets(0).getDataset());
-            targets.add(target.id());
-            if (targets.size() > 1) {
-                throw new TrixelException(
-                        ErrorCode.UNKNOWN_DATASET, "Dataset '%s' was dropped during the ingest.", dataset);
-            }
-            Tiling tiling = new Tiling(list.getTileLevel(), list.getBucketMillis());
-            Duration renewalPeriod = Duration.ofMillis(list.getRenewalMillis());
-            try (Upload upload = new Upload(nodes, target, tiling, renewalPeriod, timeout)) {
-                return upload.run(files, progress);
-            } catch (TrixelException e) {
-                if (e.code() != ErrorCode.STALE_INGEST || attempt == MOST_INGEST_ATTEMPTS) {
-                    throw e;
-                }
-            }
-        }
+        return new Ingest(nodes, timeout, mayBeStale -> describeOne(dataset, mayBeStale), files, progress).run();
     }
 
     /** Returns the version from which the steps are gone. */
@@ -282,15 +260,16 @@ public final class TrixelClient implements AutoCloseable {
         return request;
     }
 
-    private DatasetList describeOne(String dataset) {
+    private DatasetList describeOne(String dataset, boolean mayBeStale) {
         if (dataset.isEmpty()) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "The dataset's name is empty.");
         }
-        return describe(dataset);
+        return describe(dataset, mayBeStale);
     }
 
-    private DatasetList describe(String dataset) {
-        DescribeRequest.Builder request = DescribeRequest.newBuilder().setDataset(dataset);
+    private DatasetList describe(String dataset, boolean mayBeStale) {
+        DescribeRequest.Builder request =
+                DescribeRequest.newBuilder().setDataset(dataset).setMayBeStale(mayBeStale);
         return nodes.call(
                 ClientsGrpc.getDescribeDatasetsMethod(),
                 millis -> request.setTimeoutMillis(millis).build(),

@@ -59,9 +59,12 @@ final class Upload implements AutoCloseable {
         this.lease = new Lease(nodes, id, renewalPeriod);
     }
 
-    IngestReport run(List<Function<Dataset, CellSource>> files, ProgressListener listener) {
+    IngestReport run(List<Function<Dataset, CellSource>> files, ProgressListener listener, Runnable beforeEachBatch) {
         IngestProgress progress = new IngestProgress(listener, files.size());
-        Cutter cutter = new Cutter(dataset, tiling, BATCH_BYTES, batch -> send(batch, progress));
+        Cutter cutter = new Cutter(dataset, tiling, BATCH_BYTES, batch -> {
+            beforeEachBatch.run();
+            send(batch, progress);
+        });
         for (int file = 0; file < files.size(); file++) {
             try (CellSource source = files.get(file).apply(dataset)) {
                 cutter.add(progress.watch(source, file));

@@ -147,8 +147,7 @@ public final class Services implements AutoCloseable {
         routes.unary(
                 ClientsGrpc.getDescribeDatasetsMethod(),
                 request -> DatasetList.newBuilder()
-                        .addAllDatasets(
-                                datasets.describe(request.getDataset(), Duration.ofMillis(request.getTimeoutMillis())))
+                        .addAllDatasets(datasets.describe(request))
                         .setTileLevel(catalog.view().federation().tiling().level())
                         .setBucketMillis(catalog.view().federation().tiling().bucketMillis())
                         .setRenewalMillis(sweeping.renewalPeriod().toMillis())

@@ -12,6 +12,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.DatasetDescription;
+import org.trixel.protocol.v1.DescribeRequest;
 
 /** Looks up datasets in a catalog view that may be behind. */
 public final class Datasets {
@@ -52,9 +53,13 @@ public final class Datasets {
         });
     }
 
-    /** As of now: with all that was acknowledged before this call. */
-    public List<DatasetDescription> describe(String nameOrEmpty, Duration timeout) {
-        catalog.sync(timeout);
+    /** As of now, with all that was acknowledged before this call, unless the request allows a stale answer. */
+    public List<DatasetDescription> describe(DescribeRequest request) {
+        String nameOrEmpty = request.getDataset();
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        if (!request.getMayBeStale() || !catalog.isReady()) {
+            catalog.sync(timeout);
+        }
         List<Dataset> datasets =
                 nameOrEmpty.isEmpty() ? catalog.view().datasets() : List.of(require(nameOrEmpty, timeout));
         return datasets.stream().map(this::describe).toList();

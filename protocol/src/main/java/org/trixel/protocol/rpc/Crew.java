@@ -10,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.trixel.model.error.TrixelException;
 
 /**
@@ -56,6 +57,11 @@ public final class Crew implements AutoCloseable {
         }
         var _ = finished.submit(task, true);
         running++;
+    }
+
+    /** Starts at once, whatever the width. Its failure is thrown only to whoever asks for its result. */
+    public <R> Future<R> compute(Supplier<R> work) {
+        return threads.submit(work::get);
     }
 
     public void awaitAll() {
