@@ -125,7 +125,10 @@ public final class ScanBenchmark {
         Stream.of(archive.rain(), archive.cloud(), archive.temperature(), archive.dense())
                 .filter(product -> tasks.values().stream().anyMatch(task -> task.uses(product.name())))
                 .parallel()
-                .forEach(product -> benchmark.ingest(product, times));
+                .forEach(product -> {
+                    benchmark.ingest(product, times);
+                    System.out.printf("%-24s %,d bytes stored%n", product.name(), benchmark.storedBytes(product));
+                });
         Map<String, List<Run>> runs = new LinkedHashMap<>();
         for (int round = 0; round < Integer.getInteger("rounds", 7); round++) {
             tasks.forEach((name, task) -> runs.computeIfAbsent(name, _ -> new ArrayList<>())

@@ -2,6 +2,7 @@ package org.trixel.compute.eval;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
@@ -24,6 +25,7 @@ public final class LayerTest {
     private final long whenZero;
     private final long whenMissing;
     private final long whenOne;
+    private final int passingClasses;
     /** Whether the condition asks only if the value is zero or missing, so that no value need be decoded. */
     private final boolean ignoresSize;
 
@@ -46,6 +48,9 @@ public final class LayerTest {
         whenZero = wordFor(condition, 0);
         whenMissing = wordFor(condition, Double.NaN);
         whenOne = wordFor(condition, 1);
+        passingClasses = IntStream.range(0, Layer.LARGEST_PALETTE)
+                .map(number -> (int) wordFor(condition, number) & 1 << number)
+                .sum();
         ignoresSize = ignoresSize(condition);
         knownPassing = (int) whenZero;
     }
@@ -85,6 +90,9 @@ public final class LayerTest {
 
     /** Clears the cells of a bitmap for which the condition is not true. It is laid out as the step's own two are. */
     public void narrow(Layer stored, int step, long[] cells) {
+        if (stored.retainClasses(step, passingClasses, whenMissing, cells)) {
+            return;
+        }
         long[] missing = stored.missing(step);
         long[] nonZero = stored.nonZero(step);
         if (ignoresSize && (whenZero == whenOne || !stored.mayHideZeros(step))) {

@@ -5,12 +5,13 @@ import java.util.Arrays;
 /** Bitmaps of some {@link Cells}, in the shortest of four forms. */
 final class Bitmaps {
     static final int FORM_BITS = 2;
+    static final int FORM_MASK = (1 << FORM_BITS) - 1;
 
     static final int EMPTY = 0;
     static final int FULL = 1;
 
     /** A bit for each cell, without the gaps between them. */
-    private static final int PLAIN = 2;
+    static final int PLAIN = 2;
 
     /** For patchy fields: see {@link Edges}. */
     private static final int EDGES = 3;

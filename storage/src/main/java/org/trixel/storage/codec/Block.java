@@ -24,10 +24,15 @@ public final class Block {
     private Block() {}
 
     public static byte[] seal(ByteWriter content) {
+        return seal(content, WORTHWHILE_SHARE);
+    }
+
+    /** Compresses the content only if no more than a share of its bytes are left. */
+    static byte[] seal(ByteWriter content, double share) {
         int length = content.size();
         checkArgument(length + TRAILER_BYTES <= MAX_BYTES, "A block cannot hold %s bytes", length);
         if (length >= SHORTEST_COMPRESSED) {
-            Optional<byte[]> packed = Compression.compress(content.array(), length, (int) (length * WORTHWHILE_SHARE));
+            Optional<byte[]> packed = Compression.compress(content.array(), length, (int) (length * share));
             if (packed.isPresent()) {
                 return withTrailer(packed.get(), packed.get().length, length);
             }

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * from it is void once it takes the next block. Not thread-safe.
  */
 public final class BlockBuffer {
+    /** After a block, so that vectors can be loaded from anywhere in it. */
+    static final int SPARE_BYTES = 320;
+
     private byte[] stored;
     private int length;
     private byte[] content = {};
@@ -51,6 +54,8 @@ public final class BlockBuffer {
     }
 
     private static byte[] withRoom(byte[] bytes, int length) {
-        return bytes.length >= length ? bytes : new byte[Math.max(length, 2 * bytes.length)];
+        return bytes.length >= length + SPARE_BYTES
+                ? bytes
+                : new byte[Math.max(length + SPARE_BYTES, 2 * bytes.length)];
     }
 }

@@ -3,9 +3,9 @@ package org.trixel.storage.codec;
 import java.util.stream.LongStream;
 
 /**
- * A patchy bitmap. One int marks the words whose cells are all set, and one the mixed words. A mixed word is stored as its
- * edges, the cells that differ from the one before. First comes a byte for each such word, which says which of its bytes
- * have any edges; then all those bytes.
+ * A patchy bitmap. A bit for each word with cells marks the mixed ones, and a bit for each other one those that are all
+ * set. A mixed word is stored as its edges, the cells that differ from the one before. First comes a byte for each such
+ * word, which says which of its bytes have any edges; then all those bytes.
  */
 final class Edges {
     /** Widens each bit of the index to a byte. */
@@ -21,7 +21,7 @@ final class Edges {
         int full = 0;
         int mixed = 0;
         int count = 0;
-        int bytes = 2 * Integer.BYTES;
+        int bytes = 0;
         for (int left = cells.wordsInUse(), bit = 0; left != 0; left &= left - 1) {
             long places = cells.words()[Integer.numberOfTrailingZeros(left)];
             int length = Long.bitCount(places);
@@ -36,11 +36,15 @@ final class Edges {
             }
             bit += length;
         }
-        if (bytes > most) {
+        int inUse = cells.wordsInUse();
+        int markBytes = markBytes(inUse, mixed);
+        if (markBytes + bytes > most) {
             return false;
         }
-        out.writeInt(full);
-        out.writeInt(mixed);
+        long fullMarks = Integer.toUnsignedLong(Integer.compress(full, inUse & ~mixed));
+        out.writeLowBytes(
+                Integer.toUnsignedLong(Integer.compress(mixed, inUse)) | fullMarks << Integer.bitCount(inUse),
+                markBytes);
         for (int i = 0; i < count; i++) {
             out.writeByte(Bytes.nonZeroBytes(mixedEdges[i]));
         }
@@ -51,31 +55,18 @@ final class Edges {
         return true;
     }
 
-    /** The reader must be that of a {@link Block}. */
-    static void read(ByteReader in, Cells cells, long[] bitmap) {
-        int full = in.readInt();
-        int mixed = in.readInt();
-        int start = in.skip(Integer.bitCount(mixed));
-        in.skip(decode(in.array(), start, full, mixed, cells.words(), bitmap));
+    private static int markBytes(int inUse, int mixed) {
+        return Integer.bitCount(inUse) + Integer.bitCount(inUse & ~mixed) + Byte.SIZE - 1 >> 3;
     }
 
-    /** Returns the number of bytes of edges. Damage may make it too large, but never makes it read beyond the array. */
-    static int decode(byte[] bytes, int start, int full, int mixed, long[] cells, long[] bitmap) {
-        for (int word = 0; word < Bits.WORDS; word++) {
-            bitmap[word] = cells[word] & -(full >>> word & 1);
-        }
-        int first = start + Integer.bitCount(mixed);
-        int last = bytes.length - Long.BYTES;
-        int at = first;
-        for (int next = start; mixed != 0; mixed &= mixed - 1) {
-            int word = Integer.numberOfTrailingZeros(mixed);
-            int present = bytes[next++] & 0xFF;
-            long edges = Long.expand(Bytes.longAt(bytes, Math.min(at, last)), BYTE_MASKS[present]);
-            at += Integer.bitCount(present);
-            // Edges start and end runs in turn, and an end minus its start sets all the bits of a run.
-            long starts = Long.expand(0x5555555555555555L, edges);
-            bitmap[word] = (edges ^ starts) - starts & cells[word];
-        }
-        return at - first;
+    /** The reader must be that of a {@link Block}. */
+    static void read(ByteReader in, Cells cells, long[] bitmap) {
+        int inUse = cells.wordsInUse();
+        long marks = Bytes.longAt(in.array(), in.skip(0));
+        int mixed = Integer.expand((int) marks, inUse);
+        int full = Integer.expand((int) (marks >>> Integer.bitCount(inUse)), inUse & ~mixed);
+        in.skip(markBytes(inUse, mixed));
+        int start = in.skip(Integer.bitCount(mixed));
+        in.skip(BitmapLoops.KERNELS.best().decodeEdges(in.array(), start, full, mixed, cells.words(), bitmap));
     }
 }

@@ -19,12 +19,15 @@ public final class FrameEncoder {
     static final int CODING_SHIFT = 2 * Bitmaps.FORM_BITS;
     static final int PACKED_FLAG = 1 << 7;
 
+    /** Decompressing planes costs several times as much as all else that a scan does with them. */
+    private static final double WORTHWHILE_SHARE_OF_PLANES = 0.5;
+
     private double[] numbers = new double[0];
     private long[] codes = new long[0];
     private final FloatEncoder floatEncoder;
     private final long[] missing;
     private final long[] nonZero;
-    private final ByteWriter out = new ByteWriter(256);
+    private final FrameWriter writer = new FrameWriter();
 
     public FrameEncoder(int maxCells) {
         missing = new long[Bitmaps.words(maxCells)];
@@ -46,40 +49,11 @@ public final class FrameEncoder {
                     IntStream.range(0, count).toArray(),
                     cells);
         }
-        begin();
-        return end(writeBitmaps(cells) | floatEncoder.writeNonZeros(out));
+        return writer.end(floatEncoder.writeNonZeros(writer.begin(missing, nonZero, cells)));
     }
 
     /** Encodes any values, at an index for each cell. The usual ones get the same bytes either way. */
     public byte[] encode(Values values, int[] indexes, Cells cells) {
-        begin();
-        return end(writeAny(values, indexes, cells));
-    }
-
-    /** Joins the frames of successive steps into a {@link Block}, which {@link Frames} reads. */
-    public static byte[] seal(List<byte[]> frames) {
-        int length = Long.BYTES;
-        for (byte[] frame : frames) {
-            length += frame.length + Integer.BYTES;
-        }
-        ByteWriter content = new ByteWriter(length);
-        frames.forEach(frame -> content.writeVarint(frame.length));
-        frames.forEach(content::write);
-        return Block.seal(content);
-    }
-
-    private void begin() {
-        out.clear();
-        out.writeByte(0);
-    }
-
-    private byte[] end(int flags) {
-        out.array()[0] = (byte) flags;
-        return out.toByteArray();
-    }
-
-    /** Returns the flags that describe what it wrote. */
-    private int writeAny(Values values, int[] indexes, Cells cells) {
         int count = cells.count();
         if (numbers.length < count) {
             numbers = new double[missing.length * Long.SIZE];
@@ -87,11 +61,22 @@ public final class FrameEncoder {
         }
         gather(values, indexes, count);
         int nonZeros = classify(values.packing(), count);
-        return writeBitmaps(cells) | (nonZeros == 0 ? 0 : writeNonZeros(values.packing(), nonZeros));
+        ByteWriter out = writer.begin(missing, nonZero, cells);
+        return writer.end(nonZeros == 0 ? 0 : writeNonZeros(values.packing(), nonZeros, out));
     }
 
-    private int writeBitmaps(Cells cells) {
-        return Bitmaps.write(missing, cells, out) | Bitmaps.write(nonZero, cells, out) << NON_ZERO_SHIFT;
+    /** Joins the frames of successive steps into a {@link Block}, which {@link Frames} reads. */
+    public static byte[] seal(List<byte[]> frames) {
+        int length = Long.BYTES;
+        int inPlanes = 0;
+        for (byte[] frame : frames) {
+            length += frame.length + Integer.BYTES;
+            inPlanes += FrameBitmaps.planesIn(frame[0] & 0xFF) > 0 ? frame.length : 0;
+        }
+        ByteWriter content = new ByteWriter(length);
+        frames.forEach(frame -> content.writeVarint(frame.length));
+        frames.forEach(content::write);
+        return 2 * inPlanes > content.size() ? Block.seal(content, WORTHWHILE_SHARE_OF_PLANES) : Block.seal(content);
     }
 
     private void gather(Values values, int[] indexes, int count) {
@@ -136,7 +121,7 @@ public final class FrameEncoder {
     }
 
     /** Returns the flags that describe what it wrote. */
-    private int writeNonZeros(Packing packing, int count) {
+    private int writeNonZeros(Packing packing, int count, ByteWriter out) {
         int flags = Coding.encode(numbers, count, codes).ordinal() << CODING_SHIFT;
         if (!packing.equals(Packing.NONE)) {
             flags |= writePacking(packing, out);

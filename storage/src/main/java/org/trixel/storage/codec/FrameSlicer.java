@@ -9,20 +9,21 @@ import org.trixel.model.cells.Packing;
  */
 public final class FrameSlicer {
     private final long[] codes;
-    private final long[] bitmap;
-    private final ByteWriter out = new ByteWriter(256);
+    private final long[] missing;
+    private final long[] nonZero;
+    private final FrameWriter writer = new FrameWriter();
 
     public FrameSlicer(int maxCells) {
         codes = new long[maxCells];
-        bitmap = new long[Bitmaps.words(maxCells) + 2];
+        missing = new long[Bitmaps.words(maxCells) + 2];
+        nonZero = new long[missing.length];
     }
 
     /** Keeps the cells of a bitmap, which is laid out as {@link Frames#missing} is. They become {@code cells}. */
     public byte[] slice(Frames frame, long[] kept, Cells cells) {
-        out.clear();
-        out.writeByte(0);
-        int flags = Bitmaps.write(compress(frame.missing(), kept), cells, out);
-        flags |= Bitmaps.write(compress(frame.nonZero(), kept), cells, out) << FrameEncoder.NON_ZERO_SHIFT;
+        ByteWriter out =
+                writer.begin(compress(frame.missing(), kept, missing), compress(frame.nonZero(), kept, nonZero), cells);
+        int flags = 0;
         int nonZeros = gatherCodes(frame, kept);
         if (nonZeros > 0) {
             flags |= frame.coding().ordinal() << FrameEncoder.CODING_SHIFT;
@@ -31,11 +32,10 @@ public final class FrameSlicer {
             }
             PackedCodes.write(codes, nonZeros, out);
         }
-        out.array()[0] = (byte) flags;
-        return out.toByteArray();
+        return writer.end(flags);
     }
 
-    private long[] compress(long[] bits, long[] kept) {
+    private static long[] compress(long[] bits, long[] kept, long[] bitmap) {
         Arrays.fill(bitmap, 0);
         for (int word = 0, cell = 0; word < Math.min(kept.length, Bits.WORDS); word++) {
             long some = Long.compress(bits[word], kept[word]);
@@ -47,14 +47,14 @@ public final class FrameSlicer {
     }
 
     private int gatherCodes(Frames frame, long[] kept) {
-        long[] nonZero = frame.nonZero();
+        long[] coded = frame.nonZero();
         PackedCodes stored = frame.codes();
         int count = 0;
         for (int word = 0, rank = 0; word < Math.min(kept.length, Bits.WORDS); word++) {
-            for (long ranks = Long.compress(kept[word], nonZero[word]); ranks != 0; ranks &= ranks - 1) {
+            for (long ranks = Long.compress(kept[word], coded[word]); ranks != 0; ranks &= ranks - 1) {
                 codes[count++] = stored.get(rank + Long.numberOfTrailingZeros(ranks));
             }
-            rank += Long.bitCount(nonZero[word]);
+            rank += Long.bitCount(coded[word]);
         }
         return count;
     }

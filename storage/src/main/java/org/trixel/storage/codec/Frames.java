@@ -8,14 +8,11 @@ import org.trixel.model.cells.Packing;
 
 /** A cursor over the frames of one block, as {@link FrameEncoder} wrote them. Not thread-safe. */
 public final class Frames {
-    private static final int FORM_MASK = (1 << Bitmaps.FORM_BITS) - 1;
-
     private final BlockBuffer block;
     private final byte[] bytes;
     private final int[] starts;
     private final Cells cells;
-    private final long[] missing = new long[Bits.WORDS];
-    private final long[] nonZero = new long[Bits.WORDS];
+    private final FrameBitmaps bitmaps;
     private final int[] firstRanks = new int[Bits.WORDS];
 
     private int current = -1;
@@ -48,13 +45,18 @@ public final class Frames {
         this.starts[frameCount] = in.skip(0);
         this.bytes = in.array();
         this.cells = cells;
+        this.bitmaps = new FrameBitmaps(cells);
     }
 
     /** Moves to a frame. The other methods speak of that frame. */
     public Frames at(int frame) {
         if (frame != current) {
             current = -1;
-            readBitmaps(new ByteReader(bytes, starts[frame], starts[frame + 1]));
+            ByteReader in = new ByteReader(bytes, starts[frame], starts[frame + 1]);
+            flags = in.readByte();
+            bitmaps.read(in, flags);
+            valuesStart = in.skip(0);
+            codes = null;
             current = frame;
         }
         return this;
@@ -62,12 +64,12 @@ public final class Frames {
 
     /** Laid out as its {@link Cells} are. Valid until the cursor moves. */
     public long[] missing() {
-        return missing;
+        return bitmaps.missing();
     }
 
     /** As {@link #missing}. */
     public long[] nonZero() {
-        return nonZero;
+        return bitmaps.nonZero();
     }
 
     /** The frame as it is stored. */
@@ -76,7 +78,9 @@ public final class Frames {
     }
 
     Coding coding() {
-        return Coding.numbered((flags & ~FrameEncoder.PACKED_FLAG) >> FrameEncoder.CODING_SHIFT);
+        return bitmaps.planes() != null
+                ? Coding.INTEGER
+                : Coding.numbered((flags & ~FrameEncoder.PACKED_FLAG) >> FrameEncoder.CODING_SHIFT);
     }
 
     PackedCodes codes() {
@@ -95,11 +99,20 @@ public final class Frames {
     }
 
     public boolean hasMissing() {
-        return (flags & FORM_MASK) != Bitmaps.EMPTY;
+        return bitmaps.hasMissing();
     }
 
     public boolean hasNonZeros() {
-        return nonZeroForm(flags) != Bitmaps.EMPTY;
+        return bitmaps.hasNonZeros();
+    }
+
+    /** Returns false, and does nothing, unless the frame is stored as {@link Planes}. */
+    public boolean retainClasses(int classes, long whenMissing, long[] kept) {
+        if (bitmaps.planes() instanceof Planes planes) {
+            planes.retain(classes, missing(), whenMissing, kept);
+            return true;
+        }
+        return false;
     }
 
     public boolean mayHideZeros() {
@@ -114,7 +127,7 @@ public final class Frames {
 
     /** The chosen cells must all be non-zero. */
     public void pick(long[] chosen, int[] places, double[] values, int at) {
-        unpack(values, at, coding().pick(codes(), chosen, nonZero, firstRanks, places, values, at));
+        unpack(values, at, coding().pick(codes(), chosen, nonZero(), firstRanks, places, values, at));
     }
 
     public int nonZeroCount() {
@@ -173,7 +186,7 @@ public final class Frames {
         for (int word = Bits.WORDS - 1; word >= 0; word--) {
             long places = cells.words()[word];
             first -= Long.bitCount(places);
-            for (long bits = Long.reverse(Long.compress(nonZero[word], places)); bits != 0; bits &= bits - 1) {
+            for (long bits = Long.reverse(Long.compress(nonZero()[word], places)); bits != 0; bits &= bits - 1) {
                 double value = values[--left];
                 values[left] = 0;
                 values[first + Long.SIZE - 1 - Long.numberOfTrailingZeros(bits)] = value;
@@ -181,7 +194,7 @@ public final class Frames {
         }
         for (int word = 0; hasMissing() && word < Bits.WORDS; word++) {
             long places = cells.words()[word];
-            for (long bits = Long.compress(missing[word], places); bits != 0; bits &= bits - 1) {
+            for (long bits = Long.compress(missing()[word], places); bits != 0; bits &= bits - 1) {
                 values[first + Long.numberOfTrailingZeros(bits)] = Double.NaN;
             }
             first += Long.bitCount(places);
@@ -190,39 +203,18 @@ public final class Frames {
 
     /** Checks all of the frame. A scan checks only the bounds of what it reads. */
     public void verify() {
-        long both = 0;
-        for (int word = 0; word < Bits.WORDS; word++) {
-            both |= missing[word] & nonZero[word];
-        }
-        Damage.check(both == 0, "a missing cell has a value");
+        bitmaps.verify();
         codes();
     }
 
-    private void readBitmaps(ByteReader in) {
-        int before = flags;
-        int now = in.readByte();
-        // Until both are read, neither bitmap is known to be empty or full.
-        flags = -1;
-        readBitmap(in, now & FORM_MASK, before & FORM_MASK, missing);
-        readBitmap(in, nonZeroForm(now), nonZeroForm(before), nonZero);
-        flags = now;
-        valuesStart = in.skip(0);
-        codes = null;
-    }
-
-    private void readBitmap(ByteReader in, int form, int formBefore, long[] bitmap) {
-        if (form > Bitmaps.FULL || form != formBefore) {
-            Bitmaps.read(in, form, cells, bitmap);
-        }
-    }
-
-    private static int nonZeroForm(int flags) {
-        return flags >> FrameEncoder.NON_ZERO_SHIFT & FORM_MASK;
-    }
-
     private PackedCodes readValues() {
+        nonZeros = bitmaps.countNonZeros();
+        if (bitmaps.planes() instanceof Planes planes) {
+            packing = null;
+            codes = planes.toCodes(nonZero(), nonZeros);
+            return codes;
+        }
         ByteReader in = new ByteReader(bytes, valuesStart, starts[current + 1]);
-        nonZeros = nonZeroForm(flags) == Bitmaps.FULL ? cells.count() : Bits.count(nonZero);
         packing = (flags & FrameEncoder.PACKED_FLAG) == 0
                 ? null
                 : new Packing(Double.longBitsToDouble(in.readLong()), Double.longBitsToDouble(in.readLong()));

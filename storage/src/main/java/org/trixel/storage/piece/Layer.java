@@ -51,6 +51,12 @@ public interface Layer {
      */
     void match(int step, int chosen, long[] stream);
 
+    /**
+     * Clears the cells of a bitmap whose value is not in a set of the whole numbers from 0 to 15, and the missing ones
+     * unless {@code whenMissing} is all ones. Does nothing, and returns false, unless the step is stored as such classes.
+     */
+    boolean retainClasses(int step, int classes, long whenMissing, long[] cells);
+
     /** False only if no cell in a step's non-zero bitmap compares equal to zero, as minus zero does. */
     boolean mayHideZeros(int step);
 

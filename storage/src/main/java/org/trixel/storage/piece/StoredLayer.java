@@ -64,6 +64,11 @@ final class StoredLayer implements Layer {
     }
 
     @Override
+    public boolean retainClasses(int step, int classes, long whenMissing, long[] cells) {
+        return at(step).retainClasses(classes, whenMissing, cells);
+    }
+
+    @Override
     public boolean mayHideZeros(int step) {
         return at(step).mayHideZeros();
     }

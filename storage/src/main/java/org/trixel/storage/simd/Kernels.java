@@ -42,6 +42,11 @@ public final class Kernels<T> {
         best = POLICY.equals("always") && VectorModule.isUsable() ? vectorised.get() : plain;
     }
 
+    /** For loops that are written for vectors of 512 bits, and no others. */
+    public static <T> Kernels<T> ofWide(T plain, Supplier<T> wide, Function<T, Runnable> rehearsal) {
+        return new Kernels<>(plain, () -> VectorModule.isWide() ? wide.get() : plain, rehearsal);
+    }
+
     /** To be asked again for each frame or so. The answer may change at any time, so both must keep the same state. */
     public T best() {
         if (!hasStarted.get() && ++uses > USES_BEFORE_REHEARSAL && hasStarted.compareAndSet(false, true)) {

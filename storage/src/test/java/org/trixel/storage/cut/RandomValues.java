@@ -55,8 +55,9 @@ public final class RandomValues {
         int bits = random.nextInt(64);
         double divisor = Scenario.pick(random, 10, 16, 100, 1000, 10_000);
         double awkward = AWKWARD[random.nextInt(AWKWARD.length)];
-        return switch (random.nextInt(10)) {
+        return switch (random.nextInt(12)) {
             case 0 -> () -> random.nextInt(4);
+            case 9, 10 -> classes(random);
             case 1 -> () -> (double) (random.nextLong() >> bits);
             case 2 -> () -> 280 + random.nextGaussian();
             case 3 -> () -> Math.exp(5 * random.nextGaussian());
@@ -67,6 +68,13 @@ public final class RandomValues {
             case 8 -> () -> random.nextInt(-4, 4);
             default -> () -> AWKWARD[random.nextInt(AWKWARD.length)];
         };
+    }
+
+    /** In runs, as a mask has them. */
+    private static DoubleSupplier classes(Random random) {
+        int kinds = 2 + random.nextInt(17);
+        int[] now = {0};
+        return () -> now[0] = random.nextInt(12) == 0 ? random.nextInt(kinds) : now[0];
     }
 
     private static Packing packing(Random random) {

@@ -35,6 +35,7 @@ class LayerPropertiesTest {
                 .filter(value -> !Double.isNaN(value) && Double.doubleToRawLongBits(value) != 0)
                 .toArray();
         checkBounds(layer, nonZeros);
+        checkClasses(layer, shape, expected, random);
         checkPalette(layer, nonZeros, random.nextInt());
         checkPickAndFloats(layer, nonZeros, random);
     }
@@ -47,6 +48,23 @@ class LayerPropertiesTest {
                 .isEmpty();
         assertThat(Arrays.stream(nonZeros).filter(value -> quantum > 0 && value % quantum != 0))
                 .isEmpty();
+    }
+
+    private static void checkClasses(Layer layer, GridShape shape, double[] values, Random random) {
+        int classes = random.nextInt(1 << 16);
+        boolean keepsMissing = random.nextBoolean();
+        long[] cells = shape.cells().words().clone();
+        if (layer.retainClasses(0, classes, keepsMissing ? -1 : 0, cells)) {
+            int[] places = IntStream.range(0, Patch.MAX_CELLS)
+                    .filter(place -> isSet(shape.cells().words(), place))
+                    .toArray();
+            assertThat(IntStream.range(0, places.length)
+                            .filter(cell -> isSet(cells, places[cell])
+                                    != (Double.isNaN(values[cell])
+                                            ? keepsMissing
+                                            : (classes >> (int) values[cell] & 1) != 0)))
+                    .isEmpty();
+        }
     }
 
     private static void checkPalette(Layer layer, double[] nonZeros, int anySet) {

@@ -1,0 +1,84 @@
+package org.trixel.storage.codec;
+
+import static jdk.incubator.vector.VectorOperators.ADD;
+import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.OR;
+import static jdk.incubator.vector.VectorOperators.XOR;
+
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorSpecies;
+
+/** Takes eight words at a time, with no branch that depends on the data. */
+final class WideBitmapLoops extends BitmapLoops {
+    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_512;
+    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_512;
+    private static final int LANES = 8;
+
+    /** A byte and eight of edges for each word. */
+    private static final int MOST_BYTES_READ = 9 * Bits.WORDS;
+
+    @Override
+    int decodeEdges(byte[] bytes, int start, int full, int mixed, long[] cells, long[] bitmap) {
+        return start + MOST_BYTES_READ > bytes.length
+                ? super.decodeEdges(bytes, start, full, mixed, cells, bitmap)
+                : decode(bytes, start, full, mixed, cells, bitmap);
+    }
+
+    private static int decode(byte[] bytes, int start, int full, int mixed, long[] cells, long[] bitmap) {
+        int first = start + Integer.bitCount(mixed);
+        int at = first;
+        for (int word = 0, next = start; word < Bits.WORDS; word += LANES) {
+            int mixedHere = mixed >>> word & 0xFF;
+            long present = Long.expand(Bytes.longAt(bytes, next), Edges.BYTE_MASKS[mixedHere]);
+            LongVector bits = ByteVector.fromArray(BYTES, bytes, at)
+                    .expand(VectorMask.fromLong(BYTES, present))
+                    .reinterpretAsLongs()
+                    .lanewise(OR, 1L, VectorMask.fromLong(LONGS, full >>> word));
+            next += Integer.bitCount(mixedHere);
+            at += Long.bitCount(present);
+            // A cell is set if there is an odd number of edges up to it.
+            bits = bits.lanewise(XOR, bits.lanewise(LSHL, 1));
+            bits = bits.lanewise(XOR, bits.lanewise(LSHL, 2));
+            bits = bits.lanewise(XOR, bits.lanewise(LSHL, 4));
+            bits = bits.lanewise(XOR, bits.lanewise(LSHL, 8));
+            bits = bits.lanewise(XOR, bits.lanewise(LSHL, 16));
+            bits = bits.lanewise(XOR, bits.lanewise(LSHL, 32));
+            bits.and(LongVector.fromArray(LONGS, cells, word)).intoArray(bitmap, word);
+        }
+        return at - first;
+    }
+
+    @Override
+    void retain(long[][] planes, int count, int codes, long[] missing, long whenMissing, long[] cells) {
+        if (count > 2) {
+            super.retain(planes, count, codes, missing, whenMissing, cells);
+        } else {
+            retain(planes[0], planes[1], codes, missing, whenMissing, cells);
+        }
+    }
+
+    private static void retain(long[] lows, long[] highs, int codes, long[] missing, long whenMissing, long[] cells) {
+        for (int word = 0; word < Bits.WORDS; word += LANES) {
+            LongVector low = LongVector.fromArray(LONGS, lows, word);
+            LongVector ifLow = LongVector.broadcast(LONGS, bit(codes, 0)).bitwiseBlend(bit(codes, 1), low);
+            LongVector ifHigh = LongVector.broadcast(LONGS, bit(codes, 2)).bitwiseBlend(bit(codes, 3), low);
+            ifLow.bitwiseBlend(ifHigh, LongVector.fromArray(LONGS, highs, word))
+                    .bitwiseBlend(whenMissing, LongVector.fromArray(LONGS, missing, word))
+                    .and(LongVector.fromArray(LONGS, cells, word))
+                    .intoArray(cells, word);
+        }
+    }
+
+    @Override
+    int count(long[] bitmap) {
+        return (int) LongVector.fromArray(LONGS, bitmap, 0)
+                .lanewise(BIT_COUNT)
+                .add(LongVector.fromArray(LONGS, bitmap, LANES).lanewise(BIT_COUNT))
+                .add(LongVector.fromArray(LONGS, bitmap, 2 * LANES).lanewise(BIT_COUNT))
+                .add(LongVector.fromArray(LONGS, bitmap, 3 * LANES).lanewise(BIT_COUNT))
+                .reduceLanes(ADD);
+    }
+}
