@@ -4,12 +4,15 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.trixel.compute.eval.Entries;
 import org.trixel.compute.eval.Program;
 import org.trixel.compute.quantile.Question;
@@ -23,6 +26,7 @@ import org.trixel.compute.wire.WireReader;
 import org.trixel.job.Job;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.group.Chunk;
+import org.trixel.job.group.SpaceGroups;
 import org.trixel.model.result.ResultBlock;
 
 /**
@@ -42,6 +46,8 @@ public final class ChunkMerge {
     private static final int TABLE_BYTES_PER_GROUP = 48;
     private static final long SPARE_PROGRAM_BYTES = 4 << 20;
 
+    private static final int MOST_BANDS = 16;
+
     private final Job job;
     private final Chunk chunk;
     private final StatePlan plan;
@@ -51,6 +57,7 @@ public final class ChunkMerge {
     /** Only for a sparse chunk. In a dense one, a group's slot is its key. */
     private final GroupTable sparseGroups;
 
+    private final BitSet finished = new BitSet();
     private Question question = Question.FIRST;
 
     public ChunkMerge(Job job, Chunk chunk) {
@@ -109,27 +116,65 @@ public final class ChunkMerge {
         in.require(in.readUnsigned() == question.pass());
         // Later passes scan the same cells again.
         (question.isFirst() ? tally : new Tally(job.joins().size())).merge(in);
-        Moments[] merged = question.isFirst() ? moments.values().toArray(Moments[]::new) : new Moments[0];
+        int[] slots = sparseGroups.readSlots(in.readLength(), in);
+        checkOpen(slots);
+        if (question.isFirst()) {
+            moments.values().forEach(state -> state.merge(slots, in));
+        }
         int bucketLimit = question.bucketLimit(GroupTable.mostGroups(chunk), selections.size());
-        long groupCount = chunk.groupCount();
-        long key = 0;
-        for (int groups = in.readLength(); groups > 0; groups--) {
-            key += in.readSigned();
-            in.require(key >= 0 && key < groupCount);
-            int slot = chunk.isSparse() ? sparseGroups.add(key) : (int) key;
-            for (Moments state : merged) {
-                state.merge(slot, in);
-            }
-            for (Selection selection : selections) {
+        for (Selection selection : selections) {
+            for (int slot : slots) {
                 selection.merge(slot, in, bucketLimit);
             }
         }
         in.require(in.isAtEnd());
     }
 
+    private void checkOpen(int[] slots) {
+        for (int i = 0; !finished.isEmpty() && i < slots.length; i++) {
+            checkState(!finished.get(slots[i]), "A partial came for a group that was already finished");
+        }
+    }
+
+    public boolean needsOnePass() {
+        return selections.isEmpty();
+    }
+
+    /**
+     * Parts of the chunk that may each be finished as soon as the tiles that touch it have been added. None, unless the
+     * chunk is a large map that needs one pass.
+     */
+    public List<Chunk> bands(int leastSpaceGroups) {
+        long count = Math.min(MOST_BANDS, chunk.spaceCount() / leastSpaceGroups);
+        if (count < 2 || !needsOnePass() || !(chunk.grouping().space() instanceof SpaceGroups.Degrees)) {
+            return List.of();
+        }
+        LongUnaryOperator edge = band -> chunk.firstSpace() + chunk.spaceCount() * band / count;
+        return LongStream.range(0, count)
+                .mapToObj(band -> new Chunk(
+                        chunk.grouping(),
+                        chunk.firstPeriod(),
+                        chunk.endPeriod(),
+                        edge.applyAsLong(band),
+                        edge.applyAsLong(band + 1)))
+                .toList();
+    }
+
+    /** As {@link #finish(int)}, for one of the {@link #bands}. Its work may run while partials are added for others. */
+    public List<Supplier<ResultBlock>> finish(Chunk band) {
+        List<Supplier<ResultBlock>> blocks = new ArrayList<>();
+        for (int period = band.firstPeriod(); period < band.endPeriod(); period++) {
+            int from = (int) GroupTable.keyOf(chunk, period, band.firstSpace());
+            int to = from + (int) band.spaceCount();
+            finished.set(from, to);
+            blocks.add(() -> denseBlock(from, to));
+        }
+        return blocks;
+    }
+
     /** Ends a pass, and says whether another is needed. */
     public boolean nextPass() {
-        if (selections.isEmpty()) {
+        if (needsOnePass()) {
             return false;
         }
         selections.forEach(Selection::narrow);
@@ -165,8 +210,11 @@ public final class ChunkMerge {
     }
 
     private ResultBlock denseBlock(int from, int to) {
-        return new ResultBlock.Dense(
-                chunk.firstGroup() + from, entriesOf(IntStream.range(from, to).toArray()));
+        int[] slots = new int[to - from];
+        for (int i = 0; i < slots.length; i++) {
+            slots[i] = from + i;
+        }
+        return new ResultBlock.Dense(chunk.firstGroup() + from, entriesOf(slots));
     }
 
     private ResultBlock sparseBlock(long[] keys) {

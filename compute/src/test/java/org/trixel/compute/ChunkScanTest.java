@@ -202,6 +202,18 @@ class ChunkScanTest {
     }
 
     @Test
+    void aPartialForABandThatIsFinishedIsRefused() {
+        Setting setting = setting(TIME + "group: {degrees: 1}\ncompute: {n: count(d.a)}");
+        ChunkMerge merge = new ChunkMerge(setting.job(), setting.chunk());
+        Partial partial = setting.scan(merge.question(), true);
+        List<Chunk> halves = merge.bands(30_000);
+        merge.finish(halves.getFirst());
+        merge.add(partial);
+        merge.finish(halves.getLast());
+        assertThatThrownBy(() -> merge.add(partial)).hasMessageContaining("already finished");
+    }
+
+    @Test
     void aPartialCutShortAnywhereIsRefused() {
         Setting setting = setting(TIME + "group: {degrees: 5}\ncompute: {s: std(d.a), m: min(d.a)}");
         byte[] whole = setting.scan(new byte[0], false).bytes();

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.trixel.job.Job;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.Grouping;
@@ -52,10 +53,13 @@ final class ShuffledRun {
             do {
                 scan(chunk, tiles, merge.question()).forEach(merge::add);
             } while (merge.nextPass());
-            merge.finish(GROUPS_PER_BLOCK).parallelStream()
-                    .map(block -> block.get())
-                    .toList()
-                    .forEach(this::collect);
+            List<Chunk> bands = merge.bands(1 + random.nextInt(GROUPS_PER_BLOCK));
+            List<Supplier<ResultBlock>> blocks = bands.isEmpty()
+                    ? merge.finish(GROUPS_PER_BLOCK)
+                    : bands.stream()
+                            .flatMap(band -> merge.finish(band).stream())
+                            .toList();
+            blocks.parallelStream().map(block -> block.get()).toList().forEach(this::collect);
             cellsScanned += merge.cellsScanned();
             merge.unmatched().forEach((alias, cells) -> unmatched.merge(alias, cells, Long::sum));
         } catch (TooManyGroups e) {

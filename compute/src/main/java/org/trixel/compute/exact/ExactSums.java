@@ -3,6 +3,7 @@ package org.trixel.compute.exact;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
@@ -26,7 +27,9 @@ public final class ExactSums {
     /** The high part of sum {@code i} at {@code 2 * i}, and its low part next to it. */
     private double[] parts;
 
-    private @Nullable WideSum[] wide = {};
+    /** Volatile, so that sums which are final may be read while one thread adds to others. */
+    private volatile @Nullable WideSum[] wide = {};
+
     private long wideBytes;
 
     public ExactSums(int capacity) {
@@ -242,6 +245,44 @@ public final class ExactSums {
         }
         if ((flags & HAS_WIDE) != 0) {
             changeWide(index, sum -> sum.merge(in));
+        }
+    }
+
+    /** Writes many sums as columns. */
+    public void write(int[] indexes, WireWriter out) {
+        out.writeColumn(parts, 0, 2, indexes);
+        out.writeColumn(parts, 1, 2, indexes);
+        int[] places = wide.length == 0
+                ? new int[0]
+                : IntStream.range(0, indexes.length)
+                        .filter(place -> isWide(indexes[place]))
+                        .toArray();
+        out.writeUnsigned(places.length);
+        for (int place : places) {
+            out.writeUnsigned(place);
+            changeWide(indexes[place], sum -> sum.write(out));
+        }
+    }
+
+    /** Adds as many sums as were written together. */
+    public void merge(int[] indexes, WireReader in) {
+        mergeColumn(indexes, in);
+        mergeColumn(indexes, in);
+        for (int left = in.readLength(); left > 0; left--) {
+            long place = in.readUnsigned();
+            in.require(place >= 0 && place < indexes.length);
+            changeWide(indexes[(int) place], sum -> sum.merge(in));
+        }
+    }
+
+    private void mergeColumn(int[] indexes, WireReader in) {
+        long[] bits = in.readColumn(indexes.length);
+        for (int i = 0; i < bits.length; i++) {
+            double value = Double.longBitsToDouble(bits[i]);
+            if (bits[i] != 0 && !addsToHigh(parts, indexes[i], value)) {
+                in.require(Double.isFinite(value));
+                add(indexes[i], value);
+            }
         }
     }
 

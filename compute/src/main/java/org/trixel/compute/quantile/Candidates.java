@@ -54,13 +54,19 @@ public final class Candidates implements GroupState {
     }
 
     @Override
-    public boolean isEmpty(int slot) {
-        return histograms[slot] == null;
+    public void markFilled(boolean[] flags) {
+        for (int slot = 0; slot < flags.length; slot++) {
+            flags[slot] |= histograms[slot] != null;
+        }
     }
 
     @Override
-    public int write(int slot, WireWriter out) {
-        if (isEmpty(slot)) {
+    public int write(int[] slots, WireWriter out) {
+        return Arrays.stream(slots).map(slot -> write(slot, out)).sum();
+    }
+
+    private int write(int slot, WireWriter out) {
+        if (histograms[slot] == null) {
             out.writeUnsigned(0);
             return 0;
         }

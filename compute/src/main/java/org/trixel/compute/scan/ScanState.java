@@ -1,8 +1,8 @@
 package org.trixel.compute.scan;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.trixel.compute.Partial;
 import org.trixel.compute.quantile.Candidates;
 import org.trixel.compute.quantile.Question;
@@ -20,8 +20,8 @@ import org.trixel.job.group.Chunk;
 /**
  * All that a scan has gathered since it was last drained.
  *
- * <p>A partial is: the pass; the {@link Tally}; the number of groups that are not empty; then for each the distance of its
- * key from the last one's and each of its states. The states are the {@link Moments}, in the first pass only, and then
+ * <p>A partial is: the pass; the {@link Tally}; the number of groups that are not empty; a column of their keys; and
+ * then each state for all of them. The states are the {@link Moments}, in the first pass only, and then
  * the quantiles' {@link Candidates}.
  */
 public final class ScanState {
@@ -85,29 +85,27 @@ public final class ScanState {
         WireWriter out = new WireWriter();
         out.writeUnsigned(question.pass());
         tally.drain(out);
-        int[] slots =
-                IntStream.range(0, groups.size()).filter(slot -> !isEmpty(slot)).toArray();
+        int[] slots = filledSlots();
         out.writeUnsigned(slots.length);
+        groups.writeKeys(slots, out);
         int rawBytes = 0;
-        long lastKey = 0;
-        for (int slot : slots) {
-            out.writeSigned(groups.key(slot) - lastKey);
-            lastKey = groups.key(slot);
-            for (Target target : targets) {
-                rawBytes += target.state().write(slot, out);
-            }
+        for (Target target : targets) {
+            rawBytes += target.state().write(slots, out);
         }
         clearGroups();
         return new Partial(out.toBytes(), rawBytes);
     }
 
-    private boolean isEmpty(int slot) {
-        for (Target target : targets) {
-            if (!target.state().isEmpty(slot)) {
-                return false;
-            }
+    private int[] filledSlots() {
+        boolean[] filled = new boolean[groups.size()];
+        targets.forEach(target -> target.state().markFilled(filled));
+        int[] slots = new int[filled.length];
+        int count = 0;
+        for (int slot = 0; slot < filled.length; slot++) {
+            slots[count] = slot;
+            count += filled[slot] ? 1 : 0;
         }
-        return true;
+        return Arrays.copyOf(slots, count);
     }
 
     public long bytesHeld() {

@@ -19,10 +19,11 @@ public interface GroupState {
     /** Adds a finite value at least once. */
     void addRepeated(int slot, double value, long times);
 
-    boolean isEmpty(int slot);
+    /** Sets the flag of each slot that has a value. */
+    void markFilled(boolean[] flags);
 
     /** Returns how many of the bytes that it wrote are cell values not yet reduced. */
-    int write(int slot, WireWriter out);
+    int write(int[] slots, WireWriter out);
 
     /** Forgets all values, and all slots. */
     void clear();

@@ -2,6 +2,8 @@ package org.trixel.compute.state;
 
 import java.util.function.IntConsumer;
 import org.trixel.compute.TooManyGroups;
+import org.trixel.compute.wire.WireReader;
+import org.trixel.compute.wire.WireWriter;
 import org.trixel.job.group.Chunk;
 
 /**
@@ -59,6 +61,36 @@ public final class GroupTable {
 
     public long key(int slot) {
         return keys.key(slot);
+    }
+
+    /** As their distances from the least, which are shorter. */
+    public void writeKeys(int[] slots, WireWriter out) {
+        long[] column = new long[slots.length];
+        long least = Long.MAX_VALUE;
+        for (int i = 0; i < slots.length; i++) {
+            column[i] = keys.key(slots[i]);
+            least = Math.min(least, column[i]);
+        }
+        for (int i = 0; i < slots.length; i++) {
+            column[i] -= least;
+        }
+        out.writeUnsigned(least);
+        out.writeColumn(column);
+    }
+
+    /** Reads so many keys, and gives their slots in a merge. In a dense chunk, those are the keys themselves. */
+    public int[] readSlots(int count, WireReader in) {
+        long least = in.readUnsigned();
+        long[] column = in.readColumn(count);
+        long limit = chunk.groupCount();
+        boolean isSparse = chunk.isSparse();
+        int[] slots = new int[count];
+        for (int i = 0; i < count; i++) {
+            long key = least + column[i];
+            in.require(key >= 0 && key < limit);
+            slots[i] = isSparse ? add(key) : (int) key;
+        }
+        return slots;
     }
 
     public long bytesHeld() {

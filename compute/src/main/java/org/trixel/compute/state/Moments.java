@@ -159,46 +159,56 @@ public final class Moments implements GroupState {
         }
     }
 
-    @Override
-    public boolean isEmpty(int slot) {
+    private boolean isEmpty(int slot) {
         return counts[slot] == 0;
     }
 
     @Override
-    public int write(int slot, WireWriter out) {
-        out.writeUnsigned(counts[slot]);
-        if (isEmpty(slot)) {
-            return 0;
+    public void markFilled(boolean[] flags) {
+        for (int slot = 0; slot < flags.length; slot++) {
+            flags[slot] |= !isEmpty(slot);
         }
+    }
+
+    @Override
+    public int write(int[] slots, WireWriter out) {
+        long[] column = new long[slots.length];
+        for (int i = 0; i < slots.length; i++) {
+            column[i] = counts[slots[i]];
+        }
+        out.writeColumn(column);
         if (hasSum) {
-            sums.write(slot, out);
+            sums.write(slots, out);
         }
         if (hasSquares) {
-            squares.write(slot, out);
+            squares.write(slots, out);
         }
         if (hasMin) {
-            out.writeDouble(minima[slot]);
+            out.writeColumn(minima, 0, 1, slots);
         }
         if (hasMax) {
-            out.writeDouble(maxima[slot]);
+            out.writeColumn(maxima, 0, 1, slots);
         }
         return 0;
     }
 
-    /** Adds a group's state that was written. */
-    public void merge(int slot, WireReader in) {
-        long count = in.readUnsigned();
-        if (count == 0) {
-            return;
-        }
-        counts[slot] += count;
+    /** Adds the states of as many groups as were written together. */
+    public void merge(int[] slots, WireReader in) {
+        addCounts(slots, in.readColumn(slots.length), slots.length);
         if (hasSum) {
-            sums.merge(slot, in);
+            sums.merge(slots, in);
         }
         if (hasSquares) {
-            squares.merge(slot, in);
+            squares.merge(slots, in);
         }
-        addExtremes(slot, hasMin ? in.readDouble() : Double.NaN, hasMax ? in.readDouble() : Double.NaN);
+        long[] least = hasMin ? in.readColumn(slots.length) : new long[0];
+        for (int i = 0; i < least.length; i++) {
+            addExtremes(slots[i], Double.longBitsToDouble(least[i]), Double.NaN);
+        }
+        long[] greatest = hasMax ? in.readColumn(slots.length) : new long[0];
+        for (int i = 0; i < greatest.length; i++) {
+            addExtremes(slots[i], Double.NaN, Double.longBitsToDouble(greatest[i]));
+        }
     }
 
     @Override

@@ -31,6 +31,16 @@ public final class WireReader {
         return Double.longBitsToDouble(Long.reverseBytes(readUnsigned()));
     }
 
+    public long[] readColumn(int length) {
+        long shift = readUnsigned();
+        long width = readUnsigned();
+        require(shift >= 0 && shift < Long.SIZE && width >= 0 && width <= Long.BYTES);
+        require(width * length <= in.remaining());
+        long[] values = new long[length];
+        in.readLowBytes(values, (int) shift, (int) width);
+        return values;
+    }
+
     /** Reads how many items follow. Each takes at least a byte, which bounds what a reader will allocate. */
     public int readLength() {
         long items = readUnsigned();

@@ -20,6 +20,31 @@ public final class WireWriter {
         writeUnsigned(Long.reverseBytes(Double.doubleToRawLongBits(value)));
     }
 
+    /**
+     * Writes numbers side by side, all in as few bytes as hold the bits that any of them uses. So a column of zeros takes
+     * none, and the bits of doubles with short mantissas take few.
+     */
+    public void writeColumn(long[] values) {
+        long used = 0;
+        for (long value : values) {
+            used |= value;
+        }
+        int shift = Long.numberOfTrailingZeros(used) % Long.SIZE;
+        int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(used >>> shift), Byte.SIZE);
+        out.writeByte(shift);
+        out.writeByte(width);
+        out.writeLowBytes(values, shift, width);
+    }
+
+    /** As a column, the doubles at {@code first + stride * index} for each of some indexes. */
+    public void writeColumn(double[] values, int first, int stride, int[] indexes) {
+        long[] bits = new long[indexes.length];
+        for (int i = 0; i < bits.length; i++) {
+            bits[i] = Double.doubleToRawLongBits(values[first + stride * indexes[i]]);
+        }
+        writeColumn(bits);
+    }
+
     public int size() {
         return out.size();
     }

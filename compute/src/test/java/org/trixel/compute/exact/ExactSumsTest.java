@@ -68,6 +68,10 @@ class ExactSumsTest {
         for (int part = 3; part > 0; part--) {
             if (random.nextBoolean()) {
                 sums.merge(random.nextInt(part), sums, part);
+            } else if (random.nextBoolean()) {
+                WireWriter out = new WireWriter();
+                sums.write(new int[] {part}, out);
+                sums.merge(new int[] {random.nextInt(part)}, new WireReader(out.toBytes()));
             } else {
                 WireWriter out = new WireWriter();
                 sums.write(part, out);

@@ -3,21 +3,26 @@ package org.trixel.node.job;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Streams;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.trixel.catalog.CatalogView;
 import org.trixel.compute.ChunkMerge;
 import org.trixel.compute.TooManyGroups;
 import org.trixel.job.group.Chunk;
+import org.trixel.mesh.Trixel;
 import org.trixel.model.federation.Member;
+import org.trixel.model.result.ResultBlock;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.net.Meter;
 import org.trixel.node.net.Network;
@@ -31,9 +36,7 @@ import org.trixel.node.work.MemoryBudget;
 import org.trixel.node.work.Share;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.ResultWire;
-import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.rpc.Patience;
-import org.trixel.protocol.v1.Answer;
 import org.trixel.protocol.v1.ChunkDone;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.MergeRequest;
@@ -56,6 +59,12 @@ public final class Merger {
 
     /** Blocks are finished side by side, and the first is on its way while later ones are made. */
     private static final int GROUPS_A_BLOCK = 16_384;
+
+    /** A band has a block for each period, which must be worth a message. */
+    private static final int LEAST_BAND_GROUPS = 4096;
+
+    private static final int FEW_GROUPS = 4096;
+    private static final int LIGHT_PARTIAL_BYTES = 128 << 10;
 
     private final Network network;
     private final CatalogView catalog;
@@ -122,92 +131,159 @@ public final class Merger {
 
         private void compute(Chunk chunk) {
             try {
-                Iterable<Tile> tiles = cpu.compute(share, () -> plan.tiles(chunk));
-                long count = cpu.compute(share, () -> Streams.stream(tiles).count());
-                if (count > 0 || !chunk.isSparse()) {
-                    long waveBytes = Math.min(count, TILES_A_WAVE) * BYTES_A_TILE;
+                Listing tiles = cpu.compute(share, () -> Listing.of(plan.tiles(chunk)));
+                if (tiles.count() > 0 || !chunk.isSparse()) {
+                    long waveBytes = Math.min(tiles.count(), TILES_A_WAVE) * BYTES_A_TILE;
                     memory.with(
-                            share,
-                            ChunkMerge.bytesNeeded(plan.job(), chunk) + waveBytes,
-                            () -> merge(chunk, tiles, count));
+                            share, ChunkMerge.bytesNeeded(plan.job(), chunk) + waveBytes, () -> merge(chunk, tiles));
                 }
             } catch (TooManyGroups _) {
                 chunk.halves().forEach(this::compute);
             }
         }
 
-        private void merge(Chunk chunk, Iterable<Tile> tiles, long count) {
-            ChunkMerge merge = cpu.compute(share, () -> new ChunkMerge(plan.job(), chunk));
-            do {
-                scanEachOnce(chunk, tiles, count, merge);
-            } while (cpu.compute(share, merge::nextPass));
-            Crew.inOrder(
-                    cpu.compute(share, () -> merge.finish(GROUPS_A_BLOCK)),
-                    Math.min(cpu.cores(), merge.mostBlocksAtOnce()),
-                    block -> cpu.compute(share, block::get),
-                    block -> ResultWire.encode(
-                            block, part -> out.accept(JobFrame.newBuilder().setBlock(part))));
+        private void merge(Chunk chunk, Listing tiles) {
+            ChunkMerge merge = onCoreIf(chunk.groupCount() > FEW_GROUPS, () -> new ChunkMerge(plan.job(), chunk));
+            try (Outflow outflow = new Outflow(Math.min(cpu.cores(), merge.mostBlocksAtOnce()), out)) {
+                List<Chunk> bands = merge.bands(LEAST_BAND_GROUPS);
+                OpenBands open = new OpenBands(bands, tiles.trixels(), band -> send(merge.finish(band), outflow));
+                do {
+                    new Pass(chunk, merge, open, outflow).run(tiles);
+                } while (!merge.needsOnePass() && cpu.compute(share, merge::nextPass));
+                if (bands.isEmpty()) {
+                    onCoreIf(chunk.isSparse(), () -> merge.finish(GROUPS_A_BLOCK))
+                            .forEach(block -> send(List.of(block), outflow));
+                }
+                checkState(open.isEmpty(), "A band is still open after its last tile");
+                outflow.finish();
+            }
             done.setCellsScanned(done.getCellsScanned() + merge.cellsScanned());
             merge.unmatched()
                     .forEach((alias, cells) -> done.putUnmatched(alias, done.getUnmatchedOrThrow(alias) + cells));
         }
 
-        private void scanEachOnce(Chunk chunk, Iterable<Tile> tiles, long count, ChunkMerge merge) {
-            ScanRequest template = ScanRequest.newBuilder()
-                    .setJob(plan.reference())
-                    .addAllChunk(Longs.asList(chunk.toLongs()))
-                    .setQuestion(UnsafeByteOperations.unsafeWrap(cpu.compute(share, merge::question)))
-                    .setJobCells(plan.estimate().cells())
-                    .build();
-            AtomicLong expected = new AtomicLong(count);
-            AtomicLong covered = new AtomicLong();
-            Function<Tile, List<Tile>> leavesOf = tile -> {
+        private void send(List<Supplier<ResultBlock>> blocks, Outflow outflow) {
+            outflow.add(() -> cpu.compute(share, () -> {
+                List<JobFrame.Builder> frames = new ArrayList<>();
+                for (Supplier<ResultBlock> block : blocks) {
+                    ResultWire.encode(
+                            block.get(),
+                            part -> frames.add(JobFrame.newBuilder().setBlock(part)));
+                }
+                return frames;
+            }));
+        }
+
+        /** Waiting for a turn on a core would take longer than light work does. */
+        private <T> T onCoreIf(boolean isHeavy, Supplier<T> work) {
+            return isHeavy ? cpu.compute(share, work::get) : work.get();
+        }
+
+        /** Has each tile of a chunk scanned, and merges it exactly once. */
+        private final class Pass {
+            private final Chunk chunk;
+            private final ChunkMerge merge;
+            private final OpenBands bands;
+            private final Outflow outflow;
+            private final ScanRequest template;
+            private final AtomicLong expected = new AtomicLong();
+            private final AtomicLong covered = new AtomicLong();
+
+            Pass(Chunk chunk, ChunkMerge merge, OpenBands bands, Outflow outflow) {
+                this.chunk = chunk;
+                this.merge = merge;
+                this.bands = bands;
+                this.outflow = outflow;
+                template = ScanRequest.newBuilder()
+                        .setJob(plan.reference())
+                        .addAllChunk(Longs.asList(chunk.toLongs()))
+                        .setQuestion(UnsafeByteOperations.unsafeWrap(onCoreIf(!merge.needsOnePass(), merge::question)))
+                        .setJobCells(plan.estimate().cells())
+                        .build();
+            }
+
+            void run(Listing tiles) {
+                expected.set(tiles.count());
+                Iterator<List<Tile>> waves =
+                        Iterators.partition(tiles.tiles().iterator(), Math.clamp(tiles.count(), 1, TILES_A_WAVE));
+                while (waves.hasNext()) {
+                    scanWave(onCoreIf(tiles.count() > TILES_A_WAVE, waves::next));
+                }
+                checkState(covered.get() == expected.get(), "%s of %s tiles were merged", covered, expected);
+            }
+
+            private void scanWave(List<Tile> tiles) {
+                TileReplicas<Tile> replicas = new TileReplicas<>(
+                        catalog, tile -> tile, tile -> plan.batches(plan.job().driver(), tile.period()));
+                List<Tile> lacking = new Scatter<>(
+                                network, replicas, this::ask, new Patience(timeout), meter::countRetry)
+                        .hedgedAt(new Pace(
+                                Duration.ofMillis(plan.estimate().cells() / SLOWEST_CELLS_A_MILLISECOND),
+                                cpu::isSwamped))
+                        .dividedBy(this::leavesOf)
+                        .run(tiles);
+                if (!lacking.isEmpty()) {
+                    throw Unavailable.tiles(lacking, plan.job(), timeout);
+                }
+            }
+
+            /** A tile may have been split since it was listed, and then its holders let go of it. */
+            private List<Tile> leavesOf(Tile tile) {
                 List<Tile> leaves = catalog.tileMap().leaves(tile, chunk::mayTouch);
-                expected.addAndGet(leaves.size() - 1);
+                if (!leaves.equals(List.of(tile))) {
+                    expected.addAndGet(leaves.size() - 1);
+                    bands.replace(tile, leaves);
+                }
                 return leaves;
-            };
-            Scatter.Task<Tile> task = (node, some, answers) -> {
+            }
+
+            private void ask(Member node, List<Tile> tiles, Scatter.Answers answers) {
                 ScanRequest request = template.toBuilder()
-                        .addAllTiles(some.stream().map(ModelWire::encode).toList())
+                        .addAllTiles(tiles.stream().map(ModelWire::encode).toList())
                         .build();
                 meter.ask(node, PeersGrpc.getScanMethod(), request, frame -> {
                     if (frame.hasTooManyGroups()) {
                         throw new TooManyGroups(plan.job().groupsPerChunk());
                     }
-                    Answer partial = frame.getPartial();
-                    answers.accept(partial.getItemsList(), () -> {
-                        cpu.run(share, () -> merge.add(partial.getContent().toByteArray()));
-                        report((double) covered.addAndGet(partial.getItemsCount()) / expected.get());
-                    });
+                    List<Integer> items = frame.getPartial().getItemsList();
+                    byte[] partial = frame.getPartial().getContent().toByteArray();
+                    answers.accept(items, () -> add(partial, Lists.transform(items, tiles::get)));
                 });
-            };
-            Iterator<List<Tile>> waves = Iterators.partition(tiles.iterator(), Math.clamp(count, 1, TILES_A_WAVE));
-            while (waves.hasNext()) {
-                scanWave(cpu.compute(share, waves::next), task, leavesOf);
             }
-            checkState(covered.get() == expected.get(), "%s of %s tiles were merged", covered, expected);
-        }
 
-        /** A tile may have been split since it was listed, and then its holders let go of it. */
-        private void scanWave(List<Tile> tiles, Scatter.Task<Tile> task, Function<Tile, List<Tile>> leavesOf) {
-            TileReplicas<Tile> replicas = new TileReplicas<>(
-                    catalog, tile -> tile, tile -> plan.batches(plan.job().driver(), tile.period()));
-            List<Tile> lacking = new Scatter<>(network, replicas, task, new Patience(timeout), meter::countRetry)
-                    .hedgedAt(new Pace(
-                            Duration.ofMillis(plan.estimate().cells() / SLOWEST_CELLS_A_MILLISECOND), cpu::isSwamped))
-                    .dividedBy(leavesOf)
-                    .run(tiles);
-            if (!lacking.isEmpty()) {
-                throw Unavailable.tiles(lacking, plan.job(), timeout);
+            private void add(byte[] partial, List<Tile> tiles) {
+                if (partial.length > LIGHT_PARTIAL_BYTES) {
+                    cpu.run(share, () -> merge.add(partial));
+                } else {
+                    merge.add(partial);
+                }
+                bands.merged(tiles);
+                double fraction = (double) covered.addAndGet(tiles.size()) / expected.get();
+                if (untilProgress.isOver()) {
+                    untilProgress.progressed();
+                    outflow.add(() -> List.of(JobFrame.newBuilder()
+                            .setProgress(Progress.newBuilder().setFraction(fraction))));
+                }
             }
         }
+    }
 
-        private void report(double fraction) {
-            if (untilProgress.isOver()) {
-                untilProgress.progressed();
-                out.accept(
-                        JobFrame.newBuilder().setProgress(Progress.newBuilder().setFraction(fraction)));
+    /** A chunk's tiles, and the trixel of each. More than a wave of them are not held, but listed again as they are used. */
+    private record Listing(Iterable<Tile> tiles, Multiset<Trixel> trixels) {
+        static Listing of(Iterable<Tile> tiles) {
+            Multiset<Trixel> trixels = LinkedHashMultiset.create();
+            List<Tile> first = new ArrayList<>();
+            for (Tile tile : tiles) {
+                trixels.add(tile.trixel());
+                if (first.size() <= TILES_A_WAVE) {
+                    first.add(tile);
+                }
             }
+            return new Listing(first.size() <= TILES_A_WAVE ? first : tiles, trixels);
+        }
+
+        long count() {
+            return trixels.size();
         }
     }
 }

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.CatalogView;
 import org.trixel.compute.ChunkScan;
 import org.trixel.compute.Partial;
@@ -48,7 +48,7 @@ public final class Scanner {
 
     private static final Duration PARTIAL_AGE = Duration.ofSeconds(2);
 
-    private static final long LEAST_EARLY_BYTES = 128 << 10;
+    private static final long LEAST_EARLY_BYTES = 32 << 10;
 
     private final Network network;
     private final CatalogView catalog;
@@ -104,7 +104,6 @@ public final class Scanner {
         private final List<Tile> tiles;
         private final boolean isByTrixel;
         private final TileQueue queue;
-        private final AtomicInteger lanesSending = new AtomicInteger();
 
         Task(Member caller, ScanRequest request, Consumer<JobFrame> replies) {
             this.request = request;
@@ -123,74 +122,68 @@ public final class Scanner {
         void runLane() {
             long bytes = ChunkScan.bytesNeeded(plan.job()) + PARTIAL_BYTES;
             boolean isLight = share.isSmall() && bytes <= 2 * PARTIAL_BYTES;
-            memory.with(share, isLight ? bytes / 4 : bytes, this::scanTiles);
+            memory.with(share, isLight ? bytes / 4 : bytes, new Lane()::scanTiles);
         }
 
-        private void scanTiles() {
-            ChunkScan scan = newScan();
-            List<Integer> covered = new ArrayList<>();
-            Patience age = new Patience(PARTIAL_AGE);
-            int leftWhenSent = queue.left();
-            TileQueue.Cursor cursor = queue.newCursor();
-            for (OptionalInt item; (item = cursor.next()).isPresent(); ) {
-                Tile tile = tiles.get(item.getAsInt());
-                TileReading reading = new TileReading(plan, tile, pieces);
-                Optional<TileInput> input = reading.attempt(() -> input(tile, reading));
-                if (input.isEmpty()) {
-                    continue;
+        /** Each turn on a core wakes two threads, so a tile takes one turn, the making of its partial included. */
+        private final class Lane {
+            private final TileQueue.Cursor cursor = queue.newCursor();
+            private final List<Integer> covered = new ArrayList<>();
+            private final Patience age = new Patience(PARTIAL_AGE);
+            private @Nullable ChunkScan scan;
+
+            void scanTiles() {
+                for (OptionalInt item; (item = cursor.next()).isPresent(); ) {
+                    scanTile(item.getAsInt());
                 }
-                if (!add(scan, input.get(), reading)) {
-                    // The state holds part of that tile. Other replicas will do all that it covered.
-                    scan = newScan();
-                    covered.clear();
-                    continue;
-                }
-                covered.add(item.getAsInt());
-                if (scan.bytesHeld() >= PARTIAL_BYTES || age.isOver() || isWorthSendingEarly(scan, leftWhenSent)) {
-                    send(scan, covered);
-                    age.progressed();
-                    leftWhenSent = queue.left();
+                if (!covered.isEmpty()) {
+                    send(cpu.compute(share, scan::drain));
                 }
             }
-            send(scan, covered);
-        }
 
-        /**
-         * Partials are merged one at a time, so they shrink towards the end, when no scan is left to run beside that.
-         * A lane may have to wait until its partial is merged, so the lanes take turns.
-         * Other trixels have other groups, so this sends little more; but to another site even that is too much.
-         */
-        private boolean isWorthSendingEarly(ChunkScan scan, int leftWhenSent) {
-            return isByTrixel
-                    && mayShareValues
-                    && lanesSending.get() == 0
-                    && queue.left() < leftWhenSent / 2
-                    && scan.bytesHeld() >= LEAST_EARLY_BYTES;
-        }
+            private void scanTile(int item) {
+                Tile tile = tiles.get(item);
+                TileReading reading = new TileReading(plan, tile, pieces);
+                reading.attempt(() -> input(tile, reading)).ifPresent(input -> {
+                    covered.add(item);
+                    reading.attempt(() -> cpu.compute(share, () -> add(input)))
+                            .ifPresentOrElse(partial -> partial.ifPresent(this::send), this::startAfresh);
+                });
+            }
 
-        private ChunkScan newScan() {
-            return cpu.compute(share, () -> new ChunkScan(plan.job(), chunk, question, mayShareValues));
-        }
+            private Optional<Partial> add(TileInput input) {
+                if (scan == null) {
+                    scan = new ChunkScan(plan.job(), chunk, question, mayShareValues);
+                }
+                load.measure(input.tile(), () -> scan.add(input));
+                return isDue(scan.bytesHeld()) ? Optional.of(scan.drain()) : Optional.empty();
+            }
 
-        private boolean add(ChunkScan scan, TileInput input, TileReading reading) {
-            return reading.attempt(() -> cpu.compute(share, () -> {
-                        load.measure(input.tile(), () -> scan.add(input));
-                        return scan;
-                    }))
-                    .isPresent();
-        }
+            /**
+             * A partial for each trixel keeps the state small, and lets the merger finish groups while scans go on. Other
+             * trixels have other groups, so this sends little more; but to another site even that is too much.
+             */
+            private boolean isDue(long bytesHeld) {
+                return bytesHeld >= PARTIAL_BYTES
+                        || age.isOver()
+                        || queue.isEmpty()
+                        || (isByTrixel && mayShareValues && bytesHeld >= LEAST_EARLY_BYTES && cursor.hasEndedItsRun());
+            }
 
-        private void send(ChunkScan scan, List<Integer> covered) {
-            if (!covered.isEmpty()) {
-                lanesSending.incrementAndGet();
-                Partial partial = cpu.compute(share, scan::drain);
+            /** The state holds part of a damaged tile. Other replicas will do all that it covered. */
+            private void startAfresh() {
+                scan = null;
+                covered.clear();
+            }
+
+            private void send(Partial partial) {
                 out.accept(JobFrame.newBuilder()
                         .setPartial(Answer.newBuilder()
                                 .addAllItems(covered)
                                 .setContent(UnsafeByteOperations.unsafeWrap(partial.bytes()))
                                 .setRawBytes(partial.rawBytes())));
-                lanesSending.decrementAndGet();
                 covered.clear();
+                age.progressed();
             }
         }
 

@@ -56,9 +56,8 @@ final class TileQueue {
         return (long) bounds.width() * (bounds.north() - bounds.south());
     }
 
-    /** How many no lane has taken yet. */
-    synchronized int left() {
-        return left;
+    synchronized boolean isEmpty() {
+        return left == 0;
     }
 
     Cursor newCursor() {
@@ -79,6 +78,12 @@ final class TileQueue {
                 }
                 left--;
                 return OptionalInt.of(run.remove());
+            }
+        }
+
+        boolean hasEndedItsRun() {
+            synchronized (TileQueue.this) {
+                return run.isEmpty();
             }
         }
 

@@ -31,6 +31,14 @@ public final class Waits {
         }
     }
 
+    public static <T> T take(BlockingQueue<T> queue) {
+        try {
+            return queue.take();
+        } catch (InterruptedException e) {
+            throw TrixelException.interrupted();
+        }
+    }
+
     public static void acquire(Semaphore semaphore, int permits) {
         try {
             semaphore.acquire(permits);

@@ -42,6 +42,7 @@ final class Rewriter {
             "java/util/stream/IntStream.parallel",
             "java/nio/file/Files.getFileStore",
             "org/trixel/job/group/Grouping.groupsPerChunk",
+            "org/trixel/compute/ChunkMerge.bands",
             "org/trixel/catalog/rebalance/Rebalancing.nextRound",
             "org/trixel/catalog/placement/TileMap.of");
 

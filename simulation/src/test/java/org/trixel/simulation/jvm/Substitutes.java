@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.rebalance.Rebalancing;
+import org.trixel.compute.ChunkMerge;
+import org.trixel.job.group.Chunk;
 import org.trixel.job.group.Grouping;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
@@ -55,6 +57,11 @@ public final class Substitutes {
     public static int groupsPerChunk(Grouping grouping) {
         return Math.min(
                 grouping.groupsPerChunk(), Host.current().world().knobs().groupsPerChunk());
+    }
+
+    public static List<Chunk> bands(ChunkMerge merge, int leastSpaceGroups) {
+        return merge.bands(
+                Math.min(leastSpaceGroups, Host.current().world().knobs().groupsPerBand()));
     }
 
     /** The real one, remembered: building it for every node would take most of a schedule's time. */

@@ -34,6 +34,25 @@ public final class ByteReader {
         return Bytes.longAt(bytes, skip(Long.BYTES));
     }
 
+    /** Undoes {@link ByteWriter#writeLowBytes(long[], int, int)}. */
+    public void readLowBytes(long[] values, int shift, int count) {
+        Damage.check((long) count * values.length <= remaining(), "a part is shorter than its content");
+        int start = skip(count * values.length);
+        if (count == 0) {
+            Arrays.fill(values, 0);
+            return;
+        }
+        int i = 0;
+        long mask = count == Long.BYTES ? -1 : (1L << Byte.SIZE * count) - 1;
+        for (; i < values.length && start + count * i <= bytes.length - Long.BYTES; i++) {
+            values[i] = (Bytes.longAt(bytes, start + count * i) & mask) << shift;
+        }
+        for (; i < values.length; i++) {
+            int at = start + count * i;
+            values[i] = (Bytes.longAt(Arrays.copyOfRange(bytes, at, at + Long.BYTES), 0) & mask) << shift;
+        }
+    }
+
     /** Takes up to eight bytes at once: in a run of floats, a branch on each byte would often be mispredicted. */
     public long readVarint() {
         if (remaining() < Long.BYTES) {

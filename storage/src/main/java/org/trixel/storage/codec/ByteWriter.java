@@ -38,6 +38,14 @@ public final class ByteWriter {
         size += count;
     }
 
+    /** Of each value, once it is shifted down. */
+    public void writeLowBytes(long[] values, int shift, int count) {
+        int start = claim(count * values.length);
+        for (int i = 0; count > 0 && i < values.length; i++) {
+            Bytes.putLong(bytes, start + count * i, values[i] >>> shift);
+        }
+    }
+
     /** Seven bits a byte, lowest first. */
     public void writeVarint(long value) {
         reserve(10);

@@ -1,0 +1,29 @@
+package org.trixel.compute.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.trixel.testing.Search;
+
+class ColumnsTest {
+    private final Random random = Search.random();
+
+    @Test
+    void aColumnComesBackWhicheverBitsItUsesAndTakesOnlyThose() {
+        for (int bits = 0; bits <= Long.SIZE; bits++) {
+            for (int shift = 0; shift <= Long.SIZE - bits; shift++) {
+                long mask = (bits == Long.SIZE ? -1 : (1L << bits) - 1) << shift;
+                long[] column = random.longs(random.nextInt(12))
+                        .map(value -> value & mask)
+                        .toArray();
+                WireWriter out = new WireWriter();
+                out.writeColumn(column);
+                assertThat(out.size()).isLessThanOrEqualTo(2 + column.length * Math.ceilDiv(bits, Byte.SIZE));
+                WireReader in = new WireReader(out.toBytes());
+                assertThat(in.readColumn(column.length)).isEqualTo(column);
+                assertThat(in.isAtEnd()).isTrue();
+            }
+        }
+    }
+}
