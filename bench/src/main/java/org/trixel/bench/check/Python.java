@@ -14,14 +14,8 @@ public final class Python {
 
     /** Returns the lines that the script printed. */
     public static List<String> run(String script, Path... arguments) throws IOException {
-        Path home = Path.of(System.getProperty("trixel.home", "."));
-        List<String> command = new ArrayList<>();
-        command.add(System.getProperty("trixel.python", "python3"));
-        command.add(home.resolve("bench/python").resolve(script).toString());
-        Arrays.stream(arguments).map(Path::toString).forEach(command::add);
-        ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
-        builder.environment().put("PYTHONPATH", home.resolve("reference").toString());
-        Process process = builder.start();
+        Process process =
+                start(script, Arrays.stream(arguments).map(Path::toString).toList());
         try (var output = process.inputReader()) {
             List<String> lines = output.lines().toList();
             if (process.waitFor() != 0) {
@@ -33,5 +27,16 @@ public final class Python {
         } finally {
             process.destroy();
         }
+    }
+
+    public static Process start(String script, List<String> arguments) throws IOException {
+        Path home = Path.of(System.getProperty("trixel.home", "."));
+        List<String> command = new ArrayList<>();
+        command.add(System.getProperty("trixel.python", "python3"));
+        command.add(home.resolve("bench/python").resolve(script).toString());
+        command.addAll(arguments);
+        ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+        builder.environment().put("PYTHONPATH", home.resolve("reference").toString());
+        return builder.start();
     }
 }

@@ -1,6 +1,7 @@
 package org.trixel.bench.check;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What checking found.
@@ -9,4 +10,12 @@ import java.util.List;
  * @param jobsCompared had {@code groupsCompared} groups in all compared with the reference
  * @param wrong a line for each wrong answer
  */
-public record Verdict(int jobsCounted, int jobsCompared, int groupsCompared, List<String> wrong) {}
+public record Verdict(int jobsCounted, int jobsCompared, int groupsCompared, List<String> wrong) {
+    public Verdict plus(Verdict other) {
+        return new Verdict(
+                jobsCounted + other.jobsCounted,
+                jobsCompared + other.jobsCompared,
+                groupsCompared + other.groupsCompared,
+                Stream.concat(wrong.stream(), other.wrong.stream()).toList());
+    }
+}

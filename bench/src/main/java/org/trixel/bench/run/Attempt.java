@@ -1,5 +1,6 @@
 package org.trixel.bench.run;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,9 +9,11 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.trixel.bench.check.Answer;
+import org.trixel.bench.query.Kind;
 import org.trixel.client.JobReport;
 
 /**
@@ -21,17 +24,26 @@ import org.trixel.client.JobReport;
  */
 public record Attempt(String kind, Instant start, Instant end, long cells, Optional<Answer> answer, String error) {
     static final String INGEST = "ingest";
+    private static final Map<String, Kind> KINDS = Maps.uniqueIndex(List.of(Kind.values()), Kind::toString);
     private static final String HEADER = "kind,start,end,seconds,cells,cross_site_bytes,retried_tasks,job,error";
 
-    double seconds() {
+    public double seconds() {
         return Duration.between(start, end).toNanos() / 1e9;
     }
 
-    boolean failed() {
+    public boolean isSmallJob() {
+        return KINDS.containsKey(kind) && KINDS.get(kind).isSmall();
+    }
+
+    public boolean isLargeJob() {
+        return KINDS.containsKey(kind) && !KINDS.get(kind).isSmall();
+    }
+
+    public boolean failed() {
         return !error.isEmpty();
     }
 
-    long crossSiteBytes() {
+    public long crossSiteBytes() {
         return answer.map(done -> crossSiteBytes(done.report())).orElse(0L);
     }
 

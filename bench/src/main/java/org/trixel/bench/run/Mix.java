@@ -54,11 +54,21 @@ public final class Mix {
         this.queries = new Queries(archive);
     }
 
-    /** Large jobs go on until the last small job and ingest have ended, and are then cancelled. */
     public MixReport run() {
+        return run(0, () -> {});
+    }
+
+    /**
+     * Large jobs go on until the last small job and ingest have ended, and are then cancelled.
+     *
+     * @param round each has jobs of its own
+     * @param atStart runs as the timed part begins
+     */
+    public MixReport run(int round, Runnable atStart) {
         archive.products().forEach(product -> product.files(product.times()));
-        SplittableRandom random = new SplittableRandom(
-                ((long) archive.spec().seed() << 16) + spec.part().number());
+        SplittableRandom random = new SplittableRandom(((long) round << 48)
+                + ((long) archive.spec().seed() << 16)
+                + spec.part().number());
         Instant start = Instant.now().plus(spec.warmUp());
         Instant end = start.plus(spec.duration());
         MixReport.Timed timed;
@@ -73,7 +83,7 @@ public final class Mix {
                 if (spec.ingests()) {
                     others.start(() -> ingest(start, end));
                 }
-                timed = watch(start, end);
+                timed = watch(start, end, atStart);
                 others.awaitAll();
             } finally {
                 isOver = true;
@@ -87,8 +97,9 @@ public final class Mix {
         return List.copyOf(attempts);
     }
 
-    private MixReport.Timed watch(Instant start, Instant end) {
+    private MixReport.Timed watch(Instant start, Instant end, Runnable atStart) {
         sleepUntil(start);
+        atStart.run();
         long before = largeCells.sum();
         CpuClock cpu = new CpuClock();
         sleepUntil(end);

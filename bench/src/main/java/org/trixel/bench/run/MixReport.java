@@ -1,13 +1,10 @@
 package org.trixel.bench.run;
 
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.trixel.bench.query.Kind;
 import org.trixel.bench.query.Query;
 import org.trixel.bench.synthetic.Archive;
 
@@ -36,11 +33,6 @@ public record MixReport(
         double driverCores,
         List<String> shortfalls,
         List<String> failures) {
-    private static final Set<String> SMALL_KINDS = Arrays.stream(Kind.values())
-            .filter(Kind::isSmall)
-            .map(Kind::toString)
-            .collect(Collectors.toSet());
-
     record Timed(Instant start, Instant end, long largeCells, double cpuSeconds) {
         boolean holds(Instant time) {
             return !time.isBefore(start) && time.isBefore(end);
@@ -48,7 +40,7 @@ public record MixReport(
 
         /** Large jobs count where they end. The others count where they were due, so that no slow one is missed. */
         boolean counts(Attempt attempt) {
-            return holds(isLarge(attempt) ? attempt.end() : attempt.start());
+            return holds(attempt.isLargeJob() ? attempt.end() : attempt.start());
         }
     }
 
@@ -56,15 +48,13 @@ public record MixReport(
         double seconds = spec.duration().toMillis() / 1e3;
         List<Attempt> counted = attempts.stream().filter(timed::counts).toList();
         int large = (int) counted.stream()
-                .filter(attempt -> isLarge(attempt) && !attempt.failed())
+                .filter(attempt -> attempt.isLargeJob() && !attempt.failed())
                 .count();
         double cellsASecond = timed.largeCells() / seconds;
         return new MixReport(
                 timed.start().toEpochMilli() / 1e3,
                 timed.end().toEpochMilli() / 1e3,
-                waits(counted.stream()
-                        .filter(attempt -> SMALL_KINDS.contains(attempt.kind()))
-                        .toList()),
+                waits(counted.stream().filter(Attempt::isSmallJob).toList()),
                 counted.stream()
                         .collect(Collectors.groupingBy(
                                 Attempt::kind,
@@ -86,10 +76,6 @@ public record MixReport(
                         .filter(Attempt::failed)
                         .map(attempt -> attempt.kind() + ": " + attempt.error())
                         .toList());
-    }
-
-    private static boolean isLarge(Attempt attempt) {
-        return !SMALL_KINDS.contains(attempt.kind()) && !attempt.kind().equals(Attempt.INGEST);
     }
 
     private static Percentiles waits(List<Attempt> attempts) {

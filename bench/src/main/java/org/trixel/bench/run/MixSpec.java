@@ -13,8 +13,10 @@ import org.trixel.bench.synthetic.Archive;
  * The mix, scaled from its full size on 180 cores.
  *
  * @param largeJobs in flight at all times, over all parts
+ * @param smallLoad multiplies the rate of small jobs
  */
-public record MixSpec(int cores, int largeJobs, Duration warmUp, Duration duration, Part part, boolean ingests) {
+public record MixSpec(
+        int cores, int largeJobs, int smallLoad, Duration warmUp, Duration duration, Part part, boolean ingests) {
     private static final double FULL_CORES = 180;
 
     public Sizes largeSizes() {
@@ -23,7 +25,7 @@ public record MixSpec(int cores, int largeJobs, Duration warmUp, Duration durati
 
     /** For this part. */
     public double smallJobsASecond() {
-        return 20 * scale() / part.count();
+        return 20 * smallLoad * scale() / part.count();
     }
 
     /** Between two hours of new data, over all parts. */

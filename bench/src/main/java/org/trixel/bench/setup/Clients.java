@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.trixel.client.TrixelClient;
 import org.trixel.protocol.security.Token;
 
@@ -18,11 +19,23 @@ public final class Clients implements AutoCloseable {
     private static final int MOST = 60;
 
     private final List<TrixelClient> clients = new ArrayList<>();
+    private final IntFunction<String> nameOf;
+    private final List<String> urls;
+    private final Token token;
 
     /** @param environment with TRIXEL_URL and TRIXEL_TOKEN */
     public Clients(Map<String, String> environment, Duration timeout) {
-        List<String> urls = List.of(environment.get("TRIXEL_URL").strip().split("\\s*,\\s*"));
-        Token token = Token.parse(environment.getOrDefault("TRIXEL_TOKEN", ""));
+        this(
+                List.of(environment.get("TRIXEL_URL").strip().split("\\s*,\\s*")),
+                Token.parse(environment.getOrDefault("TRIXEL_TOKEN", "")),
+                timeout,
+                user -> "user" + user);
+    }
+
+    private Clients(List<String> urls, Token token, Duration timeout, IntFunction<String> nameOf) {
+        this.urls = urls;
+        this.token = token;
+        this.nameOf = nameOf;
         int count = Math.min(MOST, urls.size());
         for (int client = 0; client < count; client++) {
             List<String> rotated = new ArrayList<>(urls);
@@ -31,13 +44,23 @@ public final class Clients implements AutoCloseable {
         }
     }
 
+    /** New clients that know only the first nodes listed. */
+    public Clients atFirst(int nodes, Duration timeout) {
+        return new Clients(urls.subList(0, Math.min(nodes, urls.size())), token, timeout, nameOf);
+    }
+
+    /** New clients that know only the first node listed, and are all one user. */
+    public Clients asOneUser(String name, Duration timeout) {
+        return new Clients(urls.subList(0, 1), token, timeout, _ -> name);
+    }
+
     /** Consecutive users are far apart in the list, which usually goes site by site. */
     public TrixelClient of(int user) {
         int stride = clients.size() / 3 + 1;
         while (IntMath.gcd(stride, clients.size()) != 1) {
             stride++;
         }
-        return clients.get(Math.floorMod((long) user * stride, clients.size())).forUser("user" + user);
+        return clients.get(Math.floorMod((long) user * stride, clients.size())).forUser(nameOf.apply(user));
     }
 
     @Override

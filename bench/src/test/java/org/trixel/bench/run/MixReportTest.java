@@ -16,7 +16,7 @@ import org.trixel.bench.synthetic.ArchiveSpec;
 class MixReportTest {
     private static final Archive ARCHIVE = new Archive(new ArchiveSpec(1, 1, 1, 1, 100, 0), "");
     private static final MixSpec SPEC =
-            new MixSpec(18, 150, Duration.ofSeconds(10), Duration.ofSeconds(60), Part.WHOLE, true);
+            new MixSpec(18, 150, 1, Duration.ofSeconds(10), Duration.ofSeconds(60), Part.WHOLE, true);
 
     @Test
     void smallJobsCountWhereTheyWereDueAndLargeOnesWhereTheyEnd() {

@@ -41,7 +41,13 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "bench",
         sortOptions = false,
-        subcommands = {SkewCommand.class, CompactionBench.class, CatalogCommand.class, GrowthBenchCommand.class},
+        subcommands = {
+            TailCommand.class,
+            SkewCommand.class,
+            CompactionBench.class,
+            CatalogCommand.class,
+            GrowthBenchCommand.class
+        },
         description = {
             "Loads synthetic data, times the main job and the mix, and checks the answers.",
             "It uses the federation in TRIXEL_URL, or else starts and stops a local one.",
@@ -127,8 +133,7 @@ public final class BenchCommand extends StagedCommand {
             terminal().note("Using the federation in TRIXEL_URL, taken to have %d cores (--cores).".formatted(cores));
             return measure(System.getenv(), archive, share, steps);
         }
-        Wan links = shape.applyTo(ClusterSpec.DEFAULT).sites() == 3 ? THREE_SITES : OTHER_SITES;
-        ClusterSpec spec = withOwnCores(shape.applyTo(ClusterSpec.DEFAULT.withWan(links)));
+        ClusterSpec spec = steps.contains("mix") ? withOwnCores(withLinks(shape), cores) : withLinks(shape);
         try (ScratchCluster scratch = stage("Starting a local federation", () -> new ScratchCluster(output, spec))) {
             List<String> withLoad =
                     Stream.concat(Stream.of("load"), steps.stream()).toList();
@@ -136,9 +141,14 @@ public final class BenchCommand extends StagedCommand {
         }
     }
 
+    static ClusterSpec withLinks(ClusterOptions shape) {
+        Wan links = shape.applyTo(ClusterSpec.DEFAULT).sites() == 3 ? THREE_SITES : OTHER_SITES;
+        return shape.applyTo(ClusterSpec.DEFAULT.withWan(links));
+    }
+
     /** The mix keeps every site busy. Nodes that shared cores would leave it to the system to say which job runs. */
-    private ClusterSpec withOwnCores(ClusterSpec spec) {
-        return spec.processors() > 0 || !steps.contains("mix")
+    static ClusterSpec withOwnCores(ClusterSpec spec, int cores) {
+        return spec.processors() > 0
                 ? spec
                 : spec.withProcessors(Math.max(1, Math.round((float) cores / spec.sites() / spec.nodesPerSite())));
     }
@@ -189,7 +199,7 @@ public final class BenchCommand extends StagedCommand {
 
     private MixReport mix(Archive archive, Part share, Clients clients, List<Answer> answers) throws IOException {
         archive.products().forEach(product -> Loader.checkLoaded(product, clients.of(0)));
-        Mix mix = new Mix(archive, new MixSpec(cores, largeJobs, warmUp, duration, share, !noIngests), clients);
+        Mix mix = new Mix(archive, new MixSpec(cores, largeJobs, 1, warmUp, duration, share, !noIngests), clients);
         MixReport report =
                 stage("Running the mix for %d s".formatted(warmUp.plus(duration).toSeconds()), mix::run);
         Attempt.writeLog(mix.attempts(), output.resolve("jobs-" + share.number() + ".csv"));

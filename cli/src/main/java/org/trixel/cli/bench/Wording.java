@@ -81,7 +81,7 @@ final class Wording {
                         verdict.wrong().isEmpty() ? "Every bit agrees." : "\n" + problems("WRONG", verdict.wrong()));
     }
 
-    private static String problems(String title, List<String> all) {
+    static String problems(String title, List<String> all) {
         return all.stream()
                 .limit(MOST_PROBLEMS_SHOWN)
                 .collect(Collectors.joining("\n    ", "  " + all.size() + " " + title + ", among them:\n    ", ""));
@@ -92,7 +92,7 @@ final class Wording {
     }
 
     @FormatMethod
-    private static String format(String format, Object... arguments) {
+    static String format(String format, Object... arguments) {
         return String.format(Locale.ROOT, format, arguments);
     }
 }

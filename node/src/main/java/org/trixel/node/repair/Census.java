@@ -89,6 +89,7 @@ public final class Census {
                 .setIncompleteSlots(ByteString.copyFrom(slots.toByteArray()))
                 .setBytesStored(pieces.bytesStored())
                 .setDiskFull(!pieces.hasRoom())
+                .setLeader(catalog.leads())
                 .build();
     }
 
