@@ -11,6 +11,10 @@
   <artifactId>trixel-compute</artifactId>
   <description>Scans, matches and exact aggregates over the cells of one tile.</description>
 
+  <properties>
+    <trixel.vectors>either</trixel.vectors>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.trixel</groupId>

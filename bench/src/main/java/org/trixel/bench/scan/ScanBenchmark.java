@@ -50,6 +50,8 @@ public final class ScanBenchmark {
     private static final String CLEAR = "cloud.mask == 0";
     private static final String MEAN = "mean(rain.rate)";
     private static final String WARMTH = "mean(dense.air)";
+    private static final String FORMULA =
+            "((dense.air - 273.15) * 1.8 + 32) * (0.5 + dense.air * 0.001) - abs(dense.air - 288) * (dense.air + 7) * 0.01";
     private static final int DAYS = Integer.getInteger("days", 4);
     private static final long FILE_MILLIS = Integer.getInteger("hoursPerFile", 24 * DAYS) * Calendar.HOUR_MILLIS;
     private static final Tiling TILING =
@@ -77,6 +79,9 @@ public final class ScanBenchmark {
             .put("dense std", new Task("dense", "1", DAILY, "std(dense.air)"))
             .put("dense arithmetic", new Task("dense", CLEAR, DAILY, "mean(dense.air - 273.15)"))
             .put("dense max", new Task("dense", CLEAR, DAILY, "max(dense.air)"))
+            .put("dense weighted", new Task("dense", CLEAR, DAILY, "mean(dense.air, cos(radians(lat)))"))
+            .put("dense formula", new Task("dense", CLEAR, DAILY, "mean(%s)".formatted(FORMULA)))
+            .put("dense hourly", new Task("dense", CLEAR, "degrees: 1, time: hour", WARMTH))
             .put("coarse dense masked", new Task("temperature", CLEAR, DAILY, "mean(temperature.air)"))
             .put("finer partner", new Task("temperature", "rain.rate > 0", DAILY, "mean(rain.rate)"))
             .put("quantile", new Task("rain", CLEAR, DAILY, "quantile(rain.rate, 0.95)"))

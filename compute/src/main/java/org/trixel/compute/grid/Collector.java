@@ -34,9 +34,10 @@ interface Collector {
                 ProductCollector.of(target, router).ifPresentOrElse(collectors::add, () -> rest.add(target));
             }
         }
-        byLayer.forEach((value, served) -> collectors.add(new SparseCollector(value, served, router)));
+        byLayer.forEach((value, served) -> collectors.add(
+                DenseCollector.before(new SparseCollector(value, served, router), value, served, router)));
         if (!rest.isEmpty()) {
-            collectors.add(new CellCollector(rest, router));
+            collectors.add(DenseCollector.before(new CellCollector(rest, router), null, rest, router));
         }
         return collectors;
     }

@@ -29,7 +29,11 @@ final class ProductCollector implements Collector {
         return Dependencies.of(target.argument()).values().stream()
                 .filter(value -> value.join() == Expression.Value.DRIVER)
                 .<Collector>flatMap(factor -> givesZero(target.argument(), factor)
-                        .map(condition -> new ProductCollector(factor, condition, target, router))
+                        .map(condition -> DenseCollector.before(
+                                new ProductCollector(factor, condition, target, router),
+                                factor,
+                                List.of(target),
+                                router))
                         .stream())
                 .findFirst();
     }

@@ -6,7 +6,6 @@ import org.trixel.compute.eval.Dependencies;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.Router;
 import org.trixel.compute.scan.ScanState;
-import org.trixel.compute.state.Moments;
 import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.UnaryOperator;
@@ -24,7 +23,6 @@ final class SparseCollector implements Collector {
     private final Classes.Grain grain;
     private final ClassCounts zeros = new ClassCounts();
     private final @Nullable ClassCounts missings;
-    private final @Nullable DenseTotals totals;
 
     private final long[] chosen = new long[Layer.WORDS];
     private final long[] times = new long[Patch.MAX_CELLS];
@@ -36,11 +34,6 @@ final class SparseCollector implements Collector {
         cells = new CellCollector(targets, router);
         grain = Classes.Grain.of(Dependencies.of(arguments));
         missings = arguments.stream().allMatch(this::isMissingWithValue) ? null : new ClassCounts();
-        totals = arguments.equals(List.of(value))
-                        && targets.getFirst().state() instanceof Moments state
-                        && state.takesTotals()
-                ? new DenseTotals(state, router, times)
-                : null;
     }
 
     /** True only if the expression is missing wherever the value is. */
@@ -59,7 +52,7 @@ final class SparseCollector implements Collector {
     public void add(GridStep at, long[] kept) {
         DriverFrame frame = at.driver(value.layer());
         int count = RowBitmaps.intersect(kept, frame.nonZero(), chosen);
-        if (count > 0 && (totals == null || !totals.add(at.layout(), frame, chosen, count))) {
+        if (count > 0) {
             cells.addNonZeros(at.layout(), frame, chosen, count);
         }
         if (frame.findZeros(kept, chosen)) {
@@ -83,9 +76,6 @@ final class SparseCollector implements Collector {
         cells.addCounted(layout, grain, zeros, 0, times);
         if (missings != null) {
             cells.addCounted(layout, grain, missings, Double.NaN, times);
-        }
-        if (totals != null) {
-            totals.flush(layout);
         }
     }
 }

@@ -89,9 +89,8 @@ public final class Moments implements GroupState {
         }
     }
 
-    /** Whether counts, sums and squares are all that it needs, so that they may be added apart. */
-    public boolean takesTotals() {
-        return !hasMin && !hasMax;
+    public boolean needsExtremes() {
+        return hasMin || hasMax;
     }
 
     public boolean needsSums() {
@@ -150,7 +149,7 @@ public final class Moments implements GroupState {
     }
 
     /** NaN changes neither. */
-    private void addExtremes(int slot, double least, double greatest) {
+    public void addExtremes(int slot, double least, double greatest) {
         if (hasMin && least < minima[slot]) {
             minima[slot] = least;
         }

@@ -1,7 +1,5 @@
 package org.trixel.storage.codec;
 
-import org.jspecify.annotations.Nullable;
-
 /**
  * Memory for one block after another, which stays in the processor's cache as fresh arrays would not. Whatever was read
  * from it is void once it takes the next block. Not thread-safe.
@@ -13,7 +11,6 @@ public final class BlockBuffer {
     private byte[] stored;
     private int length;
     private byte[] content = {};
-    private @Nullable FloatDecoder floats;
 
     public BlockBuffer() {
         this(new byte[0]);
@@ -44,13 +41,6 @@ public final class BlockBuffer {
     byte[] content(int length) {
         content = withRoom(content, length);
         return content;
-    }
-
-    FloatDecoder floats() {
-        if (floats == null) {
-            floats = new FloatDecoder();
-        }
-        return floats;
     }
 
     private static byte[] withRoom(byte[] bytes, int length) {

@@ -202,17 +202,15 @@ enum Coding {
         return Math.ulp(this == FLOAT32 ? toFloat(codes.base()) : toMultiple(Math.max(1, codes.base())));
     }
 
-    void toMultiples(int[] codes, int count, float[] numbers) {
-        for (int i = 0; i < count; i++) {
-            numbers[i] = (float) (codes[i] * unit);
-        }
+    double unit() {
+        return unit;
     }
 
     private float toMultiple(long code) {
         return (float) ((int) code * unit);
     }
 
-    private static float toFloat(long code) {
+    static float toFloat(long code) {
         return Float.intBitsToFloat(Integer.rotateRight((int) code, 1));
     }
 

@@ -8,7 +8,6 @@ import org.trixel.model.cells.Packing;
 
 /** A cursor over the frames of one block, as {@link FrameEncoder} wrote them. Not thread-safe. */
 public final class Frames {
-    private final BlockBuffer block;
     private final byte[] bytes;
     private final int[] starts;
     private final Cells cells;
@@ -31,7 +30,6 @@ public final class Frames {
     }
 
     public Frames(BlockBuffer block, int frameCount, Cells cells) {
-        this.block = block;
         ByteReader in = Block.open(block);
         int[] lengths = new int[frameCount];
         for (int frame = 0; frame < frameCount; frame++) {
@@ -87,15 +85,18 @@ public final class Frames {
         return codes == null ? readValues() : codes;
     }
 
-    @Nullable
-    Packing packing() {
+    public @Nullable Packing packing() {
         codes();
         return packing;
     }
 
-    /** A power of two that divides every value, or 0 unless they can be had as {@link #floats}. */
+    public boolean givesFloats() {
+        return coding().givesFloats(codes());
+    }
+
+    /** A power of two that divides every value, or 0 unless they are the very {@link #floats}. */
     public double floatQuantum() {
-        return packing() == null && coding().givesFloats(codes) && codes.comeInPairs() ? coding().quantum(codes) : 0;
+        return packing() == null && givesFloats() ? coding().quantum(codes) : 0;
     }
 
     public boolean hasMissing() {
@@ -167,10 +168,10 @@ public final class Frames {
         }
     }
 
-    /** Writes each non-zero value, or +0 if its bit in a stream of {@link Bits} is clear. */
-    public int floats(long[] kept, float[] values) {
-        checkState(floatQuantum() > 0, "These values cannot be had as floats");
-        block.floats().decode(coding(), codes, nonZeros, kept, values);
+    /** Writes each non-zero cell's number, as it was before unpacking, and may overwrite 16 more. */
+    public int floats(float[] numbers, int at) {
+        checkState(givesFloats(), "These values cannot be had as floats");
+        Unpacker.KERNELS.best().unpack(coding(), codes, nonZeros, numbers, at);
         return nonZeros;
     }
 

@@ -1,5 +1,7 @@
 package org.trixel.storage.piece;
 
+import org.trixel.model.cells.Packing;
+
 /**
  * The values of one layer of a {@link Patch}, unpacked. Used by one thread at a time.
  *
@@ -60,9 +62,18 @@ public interface Layer {
     /** False only if no cell in a step's non-zero bitmap compares equal to zero, as minus zero does. */
     boolean mayHideZeros(int step);
 
-    /** A power of two that divides each of a step's values, or 0 unless they can be had as {@link #floats}. */
+    /** Whether a step's numbers, before its {@link #packing}, are all float32. */
+    boolean givesFloats(int step);
+
+    /** {@link Packing#NONE} itself if there is none. */
+    Packing packing(int step);
+
+    /** A power of two that divides each of a step's values, or 0 unless they are the very {@link #floats}. */
     double floatQuantum(int step);
 
-    /** As {@link #nonZeros}, but writes +0 for each value whose bit is clear in {@code kept}, which has one for each. */
-    int floats(int step, long[] kept, float[] values);
+    /**
+     * As {@link #nonZeros}, but before the packing and from index {@code at} on. It may overwrite 16 more. The step must
+     * {@link #givesFloats give floats}.
+     */
+    int floats(int step, float[] numbers, int at);
 }

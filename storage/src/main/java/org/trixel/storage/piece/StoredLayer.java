@@ -1,5 +1,7 @@
 package org.trixel.storage.piece;
 
+import java.util.Objects;
+import org.trixel.model.cells.Packing;
 import org.trixel.storage.codec.BlockBuffer;
 import org.trixel.storage.codec.Frames;
 
@@ -79,8 +81,18 @@ final class StoredLayer implements Layer {
     }
 
     @Override
-    public int floats(int step, long[] kept, float[] values) {
-        return at(step).floats(kept, values);
+    public boolean givesFloats(int step) {
+        return at(step).givesFloats();
+    }
+
+    @Override
+    public Packing packing(int step) {
+        return Objects.requireNonNullElse(at(step).packing(), Packing.NONE);
+    }
+
+    @Override
+    public int floats(int step, float[] numbers, int at) {
+        return at(step).floats(numbers, at);
     }
 
     private Frames at(int step) {

@@ -14,10 +14,13 @@ import java.util.function.Supplier;
  * a thread rehearses the others, and they take over when a rehearsal allocates nothing. On a processor that lacks an
  * instruction they need, that is never.
  *
- * <p>The property {@code trixel.vectors} may say {@code never} or {@code always} instead.
+ * <p>The property {@code trixel.vectors} may say {@code never} or {@code always} instead. Tests say {@code either},
+ * which changes between the two all the time.
  */
 public final class Kernels<T> {
     private static final String POLICY = System.getProperty("trixel.vectors", "");
+    private static final boolean ALTERNATES = POLICY.equals("either");
+    private static final boolean IS_FORCED = ALTERNATES || POLICY.equals("always");
     private static final int USES_BEFORE_REHEARSAL = 5_000;
     private static final int RUNS_BETWEEN_PAUSES = 20;
     /** The pauses leave the processor to the compiler, and grow, so that it has some minutes in all. */
@@ -25,9 +28,10 @@ public final class Kernels<T> {
 
     private static final int MOST_PAUSES = 2_000;
 
+    private final T plain;
     private final Supplier<T> vectorised;
     private final Function<T, Runnable> rehearsal;
-    private final AtomicBoolean hasStarted = new AtomicBoolean(POLICY.equals("never") || POLICY.equals("always"));
+    private final AtomicBoolean hasStarted = new AtomicBoolean(POLICY.equals("never") || IS_FORCED);
     private volatile T best;
     /** Counts may be lost between threads, which only delays the rehearsal. */
     private int uses;
@@ -37,9 +41,10 @@ public final class Kernels<T> {
      * @param rehearsal gives a task that takes every branch of the loops on a few hundred cells, and allocates nothing
      */
     public Kernels(T plain, Supplier<T> vectorised, Function<T, Runnable> rehearsal) {
+        this.plain = plain;
         this.vectorised = vectorised;
         this.rehearsal = rehearsal;
-        best = POLICY.equals("always") && VectorModule.isUsable() ? vectorised.get() : plain;
+        best = IS_FORCED && VectorModule.isUsable() ? vectorised.get() : plain;
     }
 
     /** For loops that are written for vectors of 512 bits, and no others. */
@@ -49,6 +54,9 @@ public final class Kernels<T> {
 
     /** To be asked again for each frame or so. The answer may change at any time, so both must keep the same state. */
     public T best() {
+        if (ALTERNATES) {
+            return ++uses * 0x9E3779B9 < 0 ? plain : best;
+        }
         if (!hasStarted.get() && ++uses > USES_BEFORE_REHEARSAL && hasStarted.compareAndSet(false, true)) {
             Thread.ofPlatform().daemon().name("vector-rehearsal").start(this::rehearse);
         }

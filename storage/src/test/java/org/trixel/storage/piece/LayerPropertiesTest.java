@@ -11,7 +11,6 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.trixel.model.cells.Values;
 import org.trixel.model.time.TimeRange;
-import org.trixel.storage.codec.Bits;
 import org.trixel.storage.codec.BlockBuffer;
 import org.trixel.storage.codec.FrameEncoder;
 import org.trixel.storage.cut.RandomValues;
@@ -106,18 +105,14 @@ class LayerPropertiesTest {
                         Arrays.stream(ranks).mapToDouble(rank -> nonZeros[rank]).toArray()))
                 .isEqualTo(-1);
 
-        if (layer.floatQuantum(0) > 0) {
-            long[] kept = new long[Layer.WORDS + 1];
-            Bits.extract(chosen, nonZero, kept);
-            float[] floats = new float[nonZeros.length];
-            layer.floats(0, kept, floats);
-            double[] expected = new double[nonZeros.length];
-            Arrays.stream(ranks).forEach(rank -> expected[rank] = nonZeros[rank]);
+        if (layer.givesFloats(0)) {
+            float[] floats = new float[nonZeros.length + 16];
+            int count = layer.floats(0, floats, 0);
             assertThat(Arrays.mismatch(
-                            IntStream.range(0, floats.length)
-                                    .mapToDouble(i -> floats[i])
+                            IntStream.range(0, count)
+                                    .mapToDouble(i -> layer.packing(0).unpack(floats[i]))
                                     .toArray(),
-                            expected))
+                            nonZeros))
                     .isEqualTo(-1);
         }
     }

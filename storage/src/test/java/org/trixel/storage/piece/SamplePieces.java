@@ -41,8 +41,8 @@ final class SamplePieces {
         for (int step = 0; step < patch.stepCount(); step++) {
             layer.decode(step, new double[patch.cellCount()]);
             layer.nonZero(step);
-            if (layer.floatQuantum(step) > 0) {
-                layer.floats(step, new long[Layer.WORDS], new float[patch.cellCount()]);
+            if (layer.givesFloats(step)) {
+                layer.floats(step, new float[patch.cellCount() + 16], 0);
             }
         }
     }

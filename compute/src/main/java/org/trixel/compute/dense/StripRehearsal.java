@@ -1,0 +1,33 @@
+package org.trixel.compute.dense;
+
+import java.util.Arrays;
+import org.trixel.storage.piece.GridPatch;
+import org.trixel.storage.simd.Kernels;
+
+/** Gets the loops over {@link Strips} compiled before they are used. */
+final class StripRehearsal implements Runnable {
+    static final Kernels<Boolean> IS_DONE = new Kernels<>(false, () -> true, _ -> new StripRehearsal());
+
+    private final Strips strips = new Strips();
+    private final PlacedFloats floats = new PlacedFloats();
+    private final StripSums loops = new StripSums(strips, new Bands());
+    private final SplitBins bins = SplitBins.of(true);
+    private final double[] values = new double[GridPatch.MAX_CELLS];
+
+    private StripRehearsal() {
+        Arrays.fill(floats.cells, 0, 6, -2);
+        strips.list(floats.cells);
+    }
+
+    @Override
+    public void run() {
+        StripLoads.markMissing(strips, floats.cells, values);
+        StripLoads.copy(strips, bins.low(), values);
+        StripLoads.spread(strips, bins.low(), values);
+        StripLoads.widen(strips, floats, 1, 0, values);
+        loops.add(values, 1, 2, bins, bins.high());
+        loops.addSquares(values, 2, bins);
+        loops.addSquareErrors(values, 2, bins);
+        loops.addExtremes(values, bins.low(), bins.high());
+    }
+}

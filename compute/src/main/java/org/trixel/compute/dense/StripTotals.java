@@ -1,0 +1,202 @@
+package org.trixel.compute.dense;
+
+import java.util.Arrays;
+import java.util.List;
+import org.trixel.compute.scan.Router;
+import org.trixel.compute.state.Moments;
+
+/**
+ * The {@link Moments} of any float64 values of {@link Strips}, in {@link SplitBins}. Those that are too large or too
+ * small for the bins go to their groups one by one. If they are many, the ceiling moves.
+ */
+public final class StripTotals {
+    /** A float64 of this share of the ceiling, or more, is a multiple of what the bins can take. */
+    private static final double FLOOR = 0x1p-23;
+    /** And so is its square, and what rounding that loses. */
+    private static final double FLOOR_FOR_SQUARES = 0x1p-11;
+
+    /** Keeps squares and their errors well within the range of float64. */
+    private static final int WIDEST_EXPONENT = 400;
+
+    private static final int TOLERATED_SHARE = 16;
+
+    private final Moments state;
+    private final Router router;
+    private final Strips strips;
+    private final Bands bands;
+    private final Scratch scratch;
+    private final StripSums loops;
+    private final List<Router.Feed> feeds;
+
+    private final double[] counts = new double[Bands.MOST_BINS];
+    private final SplitBins sums = SplitBins.of(true);
+    private final SplitBins squares;
+    private final SplitBins errors;
+    private final double[] minima;
+    private final double[] maxima;
+    private double ceiling = 1;
+    private int terms;
+    private boolean hasErrors;
+
+    /** What all the totals of a scan may share. */
+    public static final class Scratch {
+        private final int[] places = new int[Bands.MOST_BINS];
+        private final int[] runs = new int[Bands.MOST_BINS];
+        private final long[] counts = new long[Bands.MOST_BINS];
+        private final double[] values = new double[Bands.MOST_BINS];
+    }
+
+    public StripTotals(Moments state, Router router, Strips strips, Bands bands, Scratch scratch) {
+        this.state = state;
+        this.router = router;
+        this.strips = strips;
+        this.bands = bands;
+        this.scratch = scratch;
+        loops = new StripSums(strips, bands);
+        feeds = List.of(new Router.Feed(state, scratch.values));
+        squares = SplitBins.of(state.needsSquares());
+        errors = SplitBins.of(state.needsSquares());
+        minima = new double[state.needsExtremes() ? Bands.MOST_BINS : 0];
+        maxima = new double[minima.length];
+        Arrays.fill(minima, Double.POSITIVE_INFINITY);
+        Arrays.fill(maxima, Double.NEGATIVE_INFINITY);
+    }
+
+    /** @param areFloats whether the values are known to be float32, whose squares are float64 */
+    public void add(double[] values, boolean areFloats) {
+        int length = strips.count * Strips.WIDTH;
+        if (terms + length > SplitBins.MOST_TERMS) {
+            drain();
+        }
+        terms += length;
+        int others =
+                loops.add(values, ceiling * (state.needsSquares() ? FLOOR_FOR_SQUARES : FLOOR), ceiling, sums, counts);
+        if (state.needsSquares()) {
+            loops.addSquares(values, ceiling, squares);
+        }
+        if (state.needsSquares() && !areFloats) {
+            loops.addSquareErrors(values, ceiling, errors);
+            hasErrors = true;
+        }
+        if (state.needsExtremes()) {
+            loops.addExtremes(values, minima, maxima);
+        }
+        if (others > 0 && addOthers(values) > length / TOLERATED_SHARE) {
+            aim(values);
+        }
+    }
+
+    /** Returns how many were not missing. */
+    private int addOthers(double[] values) {
+        int count = 0;
+        for (int strip = 0; strip < strips.count; strip++) {
+            for (int bits = strips.masks[strip] ^ loops.taken[strip]; bits != 0; bits &= bits - 1) {
+                int lane = Integer.numberOfTrailingZeros(bits);
+                double value = values[strip * Strips.WIDTH + lane];
+                scratch.places[count] = strips.places[strip] + lane;
+                scratch.values[count] = value;
+                count += Double.isNaN(value) ? 0 : 1;
+            }
+        }
+        router.add(scratch.places, count, feeds);
+        return count;
+    }
+
+    /** With room for later values to be a few times larger than these. */
+    private void aim(double[] values) {
+        int largest = -WIDEST_EXPONENT;
+        for (int strip = 0; strip < strips.count; strip++) {
+            for (int bits = strips.masks[strip]; bits != 0; bits &= bits - 1) {
+                int exponent = Math.getExponent(values[strip * Strips.WIDTH + Integer.numberOfTrailingZeros(bits)]);
+                largest = Math.max(largest, exponent > WIDEST_EXPONENT ? largest : exponent);
+            }
+        }
+        double wanted = Math.scalb(1.0, largest + 3);
+        if (wanted != ceiling) {
+            drain();
+            ceiling = wanted;
+        }
+    }
+
+    /** To be called before the bands or the router's groups change. */
+    public void drain() {
+        if (terms == 0) {
+            return;
+        }
+        int found = listRuns();
+        router.withSlots(scratch.places, found, slots -> addRuns(slots, found));
+        int bins = bands.bins();
+        for (double[] totals : List.of(counts, sums.high(), sums.low(), squares.high(), squares.low())) {
+            Arrays.fill(totals, 0, Math.min(bins, totals.length), 0);
+        }
+        if (hasErrors) {
+            Arrays.fill(errors.high(), 0, bins, 0);
+            Arrays.fill(errors.low(), 0, bins, 0);
+        }
+        if (state.needsExtremes()) {
+            Arrays.fill(minima, 0, bins, Double.POSITIVE_INFINITY);
+            Arrays.fill(maxima, 0, bins, Double.NEGATIVE_INFINITY);
+        }
+        terms = 0;
+        hasErrors = false;
+    }
+
+    /** Those that have any cells. */
+    private int listRuns() {
+        int found = 0;
+        for (int run = 0; run < bands.runs; run++) {
+            long count = (long) total(counts, run);
+            scratch.runs[found] = run;
+            scratch.places[found] = bands.runPlaces[run];
+            scratch.counts[found] = count;
+            found += (int) (-count >>> 63);
+        }
+        return found;
+    }
+
+    private void addRuns(int[] slots, int found) {
+        state.addCounts(slots, scratch.counts, found);
+        if (state.needsSums()) {
+            state.addSums(slots, totals(sums.high(), found), found);
+            state.addSums(slots, totals(sums.low(), found), found);
+        }
+        if (state.needsSquares()) {
+            state.addSquares(slots, totals(squares.high(), found), found);
+            state.addSquares(slots, totals(squares.low(), found), found);
+        }
+        if (hasErrors) {
+            state.addSquares(slots, totals(errors.high(), found), found);
+            state.addSquares(slots, totals(errors.low(), found), found);
+        }
+        for (int i = 0; state.needsExtremes() && i < found; i++) {
+            addExtremes(slots[i], scratch.runs[i]);
+        }
+    }
+
+    private double[] totals(double[] bins, int found) {
+        for (int i = 0; i < found; i++) {
+            scratch.values[i] = total(bins, scratch.runs[i]);
+        }
+        return scratch.values;
+    }
+
+    private double total(double[] bins, int run) {
+        double total = 0;
+        for (int bin = bands.runStarts[run], end = bands.runEnds[run]; bin < end; bin++) {
+            total += bins[bin];
+        }
+        return total;
+    }
+
+    private void addExtremes(int slot, int run) {
+        double least = Double.POSITIVE_INFINITY;
+        double greatest = Double.NEGATIVE_INFINITY;
+        for (int bin = bands.runStarts[run], end = bands.runEnds[run]; bin < end; bin++) {
+            least = Math.min(least, minima[bin]);
+            greatest = Math.max(greatest, maxima[bin]);
+        }
+        if (slot != Moments.NO_SLOT) {
+            state.addExtremes(slot, least, greatest);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package org.trixel.compute.dense;
+
+import org.trixel.model.cells.Packing;
+import org.trixel.storage.piece.GridPatch;
+import org.trixel.storage.piece.Layer;
+
+/**
+ * The <i>strips</i>, of 16 neighbouring cells each, that hold any of a step's kept cells. Arrays of values have 16 elements
+ * for each in turn, of which those of other cells are undefined. So expressions skip most of what a mask drops, and
+ * nothing need be done cell by cell. There is no plain form of this: its twin is the scan of single cells.
+ */
+public final class Strips {
+    /** Of an array for {@link #spread}. */
+    public static final int LIST_LENGTH = GridPatch.MAX_CELLS + 16;
+
+    static final int WIDTH = 16;
+    static final int MOST = GridPatch.MAX_CELLS / WIDTH;
+    static final int ALL = (1 << WIDTH) - 1;
+
+    /** Of each one's first cell. */
+    final int[] places = new int[MOST];
+    /** A bit for each kept cell. */
+    final int[] masks = new int[MOST];
+
+    int count;
+
+    /** Whether strips may be used yet. Asking often enough makes it so, if the processor has wide vectors. */
+    public static boolean areReady() {
+        return StripRehearsal.IS_DONE.best();
+    }
+
+    /** Returns how many elements their arrays of values have. */
+    public int list(long[] kept) {
+        int found = 0;
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            long word = kept[row];
+            for (int column = 0; word != 0 && column < GridPatch.COLUMNS; column += WIDTH) {
+                int mask = (int) (word >>> column) & ALL;
+                places[found] = row * GridPatch.COLUMNS + column;
+                masks[found] = mask;
+                found += -mask >>> 31;
+            }
+        }
+        count = found;
+        return found * WIDTH;
+    }
+
+    /** Writes a step's values, which must {@link Layer#givesFloats give floats}. {@code floats} is scratch space. */
+    public void read(Layer layer, int step, PlacedFloats floats, double[] values) {
+        floats.read(layer, step);
+        Packing packing = layer.packing(step);
+        StripLoads.widen(this, floats, packing.scale(), packing.offset(), values);
+        if (layer.hasMissing(step)) {
+            StripLoads.markMissing(this, layer.missing(step), values);
+        }
+    }
+
+    public void copy(double[] byPlace, double[] values) {
+        StripLoads.copy(this, byPlace, values);
+    }
+
+    /** From the values of the kept cells alone. */
+    public void spread(double[] ofKept, double[] values) {
+        StripLoads.spread(this, ofKept, values);
+    }
+}
