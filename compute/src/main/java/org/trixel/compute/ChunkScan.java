@@ -3,6 +3,7 @@ package org.trixel.compute;
 import java.util.function.BiFunction;
 import org.trixel.compute.eval.Program;
 import org.trixel.compute.grid.GridScanner;
+import org.trixel.compute.point.PointScanner;
 import org.trixel.compute.scan.PlainScanner;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.scan.TileScanner;
@@ -26,15 +27,19 @@ public final class ChunkScan {
      * @param mayShareValues whether partials may hold cell values, which is so only if the merger is at this site
      */
     public ChunkScan(Job job, Chunk chunk, byte[] question, boolean mayShareValues) {
-        this(
-                job,
-                new ScanState(job, chunk, question, mayShareValues),
-                GridScanner.canScan(job) ? GridScanner::new : PlainScanner::new);
+        this(job, new ScanState(job, chunk, question, mayShareValues), ChunkScan::fastestScanner);
     }
 
     ChunkScan(Job job, ScanState state, BiFunction<Job, ScanState, TileScanner> scanners) {
         this.state = state;
         this.scanner = scanners.apply(job, state);
+    }
+
+    private static TileScanner fastestScanner(Job job, ScanState state) {
+        if (GridScanner.canScan(job)) {
+            return new GridScanner(job, state);
+        }
+        return PointScanner.canScan(job) ? new PointScanner(job, state) : new PlainScanner(job, state);
     }
 
     /**

@@ -138,6 +138,7 @@ class MatchersTest {
                     compare(job, driver, step, found, twin, () -> random.nextDouble() < share);
                 }
             }
+            SwathMaps.check(job, input, matcher);
         });
     }
 

@@ -69,6 +69,36 @@ final class RandomArchives {
         return new Archive(dataset(name, new Geometry.Swath(), Schema.Timing.INSTANTS), granules);
     }
 
+    /** Curved scan lines over the regional grids and the antimeridian, or up to a pole; some cells lie on edges. */
+    Archive scanLines(String name, int pixels, int lines) {
+        List<DoubleSupplier> kinds = List.of(values(), values());
+        List<Archive.Field> granules = new ArrayList<>();
+        for (int granule = 0; granule < 3; granule++) {
+            int south = (granule == 2 ? 78 : 17) * DEGREE + random.nextInt(DEGREE);
+            int west = 167 * DEGREE + random.nextInt(DEGREE);
+            int grain = List.of(1, 1, 50_000).get(random.nextInt(3));
+            long first = START + 20 * HOUR + granule * 3 * HOUR + random.nextInt(30) * HOUR / 60;
+            long duration = List.of(HOUR / 60, HOUR / 2, 3 * HOUR).get(random.nextInt(3));
+            int count = pixels * lines;
+            int[] latitudes = new int[count];
+            int[] longitudes = new int[count];
+            long[] times = new long[count];
+            for (int cell = 0; cell < count; cell++) {
+                double along = (double) (cell / pixels) / lines;
+                double across = (double) (cell % pixels) / pixels;
+                int latitude = south + (int) (DEGREE * (12 * along + across * across));
+                latitudes[cell] = Math.min(latitude / grain * grain, 90 * DEGREE);
+                longitudes[cell] = wrap((west + (long) (DEGREE * (16 * across + 2 * along))) / grain * grain);
+                times[cell] = first + (long) (along * duration);
+            }
+            granules.add(new Archive.Field(
+                    new Unit.Granule("g" + granule), pixels, latitudes, longitudes, times, layers(kinds, count)));
+        }
+        Schema schema =
+                dataset(name, new Geometry.Swath(), Schema.Timing.INSTANTS).schema();
+        return new Archive(new Dataset(name, schema, new Halo(200_000_000, 3 * HOUR), Map.of()), granules);
+    }
+
     private int[] latitudes(int count) {
         return random.ints(count, -40, 361)
                 .map(quarters -> quarters * DEGREE / 4)

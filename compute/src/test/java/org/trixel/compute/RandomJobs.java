@@ -12,7 +12,7 @@ import org.trixel.job.JobSpec;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 
-/** Draws jobs whose driver is {@code d}, and whose partners are {@code p}, {@code q} and {@code d} itself. */
+/** Draws jobs whose driver is {@code d}, and whose partners are {@code p}, {@code q} and {@code d} itself, and {@code s} if there is one. */
 final class RandomJobs {
     private static final String REGIONS = """
             {"type": "FeatureCollection", "features": [%s, %s, %s]}""".formatted(
@@ -76,6 +76,11 @@ final class RandomJobs {
                 text.append(
                         "  %sj: {dataset: %s, match: cell%s}\n".formatted(name, name, eligibility(schema.timing())));
             }
+        }
+        if (archives.containsKey("s") && random.nextBoolean()) {
+            aliases.add("sj");
+            text.append("  sj: {dataset: %s, match: nearest, km: %s%s}\n"
+                    .formatted(pick("s", "s", "s", "d"), pick("15", "40", "200"), eligibility(Schema.Timing.INSTANTS)));
         }
         return text.isEmpty() ? "" : "join:\n" + text;
     }

@@ -3,6 +3,7 @@ package org.trixel.compute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -48,6 +49,31 @@ class RandomJobsTest {
                     .as("%s scan, seed %s, %s:%n%s", name, seed, tiling, text)
                     .isEmpty());
         }
+    }
+
+    /** Too large for the naive engine, but only smooth and dense patches take every short cut. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("swathSeeds")
+    void scanLinesGiveThePlainAnswer(int seed) {
+        Random random = new Random(seed);
+        RandomArchives draw = new RandomArchives(random);
+        Map<String, Archive> archives = new HashMap<>(archives(random));
+        archives.put("d", draw.scanLines("d", 90, 80));
+        archives.put("s", draw.scanLines("s", random.nextInt(20, 100), random.nextInt(20, 100)));
+        Store store = new Store(archives, new Tiling(random.nextInt(4), Calendar.DAY_MILLIS), random);
+        RandomJobs jobs = new RandomJobs(random, archives);
+        for (int i = 0; i < JOBS_PER_SEED; i++) {
+            String text = jobs.next();
+            Job job = RandomJobs.bind(text, archives);
+            Answer expected = ShuffledRun.run(job, store, random, SCANS.get("plain"));
+            assertThat(ShuffledRun.run(job, store, random, SCANS.get("fastest")).firstDifferenceFrom(expected))
+                    .as("seed %s:%n%s", seed, text)
+                    .isEmpty();
+        }
+    }
+
+    static IntStream swathSeeds() {
+        return Search.seeds(15);
     }
 
     private static Map<String, Archive> archives(Random random) {

@@ -11,15 +11,15 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.storage.piece.Patch;
 
 /** The steps of a partner grid that a tile has, numbered in order of time, and the choice among them. */
-final class PartnerSteps {
-    static final int NONE = -1;
+public final class PartnerSteps {
+    public static final int NONE = -1;
 
     private final Eligibility eligibility;
     private final long[] times;
     private final TimeRange[] bounds;
     private int lastFound;
 
-    PartnerSteps(Eligibility eligibility, List<Patch> patches) {
+    public PartnerSteps(Eligibility eligibility, List<Patch> patches) {
         this.eligibility = eligibility;
         LongIndex seen = new LongIndex();
         List<Unit.Step> steps = new ArrayList<>();
@@ -36,7 +36,11 @@ final class PartnerSteps {
         bounds = steps.stream().map(Unit.Step::bounds).toArray(TimeRange[]::new);
     }
 
-    int count() {
+    public long timeOf(int step) {
+        return times[step];
+    }
+
+    public int count() {
         return times.length;
     }
 
@@ -46,7 +50,7 @@ final class PartnerSteps {
     }
 
     /** The closest eligible step, the earlier of two, or {@link #NONE}. */
-    int closestTo(long time) {
+    public int closestTo(long time) {
         int next = firstAfter(time);
         int before = firstEligible(time, next - 1, -1);
         int after = firstEligible(time, next, 1);

@@ -4,6 +4,7 @@ import static org.trixel.mesh.Microdegrees.FULL_TURN;
 import static org.trixel.mesh.Microdegrees.HALF_TURN;
 import static org.trixel.mesh.Microdegrees.QUARTER_TURN;
 
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Distance;
@@ -90,6 +91,19 @@ public final class GridExtents {
         }
         columnIntervals.replace(columns);
         return columns;
+    }
+
+    /** Numbers the rows from a box's south to its north, both included; empty unless they are evenly spaced. */
+    public Optional<Ruler> rowsUnder(Box box) {
+        return rowIntervals.rulerOver(2 * box.south(), 2 * box.north());
+    }
+
+    /** Likewise for the columns. The box must not cross the antimeridian. */
+    public Optional<Ruler> columnsUnder(Box box) {
+        int west = columnEdges[0] + Math.floorMod(2 * box.west() - columnEdges[0], 2 * FULL_TURN);
+        return columnIntervals
+                .rulerOver(west, west + 2 * (box.width() - 1))
+                .map(ruler -> new Ruler(ruler.origin() - west / 2 + box.west(), ruler.size(), ruler.first()));
     }
 
     /** Whether the grid closes round the globe, so that its first column is east of its last. */

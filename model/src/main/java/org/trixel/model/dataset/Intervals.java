@@ -1,6 +1,7 @@
 package org.trixel.model.dataset;
 
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Finds the interval between rising edges that holds a value. Most axes are evenly spaced, which saves the search. */
@@ -41,6 +42,15 @@ final class Intervals {
         }
         int found = Arrays.binarySearch(edges, value);
         return found >= 0 ? found : -found - 2;
+    }
+
+    /** For whole microdegrees, if the edges are in halves. Empty unless both ends lie in evenly spaced intervals. */
+    Optional<Ruler> rulerOver(int from, int to) {
+        if (!isEven || from < edges[1] || to >= edges[last] || (edges[2] - edges[1]) % 2 != 0) {
+            return Optional.empty();
+        }
+        int first = holding(from);
+        return Optional.of(new Ruler(Math.ceilDiv(edges[first], 2), (edges[2] - edges[1]) / 2, first));
     }
 
     /** Replaces each value by the interval {@link #holding} it. */

@@ -40,6 +40,12 @@ public final class Block {
         return withTrailer(content.array(), length, 0);
     }
 
+    /** For content that would take longer to decompress than to use. */
+    public static byte[] sealUncompressed(ByteWriter content) {
+        checkArgument(content.size() + TRAILER_BYTES <= MAX_BYTES, "A block cannot hold %s bytes", content.size());
+        return withTrailer(content.array(), content.size(), 0);
+    }
+
     /** Checks the checksum alone. */
     public static void verify(byte[] block) {
         verify(block, block.length);
@@ -56,7 +62,7 @@ public final class Block {
         return open(new BlockBuffer(block));
     }
 
-    static ByteReader open(BlockBuffer buffer) {
+    public static ByteReader open(BlockBuffer buffer) {
         byte[] block = buffer.stored();
         verify(block, buffer.length());
         int size = buffer.length() - TRAILER_BYTES;

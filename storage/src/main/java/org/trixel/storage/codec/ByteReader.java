@@ -105,6 +105,12 @@ public final class ByteReader {
         return Arrays.copyOfRange(bytes, start, start + count);
     }
 
+    /** Reads a length, and returns a reader of so many bytes. */
+    public ByteReader readPart() {
+        int start = skip(readCount());
+        return new ByteReader(bytes, start, position);
+    }
+
     byte[] array() {
         return bytes;
     }

@@ -64,7 +64,7 @@ public final class PatchSlicer {
     }
 
     private Points.Encoded somePoints(long[] cells) {
-        Points points = points();
+        PointPatch points = points();
         int[] indexes = IntStream.range(0, patch.cellCount())
                 .filter(cell -> (cells[cell >> 6] >>> cell & 1) != 0)
                 .toArray();
@@ -88,8 +88,8 @@ public final class PatchSlicer {
                 Arrays.stream(steps).mapToObj(patch.steps.entries()::get).toList());
     }
 
-    private Points points() {
-        return ((StoredPointPatch) patch).points();
+    private PointPatch points() {
+        return (PointPatch) patch;
     }
 
     private Frames frame(int block, int step) {

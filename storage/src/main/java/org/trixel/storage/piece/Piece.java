@@ -88,7 +88,11 @@ public final class Piece {
 
     private void verify(PatchEntry entry) {
         if (entry.shape() instanceof PointShape shape) {
-            Points.decode(shape, entry.readBlock(bytes, 0));
+            PointBuffer points = new PointBuffer(shape.cellCount()).load(bytes, entry);
+            points.times();
+            points.indexesInFile();
+            Digest digest = Digest.of(shape.cellCount(), shape.extent(), shape.times(), entry.readBlock(bytes, 0));
+            Damage.check(digest.equals(shape.digest()), "positions do not have the digest that their patch gives");
         }
         int frameCount = stepsOf(entry).entries().size();
         for (int block = entry.shape().leadingBlocks(); block < entry.blockCount(); block++) {

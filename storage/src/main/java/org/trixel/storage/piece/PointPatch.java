@@ -1,6 +1,5 @@
 package org.trixel.storage.piece;
 
-import com.google.common.hash.HashCode;
 import org.trixel.model.cells.Positions;
 
 /** Neighbouring cells of a curvilinear grid or of one granule of a swath, in the order of their file. */
@@ -11,6 +10,9 @@ public non-sealed interface PointPatch extends Patch {
     /** Of all its cells, with times only if it is of a swath. The arrays must not be changed. */
     Positions positions();
 
-    /** Equal only for patches whose cells have the same positions, times and indexes. */
-    HashCode digest();
+    /** Reads the positions, and keeps none: for those who need them once. */
+    void locate(PointBuffer buffer);
+
+    /** Equal only for patches whose cells have the same positions, times and indexes. Known without reading them. */
+    Digest digest();
 }

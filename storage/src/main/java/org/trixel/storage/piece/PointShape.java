@@ -12,7 +12,7 @@ import org.trixel.storage.codec.Damage;
  *
  * @param times holds each cell's time for a swath, and is empty for a grid
  */
-public record PointShape(int cellCount, Box extent, TimeRange times) implements Shape {
+public record PointShape(int cellCount, Box extent, TimeRange times, Digest digest) implements Shape {
     static final TimeRange NO_TIMES = new TimeRange(0, 0);
 
     @Override
@@ -36,6 +36,8 @@ public record PointShape(int cellCount, Box extent, TimeRange times) implements 
         out.writeInt(extent.west());
         out.writeInt(extent.east());
         Times.writeRange(times, 0, out);
+        out.writeLong(digest.first());
+        out.writeLong(digest.second());
     }
 
     static PointShape read(ByteReader in) {
@@ -50,6 +52,10 @@ public record PointShape(int cellCount, Box extent, TimeRange times) implements 
         Damage.check(
                 Box.WORLD.west() <= west && west < east && east <= Box.WORLD.east(),
                 "a patch has impossible longitudes");
-        return new PointShape(cellCount, new Box(south, north, west, east), Times.readRange(in, 0));
+        return new PointShape(
+                cellCount,
+                new Box(south, north, west, east),
+                Times.readRange(in, 0),
+                new Digest(in.readLong(), in.readLong()));
     }
 }

@@ -1,7 +1,5 @@
 package org.trixel.storage.piece;
 
-import com.google.common.hash.HashCode;
-import com.google.common.hash.Hashing;
 import org.jspecify.annotations.Nullable;
 import org.trixel.mesh.Box;
 import org.trixel.model.cells.Positions;
@@ -10,8 +8,8 @@ import org.trixel.model.time.TimeRange;
 /** Reads its positions when they are first asked for. */
 final class StoredPointPatch extends StoredPatch implements PointPatch {
     private final PointShape shape;
-    private @Nullable Points points;
-    private @Nullable HashCode digest;
+    private @Nullable Positions positions;
+    private long @Nullable [] indexesInFile;
 
     StoredPointPatch(PieceBytes bytes, PatchEntry entry, VisibleSteps steps) {
         super(bytes, entry, steps);
@@ -20,22 +18,28 @@ final class StoredPointPatch extends StoredPatch implements PointPatch {
 
     @Override
     public int latitude(int cell) {
-        return points().positions().latitudes()[cell];
+        return positions().latitudes()[cell];
     }
 
     @Override
     public int longitude(int cell) {
-        return points().positions().longitudes()[cell];
+        return positions().longitudes()[cell];
     }
 
     @Override
     public long indexInFile(int cell) {
-        return points().indexInFile(cell);
+        if (indexesInFile == null) {
+            indexesInFile = load().indexesInFile();
+        }
+        return indexesInFile[cell];
     }
 
     @Override
     public Positions positions() {
-        return points().positions();
+        if (positions == null) {
+            positions = load().toPositions();
+        }
+        return positions;
     }
 
     @Override
@@ -50,21 +54,20 @@ final class StoredPointPatch extends StoredPatch implements PointPatch {
 
     @Override
     public long time(int step, int cell) {
-        return shape.hasTimes() ? points().positions().times()[cell] : steps.stepTimes()[step];
+        return shape.hasTimes() ? positions().times()[cell] : steps.stepTimes()[step];
     }
 
     @Override
-    public HashCode digest() {
-        if (digest == null) {
-            digest = Hashing.sha256().hashBytes(entry.readBlock(bytes, 0));
-        }
-        return digest;
+    public void locate(PointBuffer buffer) {
+        buffer.load(bytes, entry);
     }
 
-    Points points() {
-        if (points == null) {
-            points = Points.decode(shape, entry.readBlock(bytes, 0));
-        }
-        return points;
+    @Override
+    public Digest digest() {
+        return shape.digest();
+    }
+
+    private PointBuffer load() {
+        return new PointBuffer(cellCount()).load(bytes, entry);
     }
 }

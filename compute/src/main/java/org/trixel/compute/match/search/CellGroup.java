@@ -57,11 +57,21 @@ public final class CellGroup {
 
     /** Slow: for settling what an index leaves in doubt. */
     Candidate candidate(int number) {
-        int found = Arrays.binarySearch(starts, number);
-        int index = found >= 0 ? found : -found - 2;
+        int index = patchOf(number);
         Patch patch = patches.get(index);
         int cell = number - starts[index];
         return Candidate.of(patch, cell, timeOf(patch, cell));
+    }
+
+    /** The index of the patch that has a cell. */
+    public int patchOf(int number) {
+        int found = Arrays.binarySearch(starts, number);
+        return found >= 0 ? found : -found - 2;
+    }
+
+    /** The number of a patch's first cell. */
+    public int startOf(int patch) {
+        return starts[patch];
     }
 
     /** One layer of a swath's cells, by their numbers. */

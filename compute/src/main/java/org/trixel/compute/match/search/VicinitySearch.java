@@ -24,7 +24,7 @@ public final class VicinitySearch {
     public static final int NONE = -1;
     public static final int OPEN = -2;
 
-    private static final double MILLIMETRES = Distance.EARTH_RADIUS_MILLIMETRES * Microdegrees.RADIANS;
+    static final double MILLIMETRES = Distance.EARTH_RADIUS_MILLIMETRES * Microdegrees.RADIANS;
 
     /** Distances that differ by more than this are different whole millimetres, with as much again to spare. */
     private static final double DOUBT = 2 / MILLIMETRES;
@@ -108,7 +108,7 @@ public final class VicinitySearch {
     }
 
     /** An estimate from headers alone, which affects only speed. The largest patch fills its extent best. */
-    private static double spacingOf(List<PointPatch> near) {
+    static double spacingOf(List<PointPatch> near) {
         Patch largest = near.getFirst();
         for (Patch patch : near) {
             largest = patch.cellCount() > largest.cellCount() ? patch : largest;

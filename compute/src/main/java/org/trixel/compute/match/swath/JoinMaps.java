@@ -1,37 +1,48 @@
 package org.trixel.compute.match.swath;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.hash.HashCode;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
-import org.trixel.compute.match.search.VicinitySearch;
+import org.jspecify.annotations.Nullable;
 import org.trixel.job.join.Eligibility;
 import org.trixel.model.cells.Unit;
-import org.trixel.storage.piece.Patch;
 import org.trixel.storage.piece.PointPatch;
 
 /**
- * What {@link VicinitySearch} found for whole patches, kept from job to job in a small part of the heap. A key is a
- * digest of all that decides the matches, so no snapshot, replacement, compaction or split can make an entry wrong.
- * No value of any variable is kept.
+ * {@link JoinMap}s, kept from job to job in a small part of the heap. A key has all that decides the matches, so no
+ * snapshot, replacement, compaction or split can make an entry wrong. No value of any variable is kept.
  */
 final class JoinMaps {
-    private static final long BYTES = Runtime.getRuntime().maxMemory() / 32;
-    private static final int ENTRY_BYTES = 200;
+    private static final long BYTES = Runtime.getRuntime().maxMemory() / 16;
+    private static final int ENTRY_BYTES = 250;
 
-    /** With no more partner patches than this, a match fits in two bytes. */
-    private static final int MOST_PATCHES = (Character.MAX_VALUE + VicinitySearch.OPEN) / Patch.MAX_CELLS;
-
-    private static final Cache<HashCode, char[]> MAPS = CacheBuilder.newBuilder()
+    private static final Cache<Key, JoinMap> MAPS = CacheBuilder.newBuilder()
             .softValues()
             .maximumWeight(BYTES)
-            .<HashCode, char[]>weigher((_, map) -> ENTRY_BYTES + Character.BYTES * map.length)
+            .<Key, JoinMap>weigher((key, map) -> ENTRY_BYTES + key.bytes() + map.bytes())
             .build();
+
+    /** The join's distance and time, the digests of the driving patch and of the near ones, and their granules' names. */
+    private record Key(long[] numbers, List<String> granules) {
+        int bytes() {
+            return Long.BYTES * numbers.length
+                    + granules.stream().mapToInt(name -> 48 + name.length()).sum();
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Key that && Arrays.equals(numbers, that.numbers) && granules.equals(that.granules);
+        }
+
+        @Override
+        public int hashCode() {
+            return Arrays.hashCode(numbers);
+        }
+    }
 
     private final Eligibility.Within within;
     private final long millimetres;
@@ -42,44 +53,28 @@ final class JoinMaps {
     }
 
     /** @param search for all the cells of a swath's patch, among the near patches in their order */
-    int[] of(PointPatch driver, List<PointPatch> near, Supplier<int[]> search) {
-        if (near.size() > MOST_PATCHES) {
-            return search.get();
-        }
-        HashCode key = keyOf(driver, near);
-        char[] map = MAPS.getIfPresent(key);
-        if (map != null) {
-            return unpack(map);
-        }
-        int[] found = search.get();
-        MAPS.put(key, pack(found));
-        return found;
-    }
-
-    private HashCode keyOf(PointPatch driver, List<PointPatch> near) {
-        Hasher hasher = Hashing.sha256().newHasher();
-        hasher.putLong(within.millis()).putBoolean(within.isBackward()).putLong(millimetres);
-        hasher.putBytes(driver.digest().asBytes());
-        for (PointPatch patch : near) {
-            byte[] name = ((Unit.Granule) patch.unit(0)).name().getBytes(UTF_8);
-            hasher.putBytes(patch.digest().asBytes()).putInt(name.length).putBytes(name);
-        }
-        return hasher.hash();
-    }
-
-    private static char[] pack(int[] found) {
-        char[] map = new char[found.length];
-        for (int cell = 0; cell < map.length; cell++) {
-            map[cell] = (char) (found[cell] - VicinitySearch.OPEN);
+    @Nullable
+    JoinMap of(PointPatch driver, List<PointPatch> near, Supplier<@Nullable JoinMap> search) {
+        Key key = keyOf(driver, near);
+        JoinMap map = MAPS.getIfPresent(key);
+        if (map == null) {
+            map = search.get();
+            if (map != null) {
+                MAPS.put(key, map);
+            }
         }
         return map;
     }
 
-    private static int[] unpack(char[] map) {
-        int[] found = new int[map.length];
-        for (int cell = 0; cell < map.length; cell++) {
-            found[cell] = map[cell] + VicinitySearch.OPEN;
+    private Key keyOf(PointPatch driver, List<PointPatch> near) {
+        LongBuffer numbers = LongBuffer.allocate(5 + 2 * near.size());
+        numbers.put(within.millis()).put(within.isBackward() ? 1 : 0).put(millimetres);
+        numbers.put(driver.digest().first()).put(driver.digest().second());
+        List<String> granules = new ArrayList<>(near.size());
+        for (PointPatch patch : near) {
+            numbers.put(patch.digest().first()).put(patch.digest().second());
+            granules.add(((Unit.Granule) patch.unit(0)).name());
         }
-        return found;
+        return new Key(numbers.array(), granules);
     }
 }

@@ -1,8 +1,10 @@
 package org.trixel.compute.match.swath;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.trixel.compute.cell.RecentValues;
 import org.trixel.compute.match.Matcher;
 import org.trixel.compute.match.search.CellGroup;
@@ -14,7 +16,6 @@ import org.trixel.compute.match.search.Queries;
 import org.trixel.compute.match.search.VicinitySearch;
 import org.trixel.job.join.Eligibility;
 import org.trixel.job.join.Join;
-import org.trixel.model.cells.Unit;
 import org.trixel.model.time.TimeRange;
 import org.trixel.storage.piece.Patch;
 import org.trixel.storage.piece.PointPatch;
@@ -30,7 +31,6 @@ public final class SwathNearest implements Matcher {
     private final RecentValues<Patch, double[][]> decodedPatches =
             new RecentValues<>(4 << 20, (_, values) -> 200 + bytesOf(values));
     private final VicinitySearch vicinity;
-    private final JoinMaps joinMaps;
 
     public SwathNearest(Join join, long millimetres, List<Patch> partners) {
         this.within = (Eligibility.Within) join.eligibility();
@@ -38,7 +38,6 @@ public final class SwathNearest implements Matcher {
         this.layers = join.layers();
         shards = Shards.byPass(partners, within, millimetres);
         vicinity = new VicinitySearch(within, millimetres);
-        joinMaps = new JoinMaps(within, millimetres);
     }
 
     @Override
@@ -59,7 +58,7 @@ public final class SwathNearest implements Matcher {
         if (near.isEmpty()) {
             return count;
         }
-        int[] found = searchVicinity(driver, new Queries(driver, cells, count), times, near, eligible);
+        int[] found = vicinity.search(new Queries(driver, cells, count), times, driver.extent(), near, eligible);
         int[] open = new int[count];
         int openCount = 0;
         int unmatched = 0;
@@ -76,11 +75,32 @@ public final class SwathNearest implements Matcher {
         return unmatched + searchShards(driver, step, cells, Arrays.copyOf(open, openCount), values);
     }
 
-    private int[] searchVicinity(
-            Patch driver, Queries queries, long[] times, List<PointPatch> near, TimeRange eligible) {
-        Supplier<int[]> search = () -> vicinity.search(queries, times, driver.extent(), near, eligible);
-        boolean isWholeSwath = driver.unit(0) instanceof Unit.Granule && queries.count() == driver.cellCount();
-        return isWholeSwath ? joinMaps.of((PointPatch) driver, near, search) : search.get();
+    /** {@link VicinitySearch#search} for all the cells of a swath's patch. */
+    int[] searchVicinity(PointPatch driver, List<PointPatch> near, TimeRange eligible) {
+        Queries queries = new Queries(driver, Orders.identity(driver.cellCount()), driver.cellCount());
+        return vicinity.search(queries, driver.positions().times(), driver.extent(), near, eligible);
+    }
+
+    /** Replaces what such a search has left open. The near patches must be all that may hold a partner. */
+    void settle(PointPatch driver, List<PointPatch> near, int[] found) {
+        int[] open = IntStream.range(0, driver.cellCount())
+                .filter(cell -> found[cell] == VicinitySearch.OPEN)
+                .toArray();
+        long[] times = Queries.times(driver, 0, open, open.length);
+        List<CellGroup> groups = shards.near(driver, times);
+        NearestSearch search = searchIn(groups, driver, open, times);
+        for (int query = 0; query < open.length; query++) {
+            found[open[query]] = search.groupOf(query) < 0
+                    ? VicinitySearch.NONE
+                    : originOf(groups.get(search.groupOf(query)), search.cellOf(query), near);
+        }
+    }
+
+    private static int originOf(CellGroup group, int number, List<PointPatch> near) {
+        int index = group.patchOf(number);
+        int patch = near.indexOf((PointPatch) group.patches().get(index));
+        checkState(patch >= 0, "A partner lies in a patch that was taken to be out of reach");
+        return patch * Patch.MAX_CELLS + number - group.startOf(index);
     }
 
     private void copyValues(List<PointPatch> near, int layer, int[] found, double[] values) {
@@ -107,8 +127,7 @@ public final class SwathNearest implements Matcher {
         if (near.isEmpty()) {
             return places.length;
         }
-        NearestSearch search = new NearestSearch(new Queries(driver, asked, asked.length), times, within, millimetres);
-        search.searchIn(near, shard -> indexes.get(shard, _ -> new PointBuckets(shard, shards.windowMillis())));
+        NearestSearch search = searchIn(near, driver, asked, times);
         int unmatched = times.length;
         for (int group : search.winningGroups()) {
             double[][] source = decoded.get(near.get(group), this::decode);
@@ -122,6 +141,12 @@ public final class SwathNearest implements Matcher {
             }
         }
         return unmatched;
+    }
+
+    private NearestSearch searchIn(List<CellGroup> near, Patch driver, int[] asked, long[] times) {
+        NearestSearch search = new NearestSearch(new Queries(driver, asked, asked.length), times, within, millimetres);
+        search.searchIn(near, shard -> indexes.get(shard, _ -> new PointBuckets(shard, shards.windowMillis())));
+        return search;
     }
 
     private double[][] decode(CellGroup shard) {

@@ -1,0 +1,131 @@
+package org.trixel.compute.point;
+
+import com.google.common.base.Suppliers;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.trixel.compute.TileInput;
+import org.trixel.compute.eval.Program;
+import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.compute.scan.Members;
+import org.trixel.compute.scan.PeriodFinder;
+import org.trixel.compute.scan.PlainScanner;
+import org.trixel.compute.scan.Router;
+import org.trixel.compute.scan.ScanState;
+import org.trixel.compute.scan.Scope;
+import org.trixel.compute.scan.TileScanner;
+import org.trixel.job.Job;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.storage.piece.Patch;
+import org.trixel.storage.piece.PointBuffer;
+import org.trixel.storage.piece.PointPatch;
+
+/**
+ * The fast scan for a driver of points, whose joins all have a {@link Linker}. It takes a patch at a time through a few
+ * tight loops, on bitmaps of its cells. {@link PlainScanner} is its twin, and is left the patches that do not suit it:
+ * those that span many periods or steps, or whose partners lie all over.
+ */
+public final class PointScanner implements TileScanner {
+    private final Job job;
+    private final ScanState state;
+    private final Scope scope;
+    private final PeriodFinder periods;
+    private final PointPlacement placement;
+    private final Partners[] joins;
+    private final PointStep at;
+    private final PointFilter filter;
+    private final Program arguments;
+    private final List<Router.Feed> feeds;
+    private final MemberTotals totals;
+    private final Supplier<PlainScanner> plain;
+    private final PointBuffer points = new PointBuffer();
+    private final long[] placed = CellBitmaps.empty();
+    private final long[] kept = CellBitmaps.empty();
+    private final int[] listed = new int[RowBitmaps.LIST_LENGTH];
+
+    public static boolean canScan(Job job) {
+        return !(job.driver().schema().geometry() instanceof RectilinearGrid)
+                && job.joins().stream().allMatch(join -> Linker.canLink(job, join));
+    }
+
+    public PointScanner(Job job, ScanState state) {
+        this.job = job;
+        this.state = state;
+        scope = new Scope(state.chunk());
+        periods = new PeriodFinder(state.chunk());
+        placement = new PointPlacement(state.chunk());
+        joins = job.joins().stream().map(Partners::new).toArray(Partners[]::new);
+        at = new PointStep(joins);
+        filter = new PointFilter(job.where());
+        arguments = Program.withPositionalInputs(
+                state.targets().stream().map(ScanState.Target::argument).toList());
+        feeds = Router.Feed.of(state.targets(), arguments);
+        totals = new MemberTotals(new Router(state));
+        plain = Suppliers.memoize(() -> new PlainScanner(job, state));
+    }
+
+    @Override
+    public void scan(TileInput tile) {
+        List<Patch> patches = scope.patchesOf(tile);
+        if (patches.isEmpty()) {
+            return;
+        }
+        Arrays.stream(joins).forEach(join -> join.enter(job, tile));
+        List<Patch> left = new ArrayList<>();
+        for (Patch patch : patches) {
+            Scope.checkInterrupt();
+            if (!scan((PointPatch) patch)) {
+                left.add(patch);
+            }
+        }
+        Arrays.stream(joins).forEach(Partners::leaveTile);
+        if (!left.isEmpty()) {
+            plain.get().scan(new TileInput(tile.tile(), left, tile.partners(), tile.summaries()));
+        }
+    }
+
+    /** Returns false, with nothing added, if the patch does not suit. */
+    private boolean scan(PointPatch patch) {
+        patch.locate(points);
+        Members members = placement.place(patch, points, placed);
+        if (RowBitmaps.isEmpty(placed)) {
+            return true;
+        }
+        List<Slice> slices = job.driver().schema().geometry() instanceof Geometry.Swath
+                ? Slice.ofSwath(patch, points, placed, periods, joins)
+                : Slice.ofSteps(patch, placed, periods, joins);
+        if (slices == null) {
+            return false;
+        }
+        for (Partners join : joins) {
+            if (!join.link(patch, points)) {
+                return false;
+            }
+        }
+        at.enter(patch, points);
+        for (Slice slice : slices) {
+            scan(slice, members);
+        }
+        return true;
+    }
+
+    private void scan(Slice slice, Members members) {
+        at.moveTo(slice);
+        System.arraycopy(slice.cells(), 0, kept, 0, kept.length);
+        state.tally().addScanned(RowBitmaps.count(kept));
+        for (int join = 0; join < joins.length; join++) {
+            state.tally().addUnmatched(join, joins[join].unmatchedAmong(kept));
+        }
+        filter.narrow(at, kept);
+        int count = RowBitmaps.count(kept);
+        if (count > 0) {
+            RowBitmaps.listPlaces(kept, listed, 0);
+            at.evaluate(arguments, listed, count);
+            for (Router.Feed feed : feeds) {
+                totals.add(feed, members, slice.period(), listed, count);
+            }
+        }
+    }
+}
