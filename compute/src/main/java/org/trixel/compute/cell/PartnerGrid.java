@@ -41,13 +41,14 @@ public final class PartnerGrid {
     private record Source(int number, GridPatch patch, long[] rows) {}
 
     /**
-     * One step of one patch, and the next that lies in the same block at the same time.
+     * One patch at some steps, and the next that lies in the same block at the same times.
      *
+     * @param firstStep the number that the patch's step 0 has, or would have if its steps ran on without a gap
      * @param present the cells of this part and all the next
      */
     private record Part(
             Source source,
-            int step,
+            int firstStep,
             long[] present,
             @Nullable Part next) {}
 
@@ -59,26 +60,40 @@ public final class PartnerGrid {
 
     private record TestKey(int block, LayerTest test) {}
 
-    private record TestedBlock(TestKey key, @Nullable Tested[] byStep) {}
+    /** The outcome of a test in one block. Each step is tested when it is first asked for. */
+    final class TestedBlock {
+        private final int block;
+        private final LayerTest test;
+        private final @Nullable Part[] parts;
+        private final long[] @Nullable [] passed = new long[steps.count()][];
 
-    /** The outcome of a test in one block at one step, so far. Owned cells are tested first, and often suffice. */
-    static final class Tested {
-        private final long[] passed = new long[GridPatch.ROWS];
-        private final @Nullable Part first;
-        /** This part and all the next have been tested. */
-        private @Nullable Part done;
-
-        private Tested(@Nullable Part first) {
-            this.first = first;
+        private TestedBlock(TestKey key) {
+            block = key.block;
+            test = key.test;
+            parts = partsOf(block);
         }
 
-        /** The row bitmap of the cells that have been tested. */
-        long[] present() {
-            return cellsOf(done);
+        /** The row bitmap of the cells that the tile has. */
+        long[] present(int step) {
+            return cellsOf(parts[step]);
         }
 
-        long[] passed() {
-            return passed;
+        /** Some cells must be present. */
+        long[] passed(int step) {
+            return passed[step] == null ? runTest(step) : passed[step];
+        }
+
+        private long[] runTest(int step) {
+            Part part = parts[step];
+            long[] all = part.source.rows.clone();
+            test.narrow(layerOf(part, test.layer()), step - part.firstStep, all);
+            for (part = part.next; part != null; part = part.next) {
+                System.arraycopy(part.source.rows, 0, some, 0, some.length);
+                test.narrow(layerOf(part, test.layer()), step - part.firstStep, some);
+                RowBitmaps.addAll(some, all);
+            }
+            passed[step] = all;
+            return all;
         }
     }
 
@@ -98,7 +113,7 @@ public final class PartnerGrid {
     private final TestedBlock[] nearbyTests = new TestedBlock[NEARBY];
     private final OpenLayer[] nearbyLayers = new OpenLayer[NEARBY_LAYERS];
     private final double[][] nearbyValues = new double[NEARBY][];
-    private final long[] passed = new long[GridPatch.ROWS];
+    private final long[] some = new long[GridPatch.ROWS];
     private final double[] decoded = new double[Patch.MAX_CELLS];
     private @Nullable CellPicker picker;
 
@@ -106,7 +121,7 @@ public final class PartnerGrid {
         long share = CACHE_BYTES / Math.max(2, job.joins().size());
         layers = new RecentValues<>(share, (key, _) -> key.bytes);
         values = new RecentValues<>(share, (_, block) -> (long) Double.BYTES * block.length);
-        tests = new RecentValues<>(share / 2, (_, block) -> TESTED_BYTES * block.byStep.length);
+        tests = new RecentValues<>(share / 2, (_, block) -> TESTED_BYTES * block.passed.length);
         this.join = join;
         this.tile = input.tile();
         List<Patch> patches = input.partners().getOrDefault(join.alias(), List.of());
@@ -115,7 +130,7 @@ public final class PartnerGrid {
         for (boolean owned : new boolean[] {true, false}) {
             for (Patch patch : patches) {
                 if (patch.isOwned() == owned && patch instanceof GridPatch grid) {
-                    index(new Source(number++, grid, new Footprint(grid).rows()));
+                    index(new Source(number++, grid, grid.rowMasks()));
                 }
             }
         }
@@ -128,17 +143,18 @@ public final class PartnerGrid {
             parts.add(new Part[steps.count()]);
         }
         Part[] byStep = parts.get(number);
-        // Steps share the very same bitmap where they can, so that a halo is checked once for them all.
-        long[] others = NO_CELLS;
-        long[] present = source.rows;
-        for (int step = 0, at = -1; step < patch.stepCount(); step++) {
-            at = steps.numberOf(patch.unit(step), at + 1);
+        long[] times = patch.stepTimes();
+        // Steps share the very same part where they can, so that a halo is checked once for them all.
+        Part part = null;
+        for (int step = 0, at = -1; step < times.length; step++) {
+            at = steps.numberOf(times[step], at + 1);
             Part next = byStep[at];
-            if (others != cellsOf(next)) {
-                others = cellsOf(next);
-                present = union(others, source.rows);
+            if (part == null || part.next != next || part.firstStep != at - step) {
+                long[] present =
+                        part != null && cellsOf(part.next) == cellsOf(next) ? part.present : union(next, source.rows);
+                part = new Part(source, at - step, present, next);
             }
-            byStep[at] = new Part(source, step, present, next);
+            byStep[at] = part;
         }
     }
 
@@ -146,9 +162,12 @@ public final class PartnerGrid {
         return part == null ? NO_CELLS : part.present;
     }
 
-    private static long[] union(long[] left, long[] right) {
-        long[] either = new long[GridPatch.ROWS];
-        Arrays.setAll(either, row -> left[row] | right[row]);
+    private static long[] union(@Nullable Part part, long[] rows) {
+        if (part == null) {
+            return rows;
+        }
+        long[] either = rows.clone();
+        RowBitmaps.addAll(part.present, either);
         return either;
     }
 
@@ -187,13 +206,13 @@ public final class PartnerGrid {
             picker = new CellPicker();
         }
         int left = RowBitmaps.count(cells);
-        for (Part part = firstPart(block, step); left > 0; part = part.next) {
+        for (Part part = partsOf(block)[step]; left > 0; part = part.next) {
             if (part == null) {
                 throw haloIsIncomplete();
             }
-            int count = RowBitmaps.intersect(cells, part.source.rows, passed);
+            int count = RowBitmaps.intersect(cells, part.source.rows, some);
             if (count > 0) {
-                picker.pick(layerOf(part, layer), part.step, passed);
+                picker.pick(layerOf(part, layer), step - part.firstStep, some);
                 left -= count;
             }
         }
@@ -207,49 +226,25 @@ public final class PartnerGrid {
         return value;
     }
 
-    /** The outcome of a test in one block. Each step is tested when it is first asked for. */
-    Tested tested(int block, int step, LayerTest test) {
+    TestedBlock tested(int block, LayerTest test) {
         int place = block + test.hashCode() & NEARBY - 1;
         TestedBlock found = nearbyTests[place];
-        if (found == null || found.key.block != block || found.key.test != test) {
-            found = nearbyTests[place] =
-                    tests.get(new TestKey(block, test), key -> new TestedBlock(key, new Tested[steps.count()]));
+        if (found == null || found.block != block || found.test != test) {
+            found = nearbyTests[place] = tests.get(new TestKey(block, test), TestedBlock::new);
         }
-        if (found.byStep[step] == null) {
-            found.byStep[step] = new Tested(firstPart(block, step));
-            testMore(found.byStep[step], test);
-        }
-        return found.byStep[step];
-    }
-
-    /** Tests one more of the block's patches. The caller lacks some cells, so it is a fault if there is none. */
-    void testMore(Tested tested, LayerTest test) {
-        Part part = tested.first;
-        if (part == tested.done) {
-            throw haloIsIncomplete();
-        }
-        while (part.next != tested.done) {
-            part = part.next;
-        }
-        long[] cells = tested.done == null ? tested.passed : passed;
-        System.arraycopy(part.source.rows, 0, cells, 0, cells.length);
-        test.narrow(layerOf(part, test.layer()), part.step, cells);
-        for (int row = 0; cells == passed && row < GridPatch.ROWS; row++) {
-            tested.passed[row] |= cells[row];
-        }
-        tested.done = part;
+        return found;
     }
 
     private double[] decode(BlockKey key) {
         double[] block = new double[Patch.MAX_CELLS];
-        Part first = firstPart(key.block, key.step);
+        Part first = partsOf(key.block)[key.step];
         if (first != null && first.source.patch.cellCount() == Patch.MAX_CELLS) {
-            layerOf(first, key.layer).decode(first.step, block);
+            layerOf(first, key.layer).decode(key.step - first.firstStep, block);
             return block;
         }
         Arrays.fill(block, ABSENT);
         for (Part part = first; part != null; part = part.next) {
-            layerOf(part, key.layer).decode(part.step, decoded);
+            layerOf(part, key.layer).decode(key.step - part.firstStep, decoded);
             spread(part.source.rows, block);
         }
         return block;
@@ -266,9 +261,10 @@ public final class PartnerGrid {
         }
     }
 
-    private @Nullable Part firstPart(int block, int step) {
+    /** By step. */
+    private @Nullable Part[] partsOf(int block) {
         int number = blocks.find(block);
-        return number == LongIndex.ABSENT ? null : parts.get(number)[step];
+        return number == LongIndex.ABSENT ? new Part[steps.count()] : parts.get(number);
     }
 
     private Layer layerOf(Part part, int layer) {

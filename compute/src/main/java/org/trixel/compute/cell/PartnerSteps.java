@@ -1,13 +1,16 @@
 package org.trixel.compute.cell;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.trixel.compute.state.LongIndex;
 import org.trixel.job.join.Eligibility;
 import org.trixel.model.cells.Unit;
 import org.trixel.model.time.TimeRange;
+import org.trixel.storage.piece.GridPatch;
 import org.trixel.storage.piece.Patch;
 
 /** The steps of a partner grid that a tile has, numbered in order of time, and the choice among them. */
@@ -23,8 +26,10 @@ public final class PartnerSteps {
         this.eligibility = eligibility;
         LongIndex seen = new LongIndex();
         List<Unit.Step> steps = new ArrayList<>();
+        Set<long[]> lists = Sets.newIdentityHashSet();
         for (Patch patch : patches) {
-            for (int step = 0; step < patch.stepCount(); step++) {
+            boolean isNew = !(patch instanceof GridPatch grid) || lists.add(grid.stepTimes());
+            for (int step = 0; isNew && step < patch.stepCount(); step++) {
                 Unit.Step unit = (Unit.Step) patch.unit(step);
                 if (seen.add(unit.time()) == steps.size()) {
                     steps.add(unit);
@@ -44,8 +49,7 @@ public final class PartnerSteps {
         return times.length;
     }
 
-    int numberOf(Unit unit, int guess) {
-        long time = ((Unit.Step) unit).time();
+    int numberOf(long time, int guess) {
         return guess < times.length && times[guess] == time ? guess : Arrays.binarySearch(times, time);
     }
 

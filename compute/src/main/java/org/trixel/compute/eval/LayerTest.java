@@ -116,10 +116,7 @@ public final class LayerTest {
     }
 
     private void keep(long[] missing, long[] nonZero, long whenNonZero, long[] cells) {
-        for (int word = 0; word < Layer.WORDS; word++) {
-            long zero = ~(missing[word] | nonZero[word]);
-            cells[word] &= zero & whenZero | missing[word] & whenMissing | nonZero[word] & whenNonZero;
-        }
+        RowLoops.KERNELS.best().keep(missing, nonZero, whenMissing, whenZero, whenNonZero, cells);
     }
 
     private void narrowByPalette(Layer stored, int step, int size, long[] nonZero, long[] cells) {

@@ -13,14 +13,13 @@ public final class RowBitmaps {
     /** Of an array that takes a list. */
     public static final int LIST_LENGTH = GridPatch.MAX_CELLS + STRIDE;
 
+    /** Binary digits of a count up to 32. */
+    public static final int DIGITS = 6;
+
     private RowBitmaps() {}
 
     public static boolean isEmpty(long[] cells) {
-        long any = 0;
-        for (int row = 0; row < GridPatch.ROWS; row++) {
-            any |= cells[row];
-        }
-        return any == 0;
+        return RowLoops.KERNELS.best().isEmpty(cells);
     }
 
     public static int count(long[] cells) {
@@ -33,13 +32,26 @@ public final class RowBitmaps {
 
     /** Writes the cells that two bitmaps share, and returns how many there are. */
     public static int intersect(long[] left, long[] right, long[] both) {
-        int count = 0;
-        for (int row = 0; row < GridPatch.ROWS; row++) {
-            long bits = left[row] & right[row];
-            both[row] = bits;
-            count += Long.bitCount(bits);
-        }
-        return count;
+        return RowLoops.KERNELS.best().intersect(left, right, both);
+    }
+
+    public static void addAll(long[] more, long[] cells) {
+        RowLoops.KERNELS.best().addAll(more, cells);
+    }
+
+    /** Writes those of some cells that are in neither of two other bitmaps, from index {@code at} on. */
+    public static void subtract(long[] cells, long[] first, long[] second, long[] rest, int at) {
+        RowLoops.KERNELS.best().subtract(cells, first, second, rest, at);
+    }
+
+    /**
+     * Counts in how many of some bitmaps, which lie one after the other, each cell is. Writes a bitmap for each of the
+     * {@link #DIGITS}, lowest first.
+     *
+     * @param count a multiple of four, up to 32
+     */
+    public static void addUp(long[] bitmaps, int count, long[] digits) {
+        RowLoops.KERNELS.best().addUp(bitmaps, count, digits);
     }
 
     /** Writes the places of the cells, ascending, from index {@code at} on. */

@@ -1,16 +1,20 @@
 package org.trixel.compute.grid;
 
+import java.util.Arrays;
+import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.storage.piece.GridPatch;
 
 /**
- * Counts the cells of each of some {@link Classes} in a series of row bitmaps. The words of a band are added column by
- * column, 64 at once, into a word for each binary digit; only those few words are then counted for each class.
+ * Counts the cells of each of some {@link Classes} in a series of row bitmaps. They are added column by column, 64 at
+ * once, into a word for each binary digit: first over the steps, and then over the rows of a band. Only those few words
+ * are then counted for each class.
  */
 final class ClassCounts {
     private static final int MOST_BITMAPS = GridPatch.MAX_STEPS;
 
     private final long[] bitmaps = new long[MOST_BITMAPS * GridPatch.ROWS];
-    private final long[] carries = new long[MOST_BITMAPS * GridPatch.ROWS];
+    private final long[] cellDigits = new long[RowBitmaps.DIGITS * GridPatch.ROWS];
+    private final long[] carries = new long[2 * GridPatch.ROWS];
     private final long[] digits = new long[Integer.SIZE];
     private int size;
 
@@ -27,13 +31,24 @@ final class ClassCounts {
         System.arraycopy(cells, 0, bitmaps, size++ * GridPatch.ROWS, GridPatch.ROWS);
     }
 
+    /** Adds those of some cells that are in neither of two other bitmaps. */
+    void addAllBut(long[] cells, long[] first, long[] second) {
+        RowBitmaps.subtract(cells, first, second, bitmaps, size++ * GridPatch.ROWS);
+    }
+
     /** Lists a place and the count of each class that has any cells, returns how many those are, and starts again. */
     int drain(Classes classes, int[] places, long[] counts) {
+        int levels = Integer.SIZE - Integer.numberOfLeadingZeros(size);
+        if (size > 1) {
+            int padded = size + 3 & -4;
+            Arrays.fill(bitmaps, size * GridPatch.ROWS, padded * GridPatch.ROWS, 0);
+            RowBitmaps.addUp(bitmaps, padded, cellDigits);
+        }
         int listed = 0;
         for (int row = 0, end; row < GridPatch.ROWS; row = end) {
             end = classes.endOfBand(row);
             long starts = classes.startsIn(row);
-            int digitCount = starts == 0 ? 0 : addColumns(row, end);
+            int digitCount = starts == 0 ? 0 : addRows(size > 1 ? cellDigits : bitmaps, levels, row, end);
             for (; starts != 0; starts &= starts - 1) {
                 long count = count(Long.lowestOneBit(starts & starts - 1) - Long.lowestOneBit(starts), digitCount);
                 places[listed] = row * GridPatch.COLUMNS + Long.numberOfTrailingZeros(starts);
@@ -53,16 +68,13 @@ final class ClassCounts {
         return count;
     }
 
-    /** Returns how many digits it wrote. */
-    private int addColumns(int firstRow, int endRow) {
-        int words = 0;
-        for (int row = firstRow; row < endRow; row++, words += size) {
-            for (int i = 0; i < size; i++) {
-                carries[words + i] = bitmaps[i * GridPatch.ROWS + row];
-            }
-        }
+    /** Adds the rows of a bitmap for each of some digits. Returns how many digits it wrote. */
+    private int addRows(long[] byDigit, int levels, int firstRow, int endRow) {
         int digit = 0;
-        for (; words > 0; words /= 2) {
+        for (int words = 0; digit < levels || words > 0; words /= 2) {
+            for (int row = firstRow; digit < levels && row < endRow; row++) {
+                carries[words++] = byDigit[digit * GridPatch.ROWS + row];
+            }
             digits[digit++] = addCarries(words);
         }
         return digit;

@@ -43,6 +43,9 @@ final class Classes {
 
     /** The columns at which the groups change. */
     private static long changes(GridPlacement placement, int row) {
+        if (placement.runStarts() != 0) {
+            return placement.runStarts();
+        }
         long changes = 0;
         int first = row * GridPatch.COLUMNS;
         for (int[] sheet : placement.members().sheets()) {

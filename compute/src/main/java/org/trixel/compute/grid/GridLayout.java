@@ -15,10 +15,8 @@ import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.Centres;
 import org.trixel.compute.scan.Members;
 import org.trixel.compute.scan.PositionalValues;
-import org.trixel.job.Job;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.group.Chunk;
-import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.storage.piece.GridPatch;
 
 /** All that depends only on where the cells of a grid patch lie. Patches with the same {@link Footprint} share it. */
@@ -38,15 +36,18 @@ final class GridLayout {
     private final Map<Expression, long[]> positionalTruths = new IdentityHashMap<>(2);
     private final Map<Classes.Grain, Classes> classes = new EnumMap<>(Classes.Grain.class);
 
-    GridLayout(Job job, Chunk chunk, Footprint footprint, PositionalValues.Programs programs) {
-        RectilinearGrid grid = (RectilinearGrid) job.driver().schema().geometry();
-        latitudes = footprint.latitudes(grid);
-        longitudes = footprint.longitudes(grid);
-        placement = GridPlacement.of(chunk, footprint.rows(), latitudes, longitudes);
+    GridLayout(Chunk chunk, Footprint footprint, GridAxes axes, PositionalValues.Programs programs) {
+        GridAxes.Rows rows = axes.rowsFrom(footprint.firstRow());
+        GridAxes.Columns columns = axes.columnsFrom(footprint.firstColumn());
+        latitudes = rows.latitudes();
+        longitudes = columns.longitudes();
+        placement = GridPlacement.of(chunk, footprint.rows(), rows, columns);
         byRow = new PositionalValues(programs, () -> new Centres(latitudes, new int[GridPatch.ROWS]));
         byPlace = new PositionalValues(programs, this::centres);
-        rowMaps = new RowMap[job.joins().size()];
-        Arrays.setAll(rowMaps, join -> new RowMap(job.joins().get(join), latitudes, longitudes, placement.inChunk()));
+        rowMaps = new RowMap[rows.partners().size()];
+        Arrays.setAll(
+                rowMaps,
+                join -> new RowMap(rows.partners().get(join), columns.partners().get(join), placement.inChunk()));
         windows = findWindows();
         Members members = placement.members();
         long bytesPerPlace = (long) Integer.BYTES * members.sheets().size() + (long) Double.BYTES * programs.count();

@@ -3,14 +3,12 @@ package org.trixel.compute.grid;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.Centres;
 import org.trixel.compute.scan.Members;
 import org.trixel.compute.scan.Placement;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.SpaceGroups;
-import org.trixel.mesh.Box;
 import org.trixel.storage.piece.GridPatch;
 
 /**
@@ -19,44 +17,26 @@ import org.trixel.storage.piece.GridPatch;
  * @param inChunk a row bitmap
  * @param members by place
  * @param bandStarts a bit for each row whose members may differ from those of the row before
+ * @param runStarts likewise for the columns, or 0 if that is not known
  */
-record GridPlacement(long[] inChunk, Members members, int bandStarts) {
-    private static final int OUTSIDE = -1;
+record GridPlacement(long[] inChunk, Members members, int bandStarts, long runStarts) {
 
-    static GridPlacement of(Chunk chunk, long[] rows, int[] latitudes, int[] longitudes) {
-        Box region = chunk.grouping().region();
+    static GridPlacement of(Chunk chunk, long[] cells, GridAxes.Rows rows, GridAxes.Columns columns) {
         return switch (chunk.grouping().space()) {
             case SpaceGroups.Degrees degrees ->
-                byRowAndColumn(
-                        chunk,
-                        rows,
-                        map(latitudes, degrees::rowOf),
-                        map(longitudes, degrees::columnOf),
-                        degrees.columns());
-            case SpaceGroups.Whole _ ->
-                byRowAndColumn(
-                        chunk,
-                        rows,
-                        map(latitudes, latitude -> region.containsLatitude(latitude) ? 0 : OUTSIDE),
-                        map(longitudes, longitude -> region.containsLongitude(longitude) ? 0 : OUTSIDE),
-                        1);
-            case SpaceGroups.Trixels _, SpaceGroups.Regions _ -> cellByCell(chunk, rows, latitudes, longitudes);
+                byRowAndColumn(chunk, cells, rows.groups(), columns.groups(), degrees.columns());
+            case SpaceGroups.Whole _ -> byRowAndColumn(chunk, cells, rows.groups(), columns.groups(), 1);
+            case SpaceGroups.Trixels _, SpaceGroups.Regions _ ->
+                cellByCell(chunk, cells, rows.latitudes(), columns.longitudes());
         };
     }
 
-    private static int[] map(int[] coordinates, IntUnaryOperator indexOf) {
-        int[] indexes = new int[coordinates.length];
-        for (int i = 0; i < indexes.length; i++) {
-            indexes[i] = indexOf.applyAsInt(coordinates[i]);
-        }
-        return indexes;
-    }
-
-    /** Only the first row of each band is worked out. */
+    /** Only the first row of each band is worked out, a run of columns at a time. */
     private static GridPlacement byRowAndColumn(
             Chunk chunk, long[] rows, int[] groupRows, int[] groupColumns, int groupsInARow) {
         int bandStarts = (int) changes(groupRows);
-        long[] groups = new long[1 + Integer.bitCount(bandStarts) * Long.bitCount(changes(groupColumns))];
+        long runStarts = changes(groupColumns);
+        long[] groups = new long[1 + Integer.bitCount(bandStarts) * Long.bitCount(runStarts)];
         int[] sheet = new int[GridPatch.MAX_CELLS];
         long[] inChunk = new long[GridPatch.ROWS];
         long columns = 0;
@@ -66,21 +46,24 @@ record GridPlacement(long[] inChunk, Members members, int bandStarts) {
             if ((bandStarts >>> row & 1) == 0) {
                 System.arraycopy(sheet, first - GridPatch.COLUMNS, sheet, first, GridPatch.COLUMNS);
             } else {
+                long inBand = columnsOfBand(rows, groupRows, row);
                 columns = 0;
-                for (long left = columnsOfBand(rows, groupRows, row); left != 0; left &= left - 1) {
+                for (long left = runStarts; left != 0; left &= left - 1) {
                     int column = Long.numberOfTrailingZeros(left);
+                    long run = Long.lowestOneBit(left & left - 1) - Long.lowestOneBit(left);
                     long group = (long) groupRows[row] * groupsInARow + groupColumns[column];
-                    if (groupColumns[column] != OUTSIDE && chunk.holdsSpace(group)) {
+                    if ((run & inBand) != 0 && groupColumns[column] != GridAxes.OUTSIDE && chunk.holdsSpace(group)) {
                         member += member == 0 || groups[member] != group ? 1 : 0;
                         groups[member] = group;
-                        sheet[first + column] = member;
-                        columns |= 1L << column;
+                        Arrays.fill(sheet, first + column, first + column + Long.bitCount(run), member);
+                        columns |= run;
                     }
                 }
             }
             inChunk[row] = rows[row] & columns;
         }
-        return new GridPlacement(inChunk, new Members(List.of(sheet), Arrays.copyOf(groups, member + 1)), bandStarts);
+        Members members = new Members(List.of(sheet), Arrays.copyOf(groups, member + 1));
+        return new GridPlacement(inChunk, members, bandStarts, runStarts);
     }
 
     private static long columnsOfBand(long[] rows, int[] groupRows, int first) {
@@ -88,7 +71,7 @@ record GridPlacement(long[] inChunk, Members members, int bandStarts) {
         for (int row = first; row < GridPatch.ROWS && groupRows[row] == groupRows[first]; row++) {
             columns |= rows[row];
         }
-        return groupRows[first] == OUTSIDE ? 0 : columns;
+        return groupRows[first] == GridAxes.OUTSIDE ? 0 : columns;
     }
 
     /** A bit for the first index, and for each that differs from the one before. */
@@ -121,6 +104,6 @@ record GridPlacement(long[] inChunk, Members members, int bandStarts) {
             }
             sheets.add(byPlace);
         }
-        return new GridPlacement(inChunk, new Members(sheets, byCell.groups()), -1);
+        return new GridPlacement(inChunk, new Members(sheets, byCell.groups()), -1, 0);
     }
 }

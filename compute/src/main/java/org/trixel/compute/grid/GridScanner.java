@@ -2,6 +2,7 @@ package org.trixel.compute.grid;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,12 +38,16 @@ public final class GridScanner implements TileScanner {
     private final PeriodFinder periods;
     private final Router router;
     private final Filter filter;
-    private final List<Collector> collectors;
+    private final Collector[] collectors;
     private final GridStep at;
+    private final GridAxes axes;
     private final PositionalValues.Programs positionalPrograms = new PositionalValues.Programs();
     /** Tiles of the same trixel have the same footprints. */
     private final RecentValues<Footprint, GridLayout> layouts =
             new RecentValues<>(LAYOUT_BYTES, (_, layout) -> layout.bytesAllowed());
+
+    /** For the tile in hand, by the very array of a patch's times. */
+    private final Map<long[], Schedule> schedules = new IdentityHashMap<>();
 
     private final long[] kept = new long[GridPatch.ROWS];
     private int period = PeriodFinder.OUTSIDE;
@@ -59,7 +64,8 @@ public final class GridScanner implements TileScanner {
         periods = new PeriodFinder(state.chunk());
         router = new Router(state);
         filter = job.where().map(Filter::of).orElse((_, _) -> {});
-        collectors = Collector.of(state.targets(), router);
+        collectors = Collector.of(state.targets(), router).toArray(Collector[]::new);
+        axes = new GridAxes(job, state.chunk());
         at = new GridStep(job.driver().schema().layerCount(), job.joins().size());
     }
 
@@ -75,13 +81,14 @@ public final class GridScanner implements TileScanner {
                     .map(join -> new PartnerGrid(job, join, tile))
                     .toList();
             stacks.forEach((footprint, stack) -> scan(layouts.get(footprint, this::layOut), stack, partners));
+            schedules.clear();
             at.leaveTile();
         }
     }
 
     private GridLayout layOut(Footprint footprint) {
         Scope.checkInterrupt();
-        return new GridLayout(job, state.chunk(), footprint, positionalPrograms);
+        return new GridLayout(state.chunk(), footprint, axes, positionalPrograms);
     }
 
     /** Patches of one footprint are taken in order of time, so that a period ingested an hour at a time is flushed once. */
@@ -91,22 +98,27 @@ public final class GridScanner implements TileScanner {
             at.enter(layout, window, partners);
             for (Patch patch : stack) {
                 Scope.checkInterrupt();
-                at.enter(patch);
-                for (int step = 0; step < patch.stepCount(); step++) {
-                    scan(step, patch.time(step, 0));
-                }
+                scan(
+                        patch,
+                        schedules.computeIfAbsent(
+                                ((GridPatch) patch).stepTimes(), times -> Schedule.of(times, periods, partners)));
             }
             changePeriod(PeriodFinder.OUTSIDE);
         }
     }
 
-    private void scan(int step, long time) {
-        changePeriod(periods.periodOf(time));
-        if (period == PeriodFinder.OUTSIDE) {
-            return;
+    private void scan(Patch patch, Schedule schedule) {
+        at.enter(patch, schedule);
+        for (int step = 0; step < schedule.periods().length; step++) {
+            changePeriod(schedule.periods()[step]);
+            if (period != PeriodFinder.OUTSIDE) {
+                scan(step);
+            }
         }
-        at.moveTo(step, time);
-        at.visit(state.tally(), kept);
+    }
+
+    private void scan(int step) {
+        at.visit(step, state.tally(), kept);
         filter.narrow(at, kept);
         if (!RowBitmaps.isEmpty(kept)) {
             for (Collector collector : collectors) {
@@ -117,7 +129,9 @@ public final class GridScanner implements TileScanner {
 
     private void changePeriod(int next) {
         if (next != period) {
-            collectors.forEach(collector -> collector.flush(at.layout()));
+            for (Collector collector : collectors) {
+                collector.flush(at.layout());
+            }
             router.enter(at.layout().members(), next);
             period = next;
         }

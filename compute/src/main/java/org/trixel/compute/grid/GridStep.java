@@ -23,6 +23,7 @@ final class GridStep {
     private GridLayout layout;
     private long[] window;
     private Patch patch;
+    private Schedule schedule;
     private int cellCount;
     private int step;
 
@@ -41,20 +42,14 @@ final class GridStep {
         Arrays.setAll(cellsOutside, join -> layout.rowMap(join).countOutside(window));
     }
 
-    void enter(Patch patch) {
+    void enter(Patch patch, Schedule schedule) {
+        this.schedule = schedule;
         this.patch = patch;
     }
 
     /** Lets go of the partners' caches, since a scan may wait long for its next tile. */
     void leaveTile() {
         partners = List.of();
-    }
-
-    void moveTo(int step, long time) {
-        this.step = step;
-        for (int join = 0; join < partnerSteps.length; join++) {
-            partnerSteps[join] = partners.get(join).stepAt(time);
-        }
     }
 
     GridLayout layout() {
@@ -68,10 +63,12 @@ final class GridStep {
         return frames[layer].at(patch, step);
     }
 
-    /** Counts the window's cells as scanned at this step, and writes their row bitmap. */
-    void visit(Tally tally, long[] bitmap) {
+    /** Moves to a step, counts the window's cells as scanned, and writes their row bitmap. */
+    void visit(int step, Tally tally, long[] bitmap) {
+        this.step = step;
         tally.addScanned(cellCount);
         for (int join = 0; join < partnerSteps.length; join++) {
+            partnerSteps[join] = schedule.partnerSteps()[join][step];
             tally.addUnmatched(join, partnerSteps[join] == PartnerGrid.NO_STEP ? cellCount : cellsOutside[join]);
         }
         System.arraycopy(window, 0, bitmap, 0, window.length);

@@ -1,0 +1,92 @@
+package org.trixel.compute.grid;
+
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.trixel.compute.cell.PartnerColumns;
+import org.trixel.compute.cell.PartnerRows;
+import org.trixel.compute.cell.RecentValues;
+import org.trixel.job.Job;
+import org.trixel.job.group.Chunk;
+import org.trixel.job.group.SpaceGroups;
+import org.trixel.mesh.Box;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.storage.piece.GridPatch;
+
+/** What depends on the rows alone of a driving rectangle, or on its columns alone, which many rectangles share. */
+final class GridAxes {
+    static final int OUTSIDE = -1;
+
+    private static final int MOST_KEPT = 64;
+
+    /**
+     * Rows beyond the grid's edge have no cells, and repeat its last.
+     *
+     * @param groups for each, its row of groups, if they form a grid; or {@link #OUTSIDE}
+     * @param partners by join
+     */
+    record Rows(int[] latitudes, int[] groups, List<PartnerRows> partners) {}
+
+    /** As {@link Rows}. */
+    record Columns(int[] longitudes, int[] groups, List<PartnerColumns> partners) {}
+
+    private final Job job;
+    private final RectilinearGrid grid;
+    private final SpaceGroups space;
+    private final Box region;
+    private final RecentValues<Integer, Rows> rows = new RecentValues<>(MOST_KEPT, (_, _) -> 1);
+    private final RecentValues<Integer, Columns> columns = new RecentValues<>(MOST_KEPT, (_, _) -> 1);
+
+    GridAxes(Job job, Chunk chunk) {
+        this.job = job;
+        grid = (RectilinearGrid) job.driver().schema().geometry();
+        space = chunk.grouping().space();
+        region = chunk.grouping().region();
+    }
+
+    Rows rowsFrom(int firstRow) {
+        return rows.get(firstRow, first -> {
+            int[] latitudes = map(GridPatch.ROWS, row -> grid.latitude(Math.min(first + row, grid.rows() - 1)));
+            return new Rows(
+                    latitudes,
+                    map(GridPatch.ROWS, row -> groupRowOf(latitudes[row])),
+                    job.joins().stream()
+                            .map(join -> PartnerRows.of(join, latitudes))
+                            .toList());
+        });
+    }
+
+    Columns columnsFrom(int firstColumn) {
+        return columns.get(firstColumn, first -> {
+            int[] longitudes =
+                    map(GridPatch.COLUMNS, column -> grid.longitude(Math.min(first + column, grid.columns() - 1)));
+            return new Columns(
+                    longitudes,
+                    map(GridPatch.COLUMNS, column -> groupColumnOf(longitudes[column])),
+                    job.joins().stream()
+                            .map(join -> new PartnerColumns(join, longitudes))
+                            .toList());
+        });
+    }
+
+    private int groupRowOf(int latitude) {
+        if (space instanceof SpaceGroups.Degrees degrees) {
+            return degrees.rowOf(latitude);
+        }
+        return region.containsLatitude(latitude) ? 0 : OUTSIDE;
+    }
+
+    private int groupColumnOf(int longitude) {
+        if (space instanceof SpaceGroups.Degrees degrees) {
+            return degrees.columnOf(longitude);
+        }
+        return region.containsLongitude(longitude) ? 0 : OUTSIDE;
+    }
+
+    private static int[] map(int count, IntUnaryOperator valueOf) {
+        int[] values = new int[count];
+        for (int i = 0; i < count; i++) {
+            values[i] = valueOf.applyAsInt(i);
+        }
+        return values;
+    }
+}

@@ -1,0 +1,25 @@
+package org.trixel.compute.grid;
+
+import java.util.Arrays;
+import java.util.List;
+import org.trixel.compute.cell.PartnerGrid;
+import org.trixel.compute.scan.PeriodFinder;
+
+/**
+ * What the steps of a patch are matched with in one tile. Most patches of a piece have the same steps, and share this.
+ *
+ * @param periods by step
+ * @param partnerSteps by join and step
+ */
+record Schedule(int[] periods, int[][] partnerSteps) {
+
+    static Schedule of(long[] times, PeriodFinder periods, List<PartnerGrid> partners) {
+        Schedule schedule = new Schedule(new int[times.length], new int[partners.size()][times.length]);
+        Arrays.setAll(schedule.periods, step -> periods.periodOf(times[step]));
+        for (int join = 0; join < partners.size(); join++) {
+            PartnerGrid partner = partners.get(join);
+            Arrays.setAll(schedule.partnerSteps[join], step -> partner.stepAt(times[step]));
+        }
+        return schedule;
+    }
+}
