@@ -95,7 +95,7 @@ public final class LayerTest {
         }
         long[] missing = stored.missing(step);
         long[] nonZero = stored.nonZero(step);
-        if (ignoresSize && (whenZero == whenOne || !stored.mayHideZeros(step))) {
+        if (!stored.hasNonZeros(step) || ignoresSize && (whenZero == whenOne || !stored.mayHideZeros(step))) {
             keep(missing, nonZero, whenOne, cells);
             return;
         }
@@ -110,6 +110,8 @@ public final class LayerTest {
         int size = stored.palette(step, palette);
         if (size > 0) {
             narrowByPalette(stored, step, size, nonZero, cells);
+        } else if (threshold != null && stored.floatQuantum(step) > 0) {
+            stored.retainFloats(step, threshold.limit(), threshold.holdsBelow(), cells);
         } else {
             narrowByValue(stored, step, nonZero, cells);
         }

@@ -29,13 +29,18 @@ final class Classes {
     /** For the first row of each band, the first column of each class. */
     private final long[] classStarts = new long[GridPatch.ROWS];
 
+    private final int[] firstPlaces = new int[GridPatch.ROWS];
+    private int tallestBand;
+
     Classes(GridPlacement placement, Grain grain) {
         bandStarts = grain == Grain.GROUP ? placement.bandStarts() : -1;
         for (int row = 0; row < GridPatch.ROWS; row = endOfBand(row)) {
             long columns = 0;
             for (int other = row; other < endOfBand(row); other++) {
                 columns |= placement.inChunk()[other];
+                firstPlaces[other] = row * GridPatch.COLUMNS;
             }
+            tallestBand = Math.max(tallestBand, endOfBand(row) - row);
             long changes = grain == Grain.CELL ? -1 : changes(placement, row);
             classStarts[row] = columns & (changes | ~(columns << 1));
         }
@@ -59,6 +64,22 @@ final class Classes {
     /** The row after the last of the band that starts at a row. */
     int endOfBand(int row) {
         return Math.min(GridPatch.ROWS, row + 1 + Integer.numberOfTrailingZeros(bandStarts >>> row >>> 1));
+    }
+
+    /** In rows. */
+    int tallestBand() {
+        return tallestBand;
+    }
+
+    /** For each row, the first place of its band. */
+    int[] firstPlaces() {
+        return firstPlaces;
+    }
+
+    /** The place after the last, in its band's first row, of the class that starts at a place. */
+    int endOfClass(int place) {
+        long later = classStarts[place / GridPatch.COLUMNS] & -2L << place;
+        return (place & -GridPatch.COLUMNS) + Long.numberOfTrailingZeros(later);
     }
 
     /** The first column of each class of the band that starts at a row. A class ends where the next starts. */

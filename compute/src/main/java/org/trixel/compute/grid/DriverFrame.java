@@ -51,18 +51,6 @@ final class DriverFrame {
         return layer.nonZero(step);
     }
 
-    /** Writes those of some cells that are zero, and returns whether there are any. */
-    boolean findZeros(long[] cells, long[] zeros) {
-        long[] missing = missing();
-        long[] nonZero = nonZero();
-        long any = 0;
-        for (int row = 0; row < GridPatch.ROWS; row++) {
-            zeros[row] = cells[row] & ~(missing[row] | nonZero[row]);
-            any |= zeros[row];
-        }
-        return any != 0;
-    }
-
     /** Writes the places and values of the {@code count} cells of a row bitmap, in order and from index {@code at} on. */
     void read(long[] cells, int count, int[] places, double[] values, int at) {
         int nonZeros = RowBitmaps.intersect(cells, nonZero(), chosen);

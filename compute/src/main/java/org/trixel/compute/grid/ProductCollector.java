@@ -80,7 +80,8 @@ final class ProductCollector implements Collector {
         if (RowBitmaps.intersect(kept, frame.nonZero(), chosen) > 0) {
             nonZeros.add(at, chosen);
         }
-        if (frame.findZeros(kept, chosen)) {
+        RowBitmaps.subtract(kept, frame.missing(), frame.nonZero(), chosen, 0);
+        if (!RowBitmaps.isEmpty(chosen)) {
             givesZero.narrow(at, chosen);
             zeroCounts.add(chosen);
             if (zeroCounts.isFull()) {

@@ -6,6 +6,7 @@ import org.trixel.compute.eval.Dependencies;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.Router;
 import org.trixel.compute.scan.ScanState;
+import org.trixel.compute.state.Moments;
 import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.UnaryOperator;
@@ -23,6 +24,7 @@ final class SparseCollector implements Collector {
     private final Classes.Grain grain;
     private final ClassCounts zeros = new ClassCounts();
     private final @Nullable ClassCounts missings;
+    private final @Nullable ColumnTotals totals;
 
     private final long[] chosen = new long[Layer.WORDS];
     private final long[] times = new long[Patch.MAX_CELLS];
@@ -34,6 +36,12 @@ final class SparseCollector implements Collector {
         cells = new CellCollector(targets, router);
         grain = Classes.Grain.of(Dependencies.of(arguments));
         missings = arguments.stream().allMatch(this::isMissingWithValue) ? null : new ClassCounts();
+        totals = arguments.equals(List.of(value))
+                        && targets.getFirst().state() instanceof Moments state
+                        && !state.needsSquares()
+                        && !state.needsExtremes()
+                ? new ColumnTotals(state, router, times)
+                : null;
     }
 
     /** True only if the expression is missing wherever the value is. */
@@ -51,22 +59,22 @@ final class SparseCollector implements Collector {
     @Override
     public void add(GridStep at, long[] kept) {
         DriverFrame frame = at.driver(value.layer());
+        if (totals != null && totals.add(at.layout(), frame.layer(), frame.step(), kept)) {
+            return;
+        }
         int count = RowBitmaps.intersect(kept, frame.nonZero(), chosen);
         if (count > 0) {
             cells.addNonZeros(at.layout(), frame, chosen, count);
         }
-        if (frame.findZeros(kept, chosen)) {
-            count(at.layout(), zeros, 0);
+        zeros.addAllBut(kept, frame.missing(), frame.nonZero());
+        if (zeros.isFull()) {
+            cells.addCounted(at.layout(), grain, zeros, 0, times);
         }
         if (missings != null && RowBitmaps.intersect(kept, frame.missing(), chosen) > 0) {
-            count(at.layout(), missings, Double.NaN);
-        }
-    }
-
-    private void count(GridLayout layout, ClassCounts counts, double repeated) {
-        counts.add(chosen);
-        if (counts.isFull()) {
-            cells.addCounted(layout, grain, counts, repeated, times);
+            missings.add(chosen);
+            if (missings.isFull()) {
+                cells.addCounted(at.layout(), grain, missings, Double.NaN, times);
+            }
         }
     }
 
@@ -76,6 +84,9 @@ final class SparseCollector implements Collector {
         cells.addCounted(layout, grain, zeros, 0, times);
         if (missings != null) {
             cells.addCounted(layout, grain, missings, Double.NaN, times);
+        }
+        if (totals != null) {
+            totals.flush(layout);
         }
     }
 }

@@ -127,48 +127,6 @@ enum Coding {
         }
     }
 
-    /**
-     * Decodes the codes of some of a bitmap's cells, which have one each, and lists those cells' bit numbers. Both are
-     * written from index {@code at} on. Returns the index after the last.
-     */
-    int pick(PackedCodes codes, long[] chosen, long[] coded, int[] firstRanks, int[] places, double[] numbers, int at) {
-        // Which words have any is too random to branch on, so they are listed first.
-        int words = 0;
-        for (int word = 0, rank = 0; word < Bits.WORDS; word++) {
-            words |= (int) ((chosen[word] | -chosen[word]) >>> 63) << word;
-            firstRanks[word] = rank;
-            rank += Long.bitCount(coded[word]);
-        }
-        for (; words != 0; words &= words - 1) {
-            int word = Integer.numberOfTrailingZeros(words);
-            int rank = firstRanks[word];
-            at = this == FLOAT32
-                    ? pickFloats(codes, rank, chosen[word], coded[word], word * Long.SIZE, places, numbers, at)
-                    : pickAny(codes, rank, chosen[word], coded[word], word * Long.SIZE, places, numbers, at);
-        }
-        return at;
-    }
-
-    private static int pickFloats(
-            PackedCodes codes, int rank, long chosen, long coded, int first, int[] places, double[] numbers, int at) {
-        long ranks = Long.compress(chosen, coded);
-        for (; chosen != 0; chosen &= chosen - 1, ranks &= ranks - 1, at++) {
-            places[at] = first + Long.numberOfTrailingZeros(chosen);
-            numbers[at] = toFloat(codes.get(rank + Long.numberOfTrailingZeros(ranks)));
-        }
-        return at;
-    }
-
-    private int pickAny(
-            PackedCodes codes, int rank, long chosen, long coded, int first, int[] places, double[] numbers, int at) {
-        long ranks = Long.compress(chosen, coded);
-        for (; chosen != 0; chosen &= chosen - 1, ranks &= ranks - 1, at++) {
-            places[at] = first + Long.numberOfTrailingZeros(chosen);
-            numbers[at] = numberOf(codes.get(rank + Long.numberOfTrailingZeros(ranks)));
-        }
-        return at;
-    }
-
     double numberOf(long code) {
         return switch (this) {
             case INTEGER -> (double) code;

@@ -12,7 +12,6 @@ public final class Frames {
     private final int[] starts;
     private final Cells cells;
     private final FrameBitmaps bitmaps;
-    private final int[] firstRanks = new int[Bits.WORDS];
 
     private int current = -1;
     private int flags;
@@ -128,7 +127,17 @@ public final class Frames {
 
     /** The chosen cells must all be non-zero. */
     public void pick(long[] chosen, int[] places, double[] values, int at) {
-        unpack(values, at, coding().pick(codes(), chosen, nonZero(), firstRanks, places, values, at));
+        unpack(values, at, ValueLoops.KERNELS.best().pick(this, chosen, places, values, at));
+    }
+
+    /** Adds the value at bit {@code b} of word {@code w} to {@code sums[starts[w] + b]}. They need a {@link #floatQuantum}. */
+    public void addFloats(long[] chosen, int[] starts, double[] sums) {
+        ValueLoops.KERNELS.best().add(this, chosen, starts, sums);
+    }
+
+    /** Clears the non-zero cells that are below a limit, or those that are not. They need a {@link #floatQuantum}. */
+    public void retainFloats(double limit, boolean keepsBelow, long[] kept) {
+        ValueLoops.KERNELS.best().retain(this, limit, keepsBelow, kept);
     }
 
     public int nonZeroCount() {

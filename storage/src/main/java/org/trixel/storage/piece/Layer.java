@@ -34,9 +34,21 @@ public interface Layer {
 
     /**
      * Writes the values of some cells of the step's non-zero bitmap, and the numbers of their bits there, in order and
-     * from index {@code at} on.
+     * from index {@code at} on. It may overwrite more.
      */
     void pick(int step, long[] chosen, int[] places, double[] values, int at);
+
+    /**
+     * Adds the value at bit {@code b} of word {@code w} of a bitmap, unless it is missing, to {@code sums[starts[w] + b]}.
+     * The step must have a {@link #floatQuantum}.
+     */
+    void addFloats(int step, long[] cells, int[] starts, double[] sums);
+
+    /**
+     * Clears the non-zero cells of a bitmap that are not below a limit; or, unless {@code keepsBelow}, those that are. The
+     * step must have a {@link #floatQuantum}.
+     */
+    void retainFloats(int step, double limit, boolean keepsBelow, long[] cells);
 
     /** Writes a number that no non-zero value lies below and one that none lies above, or NaN. Reads no value. */
     void bound(int step, double[] bounds);

@@ -51,6 +51,16 @@ final class StoredLayer implements Layer {
     }
 
     @Override
+    public void addFloats(int step, long[] cells, int[] starts, double[] sums) {
+        at(step).addFloats(cells, starts, sums);
+    }
+
+    @Override
+    public void retainFloats(int step, double limit, boolean keepsBelow, long[] cells) {
+        at(step).retainFloats(limit, keepsBelow, cells);
+    }
+
+    @Override
     public void bound(int step, double[] bounds) {
         at(step).bound(bounds);
     }
