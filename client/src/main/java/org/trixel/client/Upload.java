@@ -2,12 +2,15 @@ package org.trixel.client;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
@@ -113,12 +116,12 @@ final class Upload implements AutoCloseable {
         batches.add(sent);
         Parcel.Builder parcel = Parcel.newBuilder().setBatch(ModelWire.encode(new BatchId(id, batch.number())));
         long bytes = 0;
-        for (Map.Entry<Tile, byte[]> piece : batch.pieces().entrySet()) {
-            parcel.addPiecesBuilder()
-                    .setTile(ModelWire.encode(piece.getKey()))
-                    .setPiece(UnsafeByteOperations.unsafeWrap(piece.getValue()));
-            bytes += piece.getValue().length;
-            if (bytes >= PARCEL_BYTES || piece.getKey().equals(batch.pieces().lastKey())) {
+        for (Map.Entry<Tile, List<byte[]>> piece : batch.parts().entrySet()) {
+            ByteString joined =
+                    ByteString.copyFrom(Lists.transform(piece.getValue(), UnsafeByteOperations::unsafeWrap));
+            parcel.addPiecesBuilder().setTile(ModelWire.encode(piece.getKey())).setPiece(joined);
+            bytes += joined.size();
+            if (bytes >= PARCEL_BYTES || piece.getKey().equals(batch.parts().lastKey())) {
                 ReplicateRequest.Builder request = ReplicateRequest.newBuilder()
                         .setParcel(parcel.build())
                         .setCut(CutProto.newBuilder()
@@ -166,20 +169,19 @@ final class Upload implements AutoCloseable {
         private final Map<Receipt, TileSetProto> receipts = new LinkedHashMap<>();
 
         SentBatch(Batch batch) {
+            LongSummaryStatistics sizes = batch.parts().values().stream()
+                    .mapToLong(parts ->
+                            parts.stream().mapToLong(part -> part.length).sum())
+                    .summaryStatistics();
             description = BatchManifest.newBuilder()
-                    .setFootprint(TileSetWire.encode(batch.pieces().keySet()))
+                    .setFootprint(TileSetWire.encode(batch.parts().keySet()))
                     .addAllUnits(Ints.asList(batch.units()))
                     .setTimes(ModelWire.encode(batch.times()))
                     .addAllOwnedTimes(
                             batch.ownedTimes().stream().map(ModelWire::encode).toList())
                     .setCells(batch.cells())
-                    .setLargestPiece(batch.pieces().values().stream()
-                            .mapToLong(piece -> piece.length)
-                            .max()
-                            .orElse(0))
-                    .setBytes(batch.pieces().values().stream()
-                            .mapToLong(piece -> piece.length)
-                            .sum())
+                    .setLargestPiece(sizes.getMax())
+                    .setBytes(sizes.getSum())
                     .build();
         }
 

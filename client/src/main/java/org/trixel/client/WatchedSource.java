@@ -29,6 +29,11 @@ final class WatchedSource implements CellSource {
     }
 
     @Override
+    public void recycle(Values values) {
+        source.recycle(values);
+    }
+
+    @Override
     public int chunkRows(int layer) {
         return source.chunkRows(layer);
     }

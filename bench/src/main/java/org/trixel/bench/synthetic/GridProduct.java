@@ -11,6 +11,7 @@ import org.trixel.mesh.Box;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.Packing;
 import org.trixel.model.cells.Positions;
+import org.trixel.model.cells.SpareFloats;
 import org.trixel.model.cells.Unit;
 import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Dataset;
@@ -63,7 +64,7 @@ public final class GridProduct implements Product {
 
     /** One whole step, by row and column. */
     public float[] valuesAt(long time) {
-        return block(field.get(), time, 0, grid.rows(), 0, grid.columns());
+        return fill(new float[grid.rows() * grid.columns()], field.get(), time, 0, new Stretch(0, grid.columns()));
     }
 
     @Override
@@ -80,7 +81,8 @@ public final class GridProduct implements Product {
         int columns = Math.min(grid.columns(), region.width() / grid.step() + 2 * MARGIN_CELLS + 2);
         float[] values = new float[steps.length * rows * columns];
         for (int step = 0; step < steps.length; step++) {
-            float[] block = block(field.get(), steps[step], firstRow, rows, firstColumn, columns);
+            float[] block = fill(
+                    new float[rows * columns], field.get(), steps[step], firstRow, new Stretch(firstColumn, columns));
             System.arraycopy(block, 0, values, step * block.length, block.length);
         }
         return new Cutout(
@@ -100,10 +102,9 @@ public final class GridProduct implements Product {
                 .toArray();
     }
 
-    private static float[] block(Field field, long time, int firstRow, int rows, int firstColumn, int columns) {
-        float[] block = new float[rows * columns];
-        Stretch stretch = new Stretch(firstColumn, columns);
-        for (int row = 0; row < rows; row++) {
+    private static float[] fill(float[] block, Field field, long time, int firstRow, Stretch stretch) {
+        int columns = stretch.values().length;
+        for (int row = 0; row < block.length / columns; row++) {
             field.fill(stretch, (int) (time / Calendar.HOUR_MILLIS), firstRow + row);
             System.arraycopy(stretch.values(), 0, block, row * columns, columns);
         }
@@ -113,6 +114,7 @@ public final class GridProduct implements Product {
     private final class Steps implements CellSource {
         private final Field made;
         private final long[] steps;
+        private SpareFloats spares = new SpareFloats();
 
         Steps(Field made, long[] steps) {
             this.made = made;
@@ -146,7 +148,19 @@ public final class GridProduct implements Product {
 
         @Override
         public Values read(int unit, int layer, int firstRow, int rowCount) {
-            return new Values.Floats(block(made, steps[unit], firstRow, rowCount, 0, grid.columns()), Packing.NONE);
+            float[] block = spares.give(rowCount * grid.columns());
+            fill(block, made, steps[unit], firstRow, new Stretch(0, grid.columns()));
+            return new Values.Floats(block, Packing.NONE);
+        }
+
+        @Override
+        public void recycle(Values values) {
+            spares.take(values);
+        }
+
+        @Override
+        public int chunkRows(int layer) {
+            return 1;
         }
 
         @Override
@@ -155,6 +169,9 @@ public final class GridProduct implements Product {
         }
 
         @Override
-        public void close() {}
+        public void close() {
+            // A loader holds the sources of all its days.
+            spares = new SpareFloats();
+        }
     }
 }

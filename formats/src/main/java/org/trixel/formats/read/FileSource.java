@@ -66,6 +66,11 @@ record FileSource(Guard guard, ArrayFile arrays, CfFile cells) implements CellSo
     }
 
     @Override
+    public void recycle(Values values) {
+        cells.recycle(values);
+    }
+
+    @Override
     public int chunkRows(int layer) {
         return cells.chunkRows(layer);
     }

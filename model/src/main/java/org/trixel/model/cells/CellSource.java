@@ -28,6 +28,9 @@ public interface CellSource extends AutoCloseable {
     /** Row by row. {@code unit} is an index into {@link #units}. */
     Values read(int unit, int layer, int firstRow, int rowCount);
 
+    /** Says that what a {@link #read} gave is no longer used, so that a later one may overwrite it. */
+    default void recycle(Values values) {}
+
     /** The fewest rows that are worth a {@link #read}, given that those around them may have to be decoded too. */
     default int chunkRows(int layer) {
         return rows();

@@ -1,9 +1,14 @@
 package org.trixel.storage.codec;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A growing array of bytes; {@link ByteReader} reads it back. */
 public final class ByteWriter {
+    private static final ValueLayout WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
     private byte[] bytes;
     private int size;
 
@@ -74,6 +79,12 @@ public final class ByteWriter {
 
     public byte[] toByteArray() {
         return Arrays.copyOf(bytes, size);
+    }
+
+    /** Writes so many bytes of the words, lowest first. */
+    void writeWords(long[] words, int count) {
+        int start = claim(count);
+        MemorySegment.copy(words, 0, MemorySegment.ofArray(bytes), WORD, start, Math.ceilDiv(count, Long.BYTES));
     }
 
     /** Returns where so many bytes start that the caller will fill. It may overwrite a word beyond them. */

@@ -20,6 +20,7 @@ final class FloatEncoder {
 
     private final MemorySegment bitsAsMemory;
     private final int[] codes;
+    private final long[] packed;
     private final long[] missing;
     private final long[] nonZero;
     private int nonZeros;
@@ -29,6 +30,7 @@ final class FloatEncoder {
         this.bits = new int[maxCells];
         this.bitsAsMemory = MemorySegment.ofArray(bits);
         this.codes = new int[maxCells];
+        this.packed = new long[maxCells / 2 + 2];
         this.missing = missing;
         this.nonZero = nonZero;
     }
@@ -62,7 +64,7 @@ final class FloatEncoder {
             return 0;
         }
         Coding coding = Coding.encode(bits, nonZeros, codes);
-        PackedCodes.write(codes, nonZeros, coding.bias(), out);
+        PackedCodes.write(codes, nonZeros, coding.bias(), packed, out);
         return coding.ordinal() << FrameEncoder.CODING_SHIFT;
     }
 

@@ -1,6 +1,10 @@
 package org.trixel.storage.codec;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.trixel.model.cells.Packing;
 import org.trixel.model.cells.Values;
@@ -21,6 +25,11 @@ public final class FrameEncoder {
 
     /** Decompressing planes costs several times as much as all else that a scan does with them. */
     private static final double WORTHWHILE_SHARE_OF_PLANES = 0.5;
+
+    private static final int SHORTEST_REPEAT = 256;
+
+    /** Blocks are put together in these, which stay in the processor's cache. There is one for each thread that seals. */
+    private static final Queue<ByteWriter> CONTENTS = new ConcurrentLinkedQueue<>();
 
     private double[] numbers = new double[0];
     private long[] codes = new long[0];
@@ -67,16 +76,25 @@ public final class FrameEncoder {
 
     /** Joins the frames of successive steps into a {@link Block}, which {@link Frames} reads. */
     public static byte[] seal(List<byte[]> frames) {
-        int length = Long.BYTES;
+        ByteWriter content = Objects.requireNonNullElseGet(CONTENTS.poll(), () -> new ByteWriter(256));
+        content.clear();
         int inPlanes = 0;
         for (byte[] frame : frames) {
-            length += frame.length + Integer.BYTES;
+            content.writeVarint(frame.length);
             inPlanes += FrameBitmaps.planesIn(frame[0] & 0xFF) > 0 ? frame.length : 0;
         }
-        ByteWriter content = new ByteWriter(length);
-        frames.forEach(frame -> content.writeVarint(frame.length));
-        frames.forEach(content::write);
-        return 2 * inPlanes > content.size() ? Block.seal(content, WORTHWHILE_SHARE_OF_PLANES) : Block.seal(content);
+        // A sample would not show that whole frames repeat.
+        boolean hasRepeats = false;
+        byte[] previous = {};
+        for (byte[] frame : frames) {
+            content.write(frame);
+            hasRepeats |= frame.length >= SHORTEST_REPEAT && Arrays.equals(frame, previous);
+            previous = frame;
+        }
+        double share = 2 * inPlanes > content.size() ? WORTHWHILE_SHARE_OF_PLANES : Block.WORTHWHILE_SHARE;
+        byte[] block = Block.seal(content, share, !hasRepeats);
+        CONTENTS.add(content);
+        return block;
     }
 
     private void gather(Values values, int[] indexes, int count) {

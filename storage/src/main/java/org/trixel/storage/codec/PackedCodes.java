@@ -59,8 +59,8 @@ record PackedCodes(byte[] bytes, int start, long base, int shift, int width, lon
         out.writeLowBytes(word, Math.ceilDiv(used, Byte.SIZE));
     }
 
-    /** Likewise, for codes that fit an int once {@code bias} has been taken from them. */
-    static void write(int[] codes, int count, long bias, ByteWriter out) {
+    /** Likewise, for codes that fit an int once {@code bias} has been taken from them. It overwrites them. */
+    static void write(int[] codes, int count, long bias, long[] scratch, ByteWriter out) {
         int first = codes[0];
         int least = first;
         int most = first;
@@ -74,34 +74,45 @@ record PackedCodes(byte[] bytes, int start, long base, int shift, int width, lon
         int width = Integer.SIZE - Integer.numberOfLeadingZeros((most - least) >>> shift);
         writeHeader(width, shift, Integer.toUnsignedLong(most - least) >>> shift, least + bias, out);
         if (width > 0) {
-            int start = out.claim(Math.ceilDiv(count * width, Byte.SIZE));
-            writeOffsets(codes, count, least, shift, width, out.array(), start);
+            for (int i = 0; i < count; i++) {
+                codes[i] = (codes[i] - least) >>> shift;
+            }
+            out.writeWords(pack(codes, count, width, scratch), Math.ceilDiv(count * width, Byte.SIZE));
         }
     }
 
-    /** Stores a whole word at each turn, so that there is no branch to mispredict. */
-    private static void writeOffsets(int[] codes, int count, int base, int shift, int width, byte[] bytes, int at) {
-        int pairs = 2 * width <= WIDEST_UNALIGNED ? count / 2 : 0;
+    /** Joins neighbours for as long as they fit an int, so that the slower loop over words has few turns. */
+    private static long[] pack(int[] offsets, int count, int width, long[] words) {
+        for (; width <= Short.SIZE; width *= 2) {
+            count = joinPairs(offsets, count, width);
+        }
         long word = 0;
         int used = 0;
+        int full = 0;
+        for (int i = 0; i < count; i += 2) {
+            long high = i + 1 < count ? Integer.toUnsignedLong(offsets[i + 1]) : 0;
+            long pair = Integer.toUnsignedLong(offsets[i]) | high << width;
+            word |= pair << used;
+            int next = used + 2 * width;
+            if (next >= Long.SIZE) {
+                words[full++] = word;
+                word = pair >>> 1 >>> ~used;
+            }
+            used = next & Long.SIZE - 1;
+        }
+        words[full] = word;
+        return words;
+    }
+
+    private static int joinPairs(int[] offsets, int count, int width) {
+        int pairs = count / 2;
         for (int pair = 0; pair < pairs; pair++) {
-            long low = (codes[2 * pair] - base) >>> shift;
-            long high = (codes[2 * pair + 1] - base) >>> shift;
-            word |= (low | high << width) << used;
-            Bytes.putLong(bytes, at, word);
-            used += 2 * width;
-            at += used >>> 3;
-            word >>>= used & ~7;
-            used &= 7;
+            offsets[pair] = offsets[2 * pair] | offsets[2 * pair + 1] << width;
         }
-        for (int i = 2 * pairs; i < count; i++) {
-            word |= Integer.toUnsignedLong((codes[i] - base) >>> shift) << used;
-            Bytes.putLong(bytes, at, word);
-            used += width;
-            at += used >>> 3;
-            word >>>= used & ~7;
-            used &= 7;
+        if (count % 2 == 1) {
+            offsets[pairs++] = offsets[count - 1];
         }
+        return pairs;
     }
 
     /** The reader must be that of a {@link Block}. */

@@ -1,7 +1,5 @@
 package org.trixel.storage.cut;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -9,13 +7,18 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.Values;
-import org.trixel.model.error.TrixelException;
 import org.trixel.storage.codec.FrameEncoder;
 import org.trixel.storage.piece.Patch;
 
 /** One unit's values in one band, encoded: a frame for each selection and layer. */
 final class BandFrames {
     private static final int SELECTIONS_PER_TASK = 96;
+
+    /** Reading is a third of the work or more, and is done in turn, so further threads would only wait. */
+    private static final int MOST_STRIPS_AT_ONCE = 3;
+
+    /** Longer ones come from files with large chunks, and fit no cache anyway. */
+    private static final int LONGEST_UNSHARED_STRIP = 512 << 10;
 
     /** It grows only to the number of threads that encode at once. */
     private static final Queue<Scratch> SCRATCH = new ConcurrentLinkedQueue<>();
@@ -62,30 +65,24 @@ final class BandFrames {
                 .toList();
     }
 
-    /** Other threads encode each strip while this one reads the next. */
+    /** Each thread encodes the strip that it has read, while that is still in its own cache. */
     private void encodeLayer(CellSource source, int unit, int layer, Band band, List<? extends Selection> selections) {
-        Parallel tasks = new Parallel((long) band.rowCount() * source.columns());
-        for (Strip strip : Strip.covering(band, selections, source.columns(), source.chunkRows(layer))) {
-            Values values = read(source, unit, layer, strip.rows());
-            for (int first = strip.firstSelection(); first < strip.endSelection(); first += SELECTIONS_PER_TASK) {
-                int from = first;
-                int to = Math.min(strip.endSelection(), first + SELECTIONS_PER_TASK);
-                tasks.start(() -> encode(values, strip.rows().firstRow(), layer, selections, from, to));
-            }
-        }
-        tasks.awaitAll();
+        List<Strip> strips = Strip.covering(band, selections, source.columns(), source.chunkRows(layer));
+        StripReader reader = new StripReader(source, unit, layer, strips);
+        Parallel.alongside(
+                Math.min(strips.size(), MOST_STRIPS_AT_ONCE),
+                (long) band.rowCount() * source.columns(),
+                () -> reader.forEach((strip, values) -> encodeStrip(strip, values, layer, selections)));
     }
 
-    private static Values read(CellSource source, int unit, int layer, Band rows) {
-        if (Thread.interrupted()) {
-            throw TrixelException.interrupted();
+    private void encodeStrip(Strip strip, Values values, int layer, List<? extends Selection> selections) {
+        Parallel tasks = new Parallel(values.length() > LONGEST_UNSHARED_STRIP ? values.length() : 0);
+        for (int first = strip.firstSelection(); first < strip.endSelection(); first += SELECTIONS_PER_TASK) {
+            int from = first;
+            int to = Math.min(strip.endSelection(), first + SELECTIONS_PER_TASK);
+            tasks.start(() -> encode(values, strip.rows().firstRow(), layer, selections, from, to));
         }
-        Values values = source.read(unit, layer, rows.firstRow(), rows.rowCount());
-        checkState(
-                values.length() == (long) rows.rowCount() * source.columns(),
-                "%s gave the wrong number of values",
-                source.name());
-        return values;
+        tasks.awaitAll();
     }
 
     private void encode(Values values, int topRow, int layer, List<? extends Selection> selections, int from, int to) {

@@ -1,15 +1,18 @@
 package org.trixel.storage.cut;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.SortedMap;
 import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
+import org.trixel.storage.piece.PieceWriter;
 
 /**
  * A part of an ingest that fits in memory.
  *
  * @param number counts the batches of an ingest from 0
+ * @param parts of each piece, which can be sent without being joined
  * @param units the indexes in {@link Cutter#units} of those that have cells here, ascending
  * @param times holds the time of every cell and the bounds of every step; {@link TimeRange#ALWAYS} if timeless
  * @param ownedTimes one for each period in which it owns cells, earliest first
@@ -17,8 +20,13 @@ import org.trixel.model.time.TimeRange;
  */
 public record Batch(
         int number,
-        SortedMap<Tile, byte[]> pieces,
+        SortedMap<Tile, List<byte[]>> parts,
         int[] units,
         TimeRange times,
         List<OwnedTimes> ownedTimes,
-        long cells) {}
+        long cells) {
+    /** A view, which joins a piece whenever it is asked for. */
+    public SortedMap<Tile, byte[]> pieces() {
+        return Maps.transformValues(parts, PieceWriter::join);
+    }
+}

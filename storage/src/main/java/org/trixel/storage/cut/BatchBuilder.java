@@ -81,10 +81,9 @@ final class BatchBuilder {
         if (times == null) {
             return;
         }
-        SortedMap<Tile, byte[]> pieces = new TreeMap<>();
-        // Letting go of each writer as its piece is made keeps the bytes from being held twice.
-        List.copyOf(writers.keySet())
-                .forEach(tile -> pieces.put(tile, writers.remove(tile).toBytes()));
+        SortedMap<Tile, List<byte[]>> pieces = new TreeMap<>();
+        writers.forEach((tile, writer) -> pieces.put(tile, writer.toParts()));
+        writers.clear();
         List<OwnedTimes> owned = ownedTimes.entrySet().stream()
                 .map(entry -> new OwnedTimes(entry.getKey(), entry.getValue()))
                 .toList();

@@ -16,8 +16,8 @@ import org.trixel.model.time.TimeRange;
  * Cuts the files of one ingest into batches of pieces, with the dataset's {@link Dataset#ingestHalo}. Every cell is
  * owned by exactly one piece, and no piece reaches 16 MiB.
  *
- * <p>Not thread-safe, though it works on several cores. Sources are read, and batches handed over, on the calling
- * thread alone. Once a call has thrown, the ingest must be abandoned.
+ * <p>Not thread-safe, though it works on several cores. Batches are handed over on the calling
+ * thread. A source is read by one thread at a time. Once a call has thrown, the ingest must be abandoned.
  */
 public final class Cutter {
     private final Dataset dataset;

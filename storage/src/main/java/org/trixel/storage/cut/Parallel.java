@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 /** Spreads work over the cores, unless there is too little to be worth handing over. */
 final class Parallel {
     private static final int FEWEST_CELLS = 1 << 16;
-    private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() > 1;
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     private final boolean isSpread;
     private final List<ForkJoinTask<?>> started = new ArrayList<>();
@@ -32,6 +32,20 @@ final class Parallel {
         started.reversed().forEach(ForkJoinTask::join);
     }
 
+    /** Runs a task on up to so many threads, this one too. Returns or throws only when all have ended. */
+    static void alongside(int threads, long cells, Runnable task) {
+        Parallel others = new Parallel(cells);
+        for (int thread = 1; others.isSpread && thread < Math.min(threads, CORES); thread++) {
+            others.start(task);
+        }
+        try {
+            task.run();
+        } finally {
+            others.started.reversed().forEach(ForkJoinTask::quietlyJoin);
+        }
+        others.awaitAll();
+    }
+
     /** The numbers from 0 up to {@code count}, for work on so many cells in all. */
     static IntStream range(int count, long cells) {
         IntStream range = IntStream.range(0, count);
@@ -46,6 +60,6 @@ final class Parallel {
     }
 
     private static boolean isWorthSpreading(long cells) {
-        return HAS_SPARE_CORES && cells >= FEWEST_CELLS;
+        return CORES > 1 && cells >= FEWEST_CELLS;
     }
 }

@@ -1,6 +1,6 @@
 package org.trixel.storage.piece;
 
-import java.nio.ByteBuffer;
+import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,14 +42,22 @@ public final class PieceWriter {
     }
 
     public byte[] toBytes() {
+        return join(toParts());
+    }
+
+    /** The piece is these, one after the other. */
+    public List<byte[]> toParts() {
         ByteWriter body = new ByteWriter(Long.BYTES + stepLists.size() + entries.size());
         body.writeVarint(stepListNumbers.size());
         body.write(stepLists.toByteArray());
         body.write(entries.toByteArray());
-        byte[] header = Header.withPrefix(body.toByteArray());
-        ByteBuffer piece = ByteBuffer.allocate(Math.toIntExact(header.length + blockBytes));
-        piece.put(header);
-        blocks.forEach(piece::put);
-        return piece.array();
+        List<byte[]> parts = new ArrayList<>(1 + blocks.size());
+        parts.add(Header.withPrefix(body.toByteArray()));
+        parts.addAll(blocks);
+        return parts;
+    }
+
+    public static byte[] join(List<byte[]> parts) {
+        return Bytes.concat(parts.toArray(byte[][]::new));
     }
 }

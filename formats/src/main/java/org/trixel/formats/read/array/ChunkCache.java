@@ -3,6 +3,7 @@ package org.trixel.formats.read.array;
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
+import org.trixel.model.cells.SpareFloats;
 
 /**
  * Chunks, or parts of them, that have been decoded but not wholly read. Ingest reads each number once, so an entry
@@ -16,6 +17,7 @@ public final class ChunkCache {
 
     private final long capacityBytes;
     private final LinkedHashMap<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+    private final SpareFloats spares = new SpareFloats();
     private long heldBytes;
     private byte[] scratch = new byte[0];
 
@@ -37,6 +39,10 @@ public final class ChunkCache {
 
     public long capacityBytes() {
         return capacityBytes;
+    }
+
+    public SpareFloats spares() {
+        return spares;
     }
 
     /** An array with any content. It is the last one if that will do, since the processor's cache still holds that. */

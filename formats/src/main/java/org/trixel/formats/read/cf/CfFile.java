@@ -81,6 +81,10 @@ public final class CfFile {
         return chosen.reader().read(fixed, firstRow, rowCount);
     }
 
+    public void recycle(Values values) {
+        cache.spares().take(values);
+    }
+
     public int chunkRows(int layer) {
         return layers.get(layer).reader().chunkRows();
     }

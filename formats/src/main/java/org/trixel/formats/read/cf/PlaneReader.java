@@ -9,6 +9,7 @@ import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.Dimension;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.Strided;
+import org.trixel.model.cells.SpareFloats;
 import org.trixel.model.cells.Values;
 
 /** Reads an array as bands of a {@link Plane}, whatever the order of its dimensions, repeating it along any it lacks. */
@@ -17,6 +18,7 @@ final class PlaneReader {
     private final Plane plane;
     private final ArrayReader reader;
     private final ValueDecoder decoder;
+    private final SpareFloats spares;
     private final int numberBytes;
     private final int rowAxis;
     private final int columnAxis;
@@ -26,6 +28,7 @@ final class PlaneReader {
         dimensions = array.dimensions();
         reader = new ArrayReader(array, cache);
         decoder = new ValueDecoder(array);
+        spares = cache.spares();
         numberBytes = decoder.type().bytes();
         rowAxis = plane.rowDimensions().isEmpty()
                 ? -1
@@ -59,7 +62,7 @@ final class PlaneReader {
             Plane.locate(rows.least(), plane.rowDimensions(), place);
             Strided box = readBox(place, rows.count());
             if (rows.count() == rowCount && isInOrder(box, rows, rowBytes)) {
-                return decoder.decode(box.bytes());
+                return decoder.decode(box.bytes(), spares);
             }
             if (row == firstRow) {
                 band = new byte[Math.multiplyExact(rowCount, rowBytes)];
@@ -67,7 +70,7 @@ final class PlaneReader {
             arrange(box, rows, new Strided(band, (row - firstRow) * rowBytes, new int[] {rowBytes, numberBytes}));
             row += rows.count();
         }
-        return decoder.decode(band);
+        return decoder.decode(band, spares);
     }
 
     /** Whole rows of the file, by row and column. */

@@ -12,6 +12,7 @@ import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
 import org.trixel.formats.read.array.Unreadable;
 import org.trixel.model.cells.Packing;
+import org.trixel.model.cells.SpareFloats;
 import org.trixel.model.cells.Values;
 
 /** The one place that interprets fill values, valid ranges, {@code _Unsigned} and packing. */
@@ -51,19 +52,19 @@ final class ValueDecoder {
         return packing.scale() != 1 || packing.offset() != 0;
     }
 
-    Values decode(byte[] stored) {
+    Values decode(byte[] stored, SpareFloats spares) {
         ByteBuffer numbers = ByteBuffer.wrap(stored).order(order);
         int count = stored.length / type.bytes();
         return switch (missing) {
             case Missing.Floats rule when type == NumberType.FLOAT64 -> doubles(numbers, count, rule);
-            case Missing.Floats rule -> floats(numbers, count, rule);
-            case Missing.Integers rule when type.bytes() <= 2 -> shortIntegers(numbers, count, rule);
+            case Missing.Floats rule -> floats(numbers, spares.give(count), rule);
+            case Missing.Integers rule when type.bytes() <= 2 -> shortIntegers(numbers, spares.give(count), rule);
             case Missing.Integers rule -> longIntegers(numbers, count, rule);
         };
     }
 
-    private Values floats(ByteBuffer numbers, int count, Missing.Floats rule) {
-        float[] values = new float[count];
+    private Values floats(ByteBuffer numbers, float[] values, Missing.Floats rule) {
+        int count = values.length;
         if (type == NumberType.FLOAT32) {
             numbers.asFloatBuffer().get(values);
         } else {
@@ -82,8 +83,8 @@ final class ValueDecoder {
         return new Values.Doubles(values, packing);
     }
 
-    private Values shortIntegers(ByteBuffer numbers, int count, Missing.Integers rule) {
-        float[] values = new float[count];
+    private Values shortIntegers(ByteBuffer numbers, float[] values, Missing.Integers rule) {
+        int count = values.length;
         if (type.bytes() == 1) {
             byte[] bytes = numbers.array();
             int mask = type.isUnsigned() ? 0xff : -1;

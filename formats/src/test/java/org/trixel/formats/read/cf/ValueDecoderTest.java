@@ -15,6 +15,7 @@ import org.trixel.formats.read.array.Chunks;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
 import org.trixel.formats.read.array.Unreadable;
+import org.trixel.model.cells.SpareFloats;
 import org.trixel.model.cells.Values;
 
 class ValueDecoderTest {
@@ -97,7 +98,7 @@ class ValueDecoderTest {
         var numbers =
                 new FileArray.Numbers(type, ByteOrder.BIG_ENDIAN, Chunks.of(new int[] {stored.length}, bytes.array()));
         Values values = new ValueDecoder(new FileArray("/", "v", List.of(), new Attributes(attributes), numbers))
-                .decode(bytes.array());
+                .decode(bytes.array(), new SpareFloats());
         return IntStream.range(0, stored.length).mapToDouble(values::value).toArray();
     }
 }
