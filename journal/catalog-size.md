@@ -96,5 +96,16 @@ These have no "before" figures.
 
 - **A move of a slot still makes the nodes that it concerns walk all batch records**, and their sweepers all their ingests: a slot
   has tiles in every period.
-- **The ids of ingests, merges and deletes are kept for ever**, some 50 bytes each before compression. To forget one, a commit
-  would need an expiry date, and a late repeat after that could no longer be told whether it had happened.
+
+### Ids that stay
+
+The ids of ingests, merges, deletes and refused requests are kept for ever. We looked for a bound again, by argument only.
+
+| option | why not |
+|---|---|
+| Forget ids after a time | A frozen client or entry node may repeat its commit at any time. It would commit twice, and name swept pieces. |
+| Each request carries the log's index at its start, and older ones than a floor are refused | Safe for commits, but the refusal cannot say whether the first try took effect. Every request needs a read of the catalog first. |
+| The same, for the sweeper | It asks the fate of each ingest on its disk. A live ingest's id must stay, and an unknown id means "still open", so a node that returns would bar each forgotten one with a new row. Ids would have to carry their age, and every piece's key with them. |
+
+So only the ids of collected and merged ingests could go, at about 50 bytes each: 150 MB for 3 million by estimate, on disk
+alone. That does not pay for a new way to lose data.

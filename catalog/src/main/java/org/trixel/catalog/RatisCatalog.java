@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.trixel.catalog.membership.FoundingPermit;
 import org.trixel.catalog.membership.Membership;
 import org.trixel.catalog.peer.CatalogService;
 import org.trixel.catalog.peer.Configured;
@@ -42,15 +43,17 @@ public final class RatisCatalog extends LoggedCatalog {
     RatisCatalog(
             RaftSettings settings,
             Path folder,
+            FoundingPermit permit,
             Function<Member, Channel> channels,
             Runnable makeRoom,
             Consumer<TrixelException> onFatal) {
-        this(settings, folder, channels, makeRoom, new Background(settings.self(), onFatal));
+        this(settings, folder, permit, channels, makeRoom, new Background(settings.self(), onFatal));
     }
 
     private RatisCatalog(
             RaftSettings settings,
             Path folder,
+            FoundingPermit permit,
             Function<Member, Channel> channels,
             Runnable makeRoom,
             Background background) {
@@ -66,7 +69,7 @@ public final class RatisCatalog extends LoggedCatalog {
             Follower follower = new Follower(node, peers);
             writer = new Writer(node, peers, follower, background.threads());
             service = new CatalogService(node, background.threads());
-            membership = new Membership(node, peers, writer, settings, folder.resolve("raft"), makeRoom);
+            membership = new Membership(node, peers, writer, settings, permit, folder.resolve("raft"), makeRoom);
             background.repeat(follower::step);
             background.repeat(membership::step);
         } catch (RuntimeException e) {
@@ -89,6 +92,7 @@ public final class RatisCatalog extends LoggedCatalog {
             Configured configured,
             Member self,
             Path folder,
+            FoundingPermit permit,
             Credentials credentials,
             String bindAddress,
             Function<Member, Channel> channels,
@@ -104,6 +108,7 @@ public final class RatisCatalog extends LoggedCatalog {
                             Retention.DEFAULT,
                             RaftSettings.LONGEST_SILENCE),
                     folder,
+                    permit,
                     channels,
                     makeRoom,
                     onFatal);

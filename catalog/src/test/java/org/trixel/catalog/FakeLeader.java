@@ -96,12 +96,30 @@ final class FakeLeader implements AutoCloseable {
 
     /** Asks for a vote in the next term, for a rival whose log ends at {@code last}. */
     CompletableFuture<RequestVoteReplyProto> askForVote(long last) {
+        return ask(RIVAL, last, false);
+    }
+
+    boolean grantsPreVote(long last) {
+        return ask(RIVAL, last, true).join().getServerReply().getSuccess();
+    }
+
+    /** As a leader that has stepped down would ask. Ratis need not have missed it for long to grant that. */
+    void askForOwnPreVote(long last) {
+        var _ = ask(LEADER, last, true).join();
+    }
+
+    boolean isFollowed() {
+        return voter.expectsEntries();
+    }
+
+    private CompletableFuture<RequestVoteReplyProto> ask(Seat candidate, long last, boolean preVote) {
         Reply<RequestVoteReplyProto> reply = new Reply<>();
         RaftServerProtocolServiceGrpc.newStub(channel)
                 .requestVote(
                         RequestVoteRequestProto.newBuilder()
-                                .setServerRequest(from(RIVAL))
-                                .setCandidateTerm(TERM + 1)
+                                .setServerRequest(from(candidate))
+                                .setPreVote(preVote)
+                                .setCandidateTerm(preVote ? TERM : TERM + 1)
                                 .setCandidateLastEntry(TermIndexProto.newBuilder()
                                         .setTerm(TERM)
                                         .setIndex(last))

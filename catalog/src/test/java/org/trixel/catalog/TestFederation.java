@@ -30,6 +30,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.trixel.catalog.membership.FoundingPermit;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.Retention;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
@@ -45,9 +46,9 @@ final class TestFederation implements AutoCloseable {
     /** Only ends a test that would hang. No test passes or fails by its speed. */
     static final Duration PATIENCE = Duration.ofSeconds(90);
 
-    /** Below the ports that the system hands out to outgoing connections. */
+    /** Below the ports of local clusters, whose stopped nodes will want theirs back. */
     private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 19_000));
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(2_000, 9_000));
 
     final Federation federation;
 
@@ -68,6 +69,11 @@ final class TestFederation implements AutoCloseable {
         this.federation =
                 TestNode.federation(freePorts(2 * IntStream.of(nodesBySite).sum()), nodesBySite);
         new Authority().issue("node", List.of(TestNode.LOOPBACK), root);
+        permit(names().getFirst()).issue();
+    }
+
+    FoundingPermit permit(String name) {
+        return TestNode.permit(root, name);
     }
 
     static void await(String what, BooleanSupplier condition) throws InterruptedException {

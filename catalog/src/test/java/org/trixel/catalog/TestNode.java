@@ -1,5 +1,7 @@
 package org.trixel.catalog;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.trixel.catalog.membership.FoundingPermit;
 import org.trixel.catalog.peer.Configured;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.Retention;
@@ -43,7 +46,13 @@ final class TestNode implements AutoCloseable {
         RaftSettings settings =
                 new RaftSettings(Configured.of(federation), self, credentials, LOOPBACK, retention, longestSilence);
         try {
-            catalog = new RatisCatalog(settings, root.resolve(self.name()), channels::get, () -> {}, fatal::complete);
+            catalog = new RatisCatalog(
+                    settings,
+                    root.resolve(self.name()),
+                    permit(root, self.name()),
+                    channels::get,
+                    () -> {},
+                    fatal::complete);
         } catch (RuntimeException e) {
             channels.values().forEach(Dialer.Line::close);
             throw e;
@@ -77,6 +86,17 @@ final class TestNode implements AutoCloseable {
             members.add(new Member(member.name(), member.site(), LOOPBACK, port, port + 1));
         }
         return new Federation(members, Tiling.DEFAULT);
+    }
+
+    static FoundingPermit permit(Path root, String name) {
+        return FoundingPermit.beside(root.resolve(name + ".yaml"));
+    }
+
+    /** Why it stopped, which it must do without ever having been ready. */
+    TrixelException awaitFatal() throws InterruptedException {
+        TestFederation.await("it is ready or has stopped", () -> catalog.isReady() || fatal.isDone());
+        assertThat(catalog.isReady()).as("ready").isFalse();
+        return fatal.join();
     }
 
     static Credentials credentials(Path root) {

@@ -80,7 +80,7 @@ final class Rehearsal {
             trixel("--help");
             trixel("cluster", "env", "--dir", path("cluster"));
             for (LocalNode node : cluster.nodes()) {
-                nodes.add(Node.start(NodeConfig.read(cluster.configOf(node))));
+                nodes.add(Node.start(cluster.configOf(node)));
             }
             trixel("status");
             trixel("status", "--json");

@@ -1,5 +1,7 @@
 package org.trixel.cluster;
 
+import org.trixel.catalog.placement.Voters;
+import org.trixel.catalog.membership.FoundingPermit;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -66,6 +68,10 @@ record ClusterFolder(Path root) {
 
     Path config(String node) {
         return root.resolve("config/" + node + ".yaml");
+    }
+
+    FoundingPermit permit(Federation federation) {
+        return FoundingPermit.beside(config(Voters.first(federation).name()));
     }
 
     Path hosts(String site) {

@@ -1,5 +1,7 @@
 package org.trixel.cluster;
 
+import org.trixel.catalog.placement.Voters;
+import org.trixel.catalog.membership.FoundingPermit;
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
@@ -84,6 +86,7 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
             for (Member member : federation.members()) {
                 writeNode(member, authority, token, folder.resolve(member.name()));
             }
+            FoundingPermit.beside(folder.resolve(Voters.first(federation).name()).resolve(CONFIG)).issue();
             writeEnvironments(folder, federation.members(), token);
         } catch (IOException e) {
             throw new TrixelException(ErrorCode.IO_FAILURE, "Cannot write to %s: %s", folder, e).causedBy(e);

@@ -16,7 +16,7 @@ public final class NodeProcess {
     /** Returns when the node stops. A signal that ends the JVM closes it in good order. */
     public static void run(Path config) {
         try {
-            Node node = Node.start(NodeConfig.read(config));
+            Node node = Node.start(config);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
             node.awaitStop();
         } catch (IOException e) {

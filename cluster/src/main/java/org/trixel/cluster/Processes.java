@@ -1,5 +1,6 @@
 package org.trixel.cluster;
 
+import org.trixel.node.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -38,6 +39,10 @@ final class Processes {
                 roster = new Roster(roster.nodes(), EmulatorProcess.start(folder));
                 ClusterFolder.replace(folder.rosterFile(), roster);
             }
+            if (roster.nodes().stream().allMatch(this::isBlank)) {
+                // No node can know this, but here every disk is in sight: there is no federation to be split from.
+                folder.permit(settings.federation()).issue();
+            }
             Map<String, Process> started = new HashMap<>();
             for (String name : names) {
                 if (!isRunning(roster.node(name))) {
@@ -49,6 +54,10 @@ final class Processes {
             }
             return started;
         });
+    }
+
+    private boolean isBlank(LocalNode node) {
+        return Files.notExists(folder.data(node.name()).resolve(Node.CATALOG_FOLDER));
     }
 
     private Process start(Member member, ClusterSpec spec) throws IOException {

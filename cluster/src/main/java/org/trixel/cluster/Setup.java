@@ -62,6 +62,7 @@ final class Setup {
                     .write(folder.config(name));
             nodes.add(listing(folder, member));
         }
+        folder.permit(federation).issue();
         publish(folder, new ClusterFolder.Settings(spec, federation), new Roster(nodes, 0));
     }
 

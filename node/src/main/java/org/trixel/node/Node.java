@@ -1,5 +1,6 @@
 package org.trixel.node;
 
+import org.trixel.catalog.membership.FoundingPermit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,9 @@ import org.trixel.storage.disk.PieceStore;
 
 /** One running node: its port, its disk and its part in the catalog. Every node is the same. */
 public final class Node implements AutoCloseable {
+    /** Within its data folder. */
+    public static final String CATALOG_FOLDER = "catalog";
+
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
@@ -36,12 +40,13 @@ public final class Node implements AutoCloseable {
     private Node() {}
 
     /** Returns once the node listens; it joins the catalog in the background. */
-    public static Node start(NodeConfig config) throws IOException {
+    public static Node start(Path configFile) throws IOException {
+NodeConfig config = NodeConfig.read(configFile);
         NodeConfig.checkSize(config.members().founders(), config.allowSmall());
         Carriers.reserve();
         Node node = new Node();
         try {
-            node.assemble(config);
+            node.assemble(config, FoundingPermit.beside(configFile));
             return node;
         } catch (IOException | RuntimeException e) {
             node.close();
@@ -49,8 +54,7 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    private synchronized void assemble(NodeConfig config) throws IOException {
-
+    private synchronized void assemble(NodeConfig config, FoundingPermit permit) throws IOException {
         Member self = config.self();
         own(new Carriers(Duration.ofSeconds(1)));
         Path dir = Files.createDirectories(config.dir());
@@ -64,7 +68,7 @@ public final class Node implements AutoCloseable {
         Catalog catalog = own(RatisCatalog.start(
                 config.members(),
                 self,
-                dir.resolve("catalog"),
+                dir.resolve(CATALOG_FOLDER), permit,
                 config.credentials(),
                 config.listen(),
                 network::channel,

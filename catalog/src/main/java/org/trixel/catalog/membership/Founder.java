@@ -1,6 +1,7 @@
 package org.trixel.catalog.membership;
 
 import com.google.common.collect.Maps;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -20,15 +21,17 @@ import org.trixel.model.federation.Member;
 
 /**
  * Finds the catalog that this node belongs to. Only the very first voter ever founds one, and only when no node knows
- * of another, all the first voters answer, and the silent nodes are too few to be running one with seats that have
- * passed to them. It writes the founding down before it tells anyone, so a crash half way loses nothing.
+ * of another, all the first voters answer, the silent nodes are too few to be running one with seats that have passed
+ * to them, and it has a {@link FoundingPermit}: there may be later nodes that none of these remember. It writes the founding down before it tells anyone, so a crash half way loses nothing.
  */
 final class Founder {
     private final LocalNode node;
+    private final FoundingPermit permit;
     private final List<Member> voters;
 
-    Founder(LocalNode node) {
+    Founder(LocalNode node, FoundingPermit permit) {
         this.node = node;
+        this.permit = permit;
         this.voters = Voters.of(node.configured().founders());
     }
 
@@ -38,7 +41,7 @@ final class Founder {
     }
 
     /** Returns whether this node belongs to a founding now. Throws if it cannot belong with those who answered. */
-    boolean settle(Map<Member, Description> answers) {
+    boolean settle(Map<Member, Description> answers) throws IOException {
         if (node.identity().founding().isPresent()) {
             checkSameFounding(Maps.filterKeys(answers, node.voters()::contains).values());
             return true;
@@ -48,8 +51,12 @@ final class Founder {
                 .map(Description::getFounding)
                 .findFirst();
         known.ifPresent(this::checkFederation);
-        known.or(() -> found(answers)).ifPresent(node.identity()::join);
-        return node.identity().founding().isPresent();
+        Optional<Founding> founding = known.isPresent() ? known : found(answers);
+        if (founding.isPresent()) {
+            permit.withdraw();
+            node.identity().join(founding.get());
+        }
+        return founding.isPresent();
     }
 
     void checkFederation(Founding founding) {
@@ -67,7 +74,7 @@ final class Founder {
         }
     }
 
-    private Optional<Founding> found(Map<Member, Description> allAnswers) {
+    private Optional<Founding> found(Map<Member, Description> allAnswers) throws IOException {
         Map<Member, Description> answers = Maps.filterKeys(allAnswers, voters::contains);
         List<Founding> differing = answers.values().stream()
                 .map(Description::getFounding)
@@ -82,12 +89,28 @@ final class Founder {
         if (Voters.couldBeMajority(node.configured().founders(), eligibleBut(allAnswers.keySet()))) {
             return Optional.empty();
         }
+        checkNeverFounded(allAnswers.values());
         Founding.Builder founding = Founding.newBuilder()
                 .setId(UUID.randomUUID().toString())
                 .addAllFederation(node.federationText())
                 .addSeats(node.identity().seat().id());
         answers.forEach((member, answer) -> founding.addSeats(new Seat(member.name(), answer.getDisk()).id()));
         return Optional.of(founding.build());
+    }
+
+    private void checkNeverFounded(Collection<Description> answers) throws IOException {
+        if (node.replica().index() >= 0 || answers.stream().anyMatch(answer -> answer.getIndex() >= 0)) {
+            throw node.beyondRepair("Its identity is lost");
+        }
+        if (!permit.stands()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "Node %s has an empty disk, and no node that it knows belongs to a federation. If nodes have joined"
+                            + " since its configuration was written, give it the current one. To found a new, empty"
+                            + " federation instead, make %s an empty file, and start the node again.",
+                    node.self(),
+                    permit.file());
+        }
     }
 
     /** If nodes have joined, there is a catalog already, and its seats may be with them whatever became of the founders. */

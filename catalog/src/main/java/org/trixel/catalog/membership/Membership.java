@@ -40,11 +40,17 @@ public final class Membership implements AutoCloseable {
 
     /** @throws TrixelException if the node's disk belongs to a federation other than its configuration's */
     public Membership(
-            LocalNode node, Peers peers, Writer writer, RaftSettings settings, Path logFolder, Runnable makeRoom) {
+            LocalNode node,
+            Peers peers,
+            Writer writer,
+            RaftSettings settings,
+            FoundingPermit permit,
+            Path logFolder,
+            Runnable makeRoom) {
         this.node = node;
         this.peers = peers;
         this.writer = writer;
-        this.founder = new Founder(node);
+        this.founder = new Founder(node, permit);
         this.keeper = new VoterKeeper(node, settings, logFolder, makeRoom);
         this.seating = new Seating(node, peers, settings.longestSilence());
         this.watchdog = new Watchdog(node.replica());
@@ -68,6 +74,7 @@ public final class Membership implements AutoCloseable {
         if (node.federation().hasLeft(node.self())) {
             throw node.farewell();
         }
+        node.replica().checkSound();
         Optional<Voter> voter = node.voter();
         if (voter.isPresent()) {
             tend(voter.get());
@@ -128,7 +135,7 @@ public final class Membership implements AutoCloseable {
         });
     }
 
-    private void join() throws InterruptedException {
+    private void join() throws InterruptedException, IOException {
         Map<Member, Description> answers = peers.survey(founder.whomToAsk(peers));
         if (!founder.settle(answers)) {
             return;

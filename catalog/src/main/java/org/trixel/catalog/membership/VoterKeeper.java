@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.peer.LocalNode;
 import org.trixel.catalog.placement.Seat;
 import org.trixel.catalog.raft.RaftSettings;
+import org.trixel.catalog.raft.Replay;
 import org.trixel.catalog.raft.Voter;
 import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.Founding;
@@ -76,11 +77,11 @@ final class VoterKeeper implements AutoCloseable {
         long acknowledged = witnesses.stream()
                 .mapToLong(Description::getAskerAcknowledged)
                 .reduce(node.replica().head().getAcknowledgedOrDefault(seat.id(), -1), Math::max);
-        if (node.replica().index() < Voter.indexNeeded(seatFolder) || lacks(FREE_BYTES_TO_START) || !canBind()) {
+        Founding founding = node.identity().founding().orElseThrow();
+        if (lacks(FREE_BYTES_TO_START) || !reachCheckpoint(founding, seatFolder) || !canBind()) {
             return Verdict.UNDECIDED;
         }
         try {
-            Founding founding = node.identity().founding().orElseThrow();
             node.setVoter(Voter.start(settings, founding, seat, seatFolder, node.replica(), acknowledged));
             seatIsUnused = false;
             return Verdict.SOUND;
@@ -130,7 +131,23 @@ final class VoterKeeper implements AutoCloseable {
         running.ifPresent(Voter::close);
     }
 
+    private boolean reachCheckpoint(Founding founding, Path seatFolder) {
+        if (Replay.reachCheckpoint(founding, seatFolder, node.replica())) {
+            return true;
+        }
+        stopIfAlone("Its state has lost entries that its log no longer has");
+        return false;
+    }
+
+    /** Any other node waits for its peers to mend it. */
+    private void stopIfAlone(String reason) {
+        if (node.known().equals(List.of(node.self()))) {
+            throw node.beyondRepair(reason);
+        }
+    }
+
     private Verdict distrust(String reason) {
+        stopIfAlone(reason);
         if (!unfit) {
             LOG.warn("{} will not vote with this disk, and will ask for a new seat. {}.", node.self(), reason);
         }

@@ -59,6 +59,17 @@ public final class LocalNode {
                 self);
     }
 
+    /** Why a node stops that has a damaged catalog, and nobody to copy from. */
+    public TrixelException beyondRepair(String reason) {
+        return new TrixelException(
+                ErrorCode.IO_FAILURE,
+                "The catalog on node %s is damaged, and no node that it knows has another. %s. If nodes have joined since"
+                        + " its configuration was written, give it the current one. If not, restore its data folder from a"
+                        + " backup.",
+                self,
+                reason);
+    }
+
     public Member self() {
         return self;
     }

@@ -22,6 +22,11 @@ public final class Voters {
                 .toList();
     }
 
+    /** The only node that may found the catalog. */
+    public static Member first(Federation federation) {
+        return of(federation).getFirst();
+    }
+
     /** The nodes to which the first voters' seats may pass. */
     public static List<Member> eligible(Federation federation) {
         return federation.sites().stream()

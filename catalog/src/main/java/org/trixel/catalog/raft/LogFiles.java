@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
@@ -19,7 +21,7 @@ final class LogFiles {
      */
     static void prepare(RaftStorage storage, long checkpoint, long acknowledged) throws IOException {
         List<LogSegmentPath> segments = LogSegmentPath.getLogSegmentPaths(storage);
-        LongSummaryStatistics indices = indicesIn(segments, checkpoint);
+        LongSummaryStatistics indices = read(segments, checkpoint, _ -> {});
         long last = Math.max(-1, indices.getMax());
         // Ratis would start, and give up when it came to apply the first entry.
         if (indices.getCount() > 0 && indices.getMin() > checkpoint + 1) {
@@ -40,8 +42,11 @@ final class LogFiles {
     /**
      * Only the last segment can end in a write that a crash tore, and only past the checkpoint. Other damage is rot, and
      * is thrown: it hides the entries after it, which a leader may have counted although nobody remembers that.
+     *
+     * @return of the entries' indices
      */
-    private static LongSummaryStatistics indicesIn(List<LogSegmentPath> segments, long checkpoint) throws IOException {
+    static LongSummaryStatistics read(List<LogSegmentPath> segments, long checkpoint, Consumer<LogEntryProto> visitor)
+            throws IOException {
         LongSummaryStatistics indices = new LongSummaryStatistics();
         for (LogSegmentPath segment : segments) {
             try {
@@ -51,7 +56,7 @@ final class LogFiles {
                         RaftSettings.LARGEST_ENTRY,
                         CorruptionPolicy.EXCEPTION,
                         null,
-                        entry -> indices.accept(entry.getIndex()));
+                        visitor.andThen(entry -> indices.accept(entry.getIndex())));
             } catch (IOException damage) {
                 if (!segment.equals(segments.getLast()) || Math.max(-1, indices.getMax()) < checkpoint) {
                     throw damage;

@@ -50,7 +50,7 @@ public record RaftSettings(
                 .build();
     }
 
-    Parameters parameters(Seat seat, Turnstile turnstile) {
+    Parameters parameters(Seat seat, ReplicaFeeder feeder) {
         Parameters parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(
                 parameters,
@@ -60,7 +60,10 @@ public record RaftSettings(
                         credentials.authority().toFile(),
                         true));
         GrpcConfigKeys.Server.setServicesCustomizer(
-                parameters, (server, _) -> server.intercept(turnstile).intercept(new AddresseeGuard(seat)));
+                parameters,
+                (server, _) -> server.intercept(new PreVoteMemory(feeder::division))
+                        .intercept(new Turnstile(feeder::log))
+                        .intercept(new AddresseeGuard(seat)));
         return parameters;
     }
 

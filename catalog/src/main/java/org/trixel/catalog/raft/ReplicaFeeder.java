@@ -60,11 +60,14 @@ final class ReplicaFeeder extends BaseStateMachine {
 
     /** Empty unless Ratis has it open. */
     Optional<RaftLog> log() {
+        return division().map(RaftServer.Division::getRaftLog);
+    }
+
+    Optional<RaftServer.Division> division() {
         try {
             RaftServer server = getServer().getNow(null);
             return Optional.ofNullable(server == null ? null : server.getDivision(getGroupId()))
-                    .filter(division -> division.getInfo().isAlive())
-                    .map(RaftServer.Division::getRaftLog);
+                    .filter(division -> division.getInfo().isAlive());
         } catch (IOException | IllegalStateException e) {
             return Optional.empty();
         }
@@ -95,10 +98,7 @@ final class ReplicaFeeder extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        ByteString data = UnsafeByteOperations.unsafeWrap(
-                entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
-        replica.apply(
-                at(entry.getTerm(), entry.getIndex()).setProposal(parse(data)).build());
+        replica.apply(decode(entry));
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
@@ -106,11 +106,8 @@ final class ReplicaFeeder extends BaseStateMachine {
     @Override
     public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
         // Ratis also calls this out of turn, with the configuration that comes with a request to catch up.
-        if (index == getLastAppliedTermIndex().getIndex() + 1 && configuration.getOldPeersCount() == 0) {
-            List<String> seats = configuration.getPeersList().stream()
-                    .map(peer -> peer.getId().toStringUtf8())
-                    .toList();
-            settled = at(term, index).addAllSeats(seats).build();
+        if (index == getLastAppliedTermIndex().getIndex() + 1) {
+            settled = at(term, index).addAllSeats(settledSeats(configuration)).build();
         }
     }
 
@@ -169,6 +166,24 @@ final class ReplicaFeeder extends BaseStateMachine {
     @Override
     public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
         logFailed = true;
+    }
+
+    static Entry decode(LogEntryProto entry) {
+        Entry.Builder decoded = at(entry.getTerm(), entry.getIndex());
+        if (entry.hasStateMachineLogEntry()) {
+            decoded.setProposal(parse(UnsafeByteOperations.unsafeWrap(
+                    entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer())));
+        }
+        return decoded.addAllSeats(settledSeats(entry.getConfigurationEntry())).build();
+    }
+
+    /** None while a change of the seats is half way. */
+    private static List<String> settledSeats(RaftConfigurationProto configuration) {
+        return configuration.getOldPeersCount() > 0
+                ? List.of()
+                : configuration.getPeersList().stream()
+                        .map(peer -> peer.getId().toStringUtf8())
+                        .toList();
     }
 
     private static Entry.Builder at(long term, long index) {

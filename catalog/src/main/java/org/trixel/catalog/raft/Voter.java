@@ -72,11 +72,6 @@ public final class Voter implements AutoCloseable {
         this.reconnector = new Reconnector(division);
     }
 
-    /** How far a replica must have come before the seat in this folder can start, since its log may begin there. */
-    public static long indexNeeded(Path folder) {
-        return new Checkpoint(folder).index();
-    }
-
     /**
      * @param acknowledged the index up to which peers remember this seat to hold the log
      * @throws IOException also if the log is damaged, or does not reach that index
@@ -97,7 +92,7 @@ public final class Voter implements AutoCloseable {
                 .setServerId(RaftPeerId.valueOf(seat.id()))
                 .setGroup(RaftGroup.valueOf(group, isFounder ? founders : List.of()))
                 .setProperties(settings.properties(folder))
-                .setParameters(settings.parameters(seat, new Turnstile(feeder::log)))
+                .setParameters(settings.parameters(seat, feeder))
                 .setStateMachine(feeder)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();

@@ -26,6 +26,8 @@ import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.catalog.v1.StatePage;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 
 /**
@@ -203,6 +205,15 @@ public final class Replica implements AutoCloseable {
     /** Whether a full disk keeps it from applying entries. */
     public boolean isStalled() {
         return store.isStalled();
+    }
+
+    /** @throws TrixelException once a read has met damage, which only a new start mends */
+    public void checkSound() {
+        if (store.isDamaged()) {
+            throw new TrixelException(
+                    ErrorCode.IO_FAILURE,
+                    "The catalog's state is damaged on this node's disk. Start the node again, and it will rebuild that.");
+        }
     }
 
     public boolean isRegistered(Registration start) {

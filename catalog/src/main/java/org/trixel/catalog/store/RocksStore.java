@@ -44,6 +44,7 @@ public final class RocksStore implements Store {
 
     private RocksDB database;
     private volatile boolean wasFull;
+    private volatile boolean damaged;
 
     public RocksStore(Path folder) {
         RocksDB.loadLibrary();
@@ -70,7 +71,7 @@ public final class RocksStore implements Store {
         try {
             return openWhole();
         } catch (RocksDBException e) {
-            if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Corruption) {
+            if (!isDamage(e)) {
                 throw e;
             }
             Path aside = folder.resolveSibling(folder.getFileName() + "-damaged-" + System.currentTimeMillis());
@@ -80,9 +81,14 @@ public final class RocksStore implements Store {
         }
     }
 
+    private static boolean isDamage(RocksDBException failure) {
+        return failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Corruption;
+    }
+
     private RocksDB openWhole() throws RocksDBException {
         RocksDB opened = RocksDB.open(options, folder.toString());
         try {
+            opened.verifyChecksum();
             WriteCount.check(opened);
             return opened;
         } catch (RocksDBException e) {
@@ -213,6 +219,11 @@ public final class RocksStore implements Store {
         }
     }
 
+    @Override
+    public boolean isDamaged() {
+        return damaged;
+    }
+
     /** Opening it again turns its log into a table, which is no larger. */
     @Override
     public boolean isStalled() {
@@ -286,6 +297,8 @@ public final class RocksStore implements Store {
         } catch (RocksDBException e) {
             if (e.getStatus() != null && e.getStatus().getSubCode() == Status.SubCode.NoSpace) {
                 wasFull = true;
+            } else if (isDamage(e)) {
+                damaged = true;
             }
             throw new StoreFailure(e);
         } catch (IOException e) {

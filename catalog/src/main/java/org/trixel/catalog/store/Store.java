@@ -66,6 +66,11 @@ public interface Store extends AutoCloseable {
 
     Replacement beginReplacement();
 
+    /** Whether it has met a wrong checksum since it was opened. Never blocks. */
+    default boolean isDamaged() {
+        return false;
+    }
+
     /** Whether a full disk has stopped it, and there is no room yet to {@link #resume}. Never blocks. */
     default boolean isStalled() {
         return false;
