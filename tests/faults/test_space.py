@@ -4,7 +4,6 @@ import os
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 import yaml
@@ -31,18 +30,6 @@ def disks(federation):
         yield disks
 
 
-def segment_bytes(cluster):
-    """As the operating system counts them. A segment may go while it is being counted."""
-    total = 0
-    for node in cluster.nodes():
-        for segment in Path(node["dir"], "pieces", "segments").iterdir():
-            try:
-                total += segment.stat().st_size
-            except FileNotFoundError:
-                continue
-    return total
-
-
 def logged(cluster, text):
     return any(text in log.read_text() for log in (cluster.folder / "logs").glob("*.log"))
 
@@ -51,22 +38,22 @@ def test_a_killed_clients_pieces_are_never_seen_and_are_swept(federation, weathe
     cluster = federation.cluster
     home, *others = cluster.sites()
     away = [name for site in others for name in cluster.names(site)]
-    before, version = segment_bytes(cluster), cluster.status()["version"]
+    before, version = cluster.segment_bytes(), cluster.status()["version"]
     files = [weather.rain(day) for day in range(40)]
 
     command = [REPOSITORY / "trixel", "ingest", "rain", *files]
     with subprocess.Popen(command, env=os.environ | cluster.env(home), stderr=subprocess.DEVNULL) as client:
         try:
-            eventually(lambda: segment_bytes(cluster) > before, "the first pieces are stored", pause=0.005)
+            eventually(lambda: cluster.segment_bytes() > before, "the first pieces are stored", pause=0.005)
             # Without its other sites the ingest cannot commit, however long the next lines take.
             cluster.freeze(*away)
-            eventually(lambda: segment_bytes(cluster) > 2 * before, "many pieces are stored")
+            eventually(lambda: cluster.segment_bytes() > 2 * before, "many pieces are stored")
         finally:
             client.kill()
     cluster.thaw(*away)
 
     assert federation.check(MAIN_JOB)["snapshot"] == version
-    eventually(lambda: segment_bytes(cluster) == before, "the space is back")
+    eventually(lambda: cluster.segment_bytes() == before, "the space is back")
     assert sum(node["bytes_stored"] for node in cluster.status()["nodes"]) == before
     assert federation.check(MAIN_JOB)["snapshot"] == version
 
@@ -76,19 +63,19 @@ def test_stand_ins_hand_back_once_the_holders_have_their_copies(federation, weat
     first, second, third = cluster.sites()
     # Only segments of up to 8 MiB are rid of every dead byte, so more days would spoil the exact counts.
     files = [weather.rain(day) for day in range(2)]
-    before = segment_bytes(cluster)
+    before = cluster.segment_bytes()
     federation.ingest("rain", *files)
-    six_copies = segment_bytes(cluster) - before
+    six_copies = cluster.segment_bytes() - before
 
     cluster.kill(*cluster.names(third))
     federation.ingest("rain", *files, site=first)
-    assert segment_bytes(cluster) >= before + 2 * six_copies, "every copy is there by the acknowledgement"
+    assert cluster.segment_bytes() >= before + 2 * six_copies, "every copy is there by the acknowledgement"
     # A site that is asked for a third copy stores the first two again, which leaves dead bytes for a moment.
-    eventually(lambda: segment_bytes(cluster) == before + 2 * six_copies, "two sites have three copies each")
+    eventually(lambda: cluster.segment_bytes() == before + 2 * six_copies, "two sites have three copies each")
     cluster.start(*cluster.names(third))
     cluster.await_full_replication()
     # The holders have their six now, so without a hand-back there would be eight.
-    eventually(lambda: segment_bytes(cluster) == before + 2 * six_copies, "the stand-ins' space is back")
+    eventually(lambda: cluster.segment_bytes() == before + 2 * six_copies, "the stand-ins' space is back")
 
     cluster.wipe(*cluster.names(first), *cluster.names(second)[:2])
     federation.check(MAIN_JOB, site=second)
@@ -106,12 +93,12 @@ def test_full_disks_refuse_ingests_until_there_is_room(federation, disks, weathe
     assert cluster.call("status").stdout.count("DISK FULL") == 1
 
     disks.fill(*names[1:3], leave=20 * MIB)
-    before = segment_bytes(cluster)
+    before = cluster.segment_bytes()
     files = [weather.rain(day) for day in range(8)]
     message = cluster.call("ingest", "rain", *files, timeout="10s", json=True).failed(3)
     assert f"The disks of [{', '.join(names[:3])}] are full" in message
     federation.check(MAIN_JOB)
-    eventually(lambda: segment_bytes(cluster) == before, "the refused ingest's space is back")
+    eventually(lambda: cluster.segment_bytes() == before, "the refused ingest's space is back")
 
     with ThreadPoolExecutor() as pool:
         waiting = pool.submit(federation.ingest, "rain", weather.rain(day=0), timeout="10m")

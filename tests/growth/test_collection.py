@@ -3,7 +3,6 @@
 import os
 import subprocess
 import time
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -32,18 +31,6 @@ def weather(federation, random):
     return weather
 
 
-def disk_bytes(cluster):
-    """As the operating system counts them. A segment may go while it is being counted."""
-    total = 0
-    for node in cluster.nodes():
-        for segment in Path(node["dir"], "pieces", "segments").iterdir():
-            try:
-                total += segment.stat().st_size
-            except FileNotFoundError:
-                continue
-    return total
-
-
 def await_expiry(cluster, version):
     eventually(lambda: cluster.json("retention")["oldest_version"] > version, f"version {version} has expired")
 
@@ -67,7 +54,7 @@ def refusal(cluster, *command, **options):
 
 def test_replaced_and_deleted_data_leaves_the_disks_once_no_job_can_read_it(federation, weather):
     cluster = federation.cluster
-    cloud_alone = disk_bytes(cluster)
+    cloud_alone = cluster.segment_bytes()
     old = federation.load("rain", weather.rain(day=0))
     job_file = federation.write(MAIN_JOB)
     submitted = cluster.json("submit", job_file)
@@ -87,7 +74,7 @@ def test_replaced_and_deleted_data_leaves_the_disks_once_no_job_can_read_it(fede
     fetch = ("result", submitted["job"], "-o", federation.folder / "late.nc")
     eventually(lambda: cluster.call(*fetch).status == 2, "the job is forgotten")
     cluster.start(away)
-    eventually(lambda: disk_bytes(cluster) == cloud_alone, "the space is back, on the node that was away too")
+    eventually(lambda: cluster.segment_bytes() == cloud_alone, "the space is back, on the node that was away too")
     assert "no job" in refusal(cluster, *fetch)
     assert federation.check(MAIN_JOB)["cells_scanned"] == 0
     cluster.await_full_replication()
@@ -96,7 +83,7 @@ def test_replaced_and_deleted_data_leaves_the_disks_once_no_job_can_read_it(fede
 @pytest.mark.parametrize("federation", [{"sites": 3, "nodes_per_site": 5}], indirect=True, ids=["full-size"])
 def test_a_running_job_keeps_its_data_for_longer_than_jobs_are_kept(federation, weather):
     cluster = federation.cluster
-    cloud_alone = disk_bytes(cluster)
+    cloud_alone = cluster.segment_bytes()
     old = federation.load("rain", weather.rain(day=0))
     job_file = federation.write(MAIN_JOB)
     output = job_file.with_suffix(".nc")
@@ -119,12 +106,12 @@ def test_a_running_job_keeps_its_data_for_longer_than_jobs_are_kept(federation, 
         finally:
             client.kill()
     compare(output, federation.reference.run(job_file, old))
-    eventually(lambda: disk_bytes(cluster) == cloud_alone, "the space is back")
+    eventually(lambda: cluster.segment_bytes() == cloud_alone, "the space is back")
 
 
 def test_a_dropped_dataset_serves_its_confirmed_jobs_and_its_name_starts_afresh(federation, weather):
     cluster = federation.cluster
-    cloud_alone = disk_bytes(cluster)
+    cloud_alone = cluster.segment_bytes()
     old = federation.load("rain", weather.rain(day=0))
     job_file = federation.write(MAIN_JOB)
     submitted = cluster.json("submit", job_file)
@@ -145,6 +132,6 @@ def test_a_dropped_dataset_serves_its_confirmed_jobs_and_its_name_starts_afresh(
 
     cluster.json("dataset", "drop", "rain", yes=True)
     cluster.json("retention", keep_jobs="1s")
-    eventually(lambda: disk_bytes(cluster) == cloud_alone, "the space is back")
+    eventually(lambda: cluster.segment_bytes() == cloud_alone, "the space is back")
     assert [dataset["name"] for dataset in cluster.json("dataset", "list")["datasets"]] == ["cloud"]
     cluster.await_full_replication()

@@ -145,6 +145,17 @@ class Cluster:
     def await_full_replication(self):
         eventually(lambda: self.status()["fully_replicated"], "the federation is fully replicated")
 
+    def segment_bytes(self):
+        """As the operating system counts them. A segment may go while it is being counted."""
+        total = 0
+        for node in self.nodes():
+            for segment in Path(node["dir"], "pieces", "segments").iterdir():
+                try:
+                    total += segment.stat().st_size
+                except FileNotFoundError:
+                    continue
+        return total
+
     def is_running(self, name):
         """Checks the command line too, since the pid of a dead node may have gone to another process."""
         listing = ["ps", "-ww", "-o", "args=", "-p", str(self.node(name)["pid"])]

@@ -13,6 +13,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.Receipt;
 
 /**
  * This node's copy of the catalog. It may be behind, but never goes back, and what it says about a snapshot at or
@@ -43,6 +44,11 @@ public interface CatalogView {
 
     /** How often that disk's node had started when it registered last; 0 if it never has. */
     long startsOf(Member member);
+
+    /** Without tiles. It counts only while the node has that disk, and has not started again. */
+    default Receipt.Builder blankReceipt(Member member, String disk) {
+        return Receipt.newBuilder().setNode(member.name()).setDisk(disk).setStarts(startsOf(member));
+    }
 
     /** The present members. Like the tile map and the copy rule, they change: ask again for each operation. */
     Federation federation();

@@ -28,7 +28,6 @@ import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.time.Calendar;
 import org.trixel.node.Node;
-import org.trixel.node.NodeConfig;
 
 /**
  * Goes through the common commands against three nodes in this JVM. The launcher runs it after each build and has the

@@ -1,5 +1,7 @@
 package org.trixel.client;
 
+import static org.trixel.client.DrainWatch.slotsOf;
+
 import java.time.Duration;
 import java.util.List;
 import org.trixel.model.error.ErrorCode;
@@ -8,6 +10,7 @@ import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.MemberList;
 import org.trixel.protocol.v1.MembersRequest;
 import org.trixel.protocol.v1.NodeStatus;
 
@@ -40,22 +43,22 @@ public final class Members {
 
     /** Returns when nothing depends on the nodes. If this fails or is interrupted, the drain goes on. */
     public List<NodeStatus> drain(List<String> names, ProgressListener progress) {
-        List<NodeStatus> now = beginDrain(names);
+        MemberList now = ask(names, MembersRequest.newBuilder().setDraining(true));
+        DrainWatch watch = new DrainWatch(now);
         long atFirst = Math.max(1, slotsOf(now));
         Patience patience = new Patience(timeout);
-        while (!now.stream().allMatch(Members::holdsNothing)) {
+        while (!now.getNodesList().stream().allMatch(Members::holdsNothing)) {
             Waits.sleep(POLL);
-            List<NodeStatus> before = now;
-            now = call(names, MembersRequest.newBuilder());
-            checkStillDraining(now);
+            now = ask(names, MembersRequest.newBuilder());
+            checkStillDraining(now.getNodesList());
             progress.reached(Math.max(0, 1 - (double) slotsOf(now) / atFirst));
-            if (slotsOf(now) < slotsOf(before)) {
+            if (watch.hasAdvancedTo(now)) {
                 patience.progressed();
             } else if (patience.isOver()) {
                 throw stalled(now);
             }
         }
-        return now;
+        return now.getNodesList();
     }
 
     /** For good. Refused unless they are drained; waits until all data is proven to have its copies without them. */
@@ -68,10 +71,6 @@ public final class Members {
         return node.getSlots() == 0 && !node.getVoter() && !(node.getHasLoans() && node.getUp());
     }
 
-    private static long slotsOf(List<NodeStatus> nodes) {
-        return nodes.stream().mapToLong(NodeStatus::getSlots).sum();
-    }
-
     private static void checkStillDraining(List<NodeStatus> nodes) {
         for (NodeStatus node : nodes) {
             if (!node.getDraining()) {
@@ -80,22 +79,25 @@ public final class Members {
         }
     }
 
-    private static TrixelException stalled(List<NodeStatus> draining) {
+    private static TrixelException stalled(MemberList draining) {
         return new TrixelException(
                 ErrorCode.TOO_FEW_COPIES,
-                "The drain is stuck or slow, with %d slots and %d seats left. Nodes that it needs may be down or full; see"
+                "The drain is stuck, with %d slots and %d seats left. Nodes that it needs may be down or full; see"
                         + " 'trixel status'. It goes on: repeat this with a longer --timeout to wait for it, or cancel it"
                         + " with 'trixel member resume'.",
                 slotsOf(draining),
-                draining.stream().filter(NodeStatus::getVoter).count());
+                draining.getNodesList().stream().filter(NodeStatus::getVoter).count());
     }
 
     private List<NodeStatus> call(List<String> names, MembersRequest.Builder request) {
+        return ask(names, request).getNodesList();
+    }
+
+    private MemberList ask(List<String> names, MembersRequest.Builder request) {
         request.addAllNames(names);
         return nodes.call(
-                        ClientsGrpc.getChangeMembersMethod(),
-                        millis -> request.setTimeoutMillis(millis).build(),
-                        timeout)
-                .getNodesList();
+                ClientsGrpc.getChangeMembersMethod(),
+                millis -> request.setTimeoutMillis(millis).build(),
+                timeout);
     }
 }

@@ -1,7 +1,5 @@
 package org.trixel.cluster;
 
-import org.trixel.catalog.placement.Voters;
-import org.trixel.catalog.membership.FoundingPermit;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -10,6 +8,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.locks.ReentrantLock;
+import org.trixel.catalog.membership.FoundingPermit;
+import org.trixel.catalog.placement.Voters;
 import org.trixel.cluster.process.Daemon;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;

@@ -1,7 +1,5 @@
 package org.trixel.cluster;
 
-import org.trixel.catalog.placement.Voters;
-import org.trixel.catalog.membership.FoundingPermit;
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
@@ -13,7 +11,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Collectors;
+import org.trixel.catalog.membership.FoundingPermit;
 import org.trixel.catalog.peer.Configured;
+import org.trixel.catalog.placement.Voters;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -86,7 +86,9 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
             for (Member member : federation.members()) {
                 writeNode(member, authority, token, folder.resolve(member.name()));
             }
-            FoundingPermit.beside(folder.resolve(Voters.first(federation).name()).resolve(CONFIG)).issue();
+            FoundingPermit.beside(
+                            folder.resolve(Voters.first(federation).name()).resolve(CONFIG))
+                    .issue();
             writeEnvironments(folder, federation.members(), token);
         } catch (IOException e) {
             throw new TrixelException(ErrorCode.IO_FAILURE, "Cannot write to %s: %s", folder, e).causedBy(e);

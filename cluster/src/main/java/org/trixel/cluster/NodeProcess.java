@@ -7,7 +7,6 @@ import org.trixel.cluster.process.Logging;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.node.Node;
-import org.trixel.node.NodeConfig;
 
 /** One node in the foreground: what {@code trixel node} runs, and what each process of a local cluster is. */
 public final class NodeProcess {

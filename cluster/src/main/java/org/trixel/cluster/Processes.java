@@ -1,6 +1,5 @@
 package org.trixel.cluster;
 
-import org.trixel.node.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -13,6 +12,7 @@ import org.trixel.cluster.process.Await;
 import org.trixel.cluster.process.Concurrently;
 import org.trixel.cluster.process.Ports;
 import org.trixel.model.federation.Member;
+import org.trixel.node.Node;
 
 /** Starts and stops a cluster's processes, and keeps the roster in step with them. */
 final class Processes {

@@ -1,6 +1,5 @@
 package org.trixel.node;
 
-import org.trixel.catalog.membership.FoundingPermit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.RatisCatalog;
+import org.trixel.catalog.membership.FoundingPermit;
 import org.trixel.model.federation.Member;
 import org.trixel.node.collect.FirstRetention;
 import org.trixel.node.job.KeptChunks;
@@ -41,7 +41,7 @@ public final class Node implements AutoCloseable {
 
     /** Returns once the node listens; it joins the catalog in the background. */
     public static Node start(Path configFile) throws IOException {
-NodeConfig config = NodeConfig.read(configFile);
+        NodeConfig config = NodeConfig.read(configFile);
         NodeConfig.checkSize(config.members().founders(), config.allowSmall());
         Carriers.reserve();
         Node node = new Node();
@@ -68,7 +68,8 @@ NodeConfig config = NodeConfig.read(configFile);
         Catalog catalog = own(RatisCatalog.start(
                 config.members(),
                 self,
-                dir.resolve(CATALOG_FOLDER), permit,
+                dir.resolve(CATALOG_FOLDER),
+                permit,
                 config.credentials(),
                 config.listen(),
                 network::channel,

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.trixel.bench.catalog.SmallJobs.Kind;
+import org.trixel.catalog.LoneCatalog;
 import org.trixel.model.federation.Federation;
 import org.trixel.protocol.rpc.Stopwatch;
 

@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.trixel.catalog.CatalogView;
+import org.trixel.catalog.LoneCatalog;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.catalog.placement.Split;
 import org.trixel.catalog.placement.TileMap;

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trixel.catalog.placement.Split;
@@ -124,9 +125,7 @@ record MapChanges(Transition transition) {
     private List<Member> checked(SlotRecord move) {
         TileMap map = transition.map();
         List<Member> holders = StoredMap.holdersOf(move, map.federation());
-        if (holders.stream().anyMatch(map.federation()::hasLeft)) {
-            throw new TrixelException(ErrorCode.STALE_MAP, "One of the nodes %s has left meanwhile.", holders);
-        }
+        checkNoneIs(holders, map.federation()::hasLeft, "has left");
         checkArgument(move.getSlot() >= 0 && move.getSlot() < TileMap.SLOTS, "there is no slot %s", move.getSlot());
         checkArgument(!map.moves().containsKey(move.getSlot()), "slot %s is moving already", move.getSlot());
         checkArgument(
@@ -135,13 +134,15 @@ record MapChanges(Transition transition) {
                 "the holders %s break the copy rule",
                 holders);
         // A drain does not change the map's index, so the move may have been planned without knowing of it.
-        if (holders.stream()
-                .anyMatch(node -> !map.federation().isActive(node)
-                        && !map.holdersOfSlot(move.getSlot()).contains(node))) {
-            throw new TrixelException(
-                    ErrorCode.STALE_MAP, "A node that was to get slot %d is draining.", move.getSlot());
-        }
+        List<Member> present = map.holdersOfSlot(move.getSlot());
+        checkNoneIs(holders, node -> !map.federation().isActive(node) && !present.contains(node), "is draining");
         return holders;
+    }
+
+    private static void checkNoneIs(List<Member> holders, Predicate<Member> unfit, String why) {
+        if (holders.stream().anyMatch(unfit)) {
+            throw new TrixelException(ErrorCode.STALE_MAP, "One of the nodes %s %s by now.", holders, why);
+        }
     }
 
     private Split checked(SplitRecord record) {

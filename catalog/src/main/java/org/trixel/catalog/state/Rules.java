@@ -49,7 +49,7 @@ final class Rules {
         Head head = advance(before.head(), entry);
         TileMap map = before.tileMap();
         if (!entry.hasProposal()) {
-            return unchanged(head, map, null);
+            return unchanged(head, map, new Changes(), null);
         }
         Transition transition = new Transition(store, head.toBuilder(), map, before.copyRule());
         Command command = Command.getDefaultInstance();
@@ -68,12 +68,13 @@ final class Rules {
         } catch (StoreFailure e) {
             throw e;
         } catch (TrixelException e) {
-            return new Outcome(head, map, Refusals.record(command, e), Set.of(), Command.KindCase.KIND_NOT_SET, 0, e);
+            return unchanged(head, map, Refusals.record(command, e), e);
         } catch (RuntimeException e) {
             // It is in the log, so every node meets it, and again after each restart. All refuse it alike.
             return unchanged(
                     head,
                     map,
+                    new Changes(),
                     new TrixelException(ErrorCode.BAD_ARGUMENT, "The request is malformed: %s.", e.getMessage())
                             .causedBy(e));
         }
@@ -121,8 +122,8 @@ final class Rules {
         };
     }
 
-    private static Outcome unchanged(Head head, TileMap map, @Nullable TrixelException refusal) {
-        return new Outcome(head, map, new Changes(), Set.of(), Command.KindCase.KIND_NOT_SET, 0, refusal);
+    private static Outcome unchanged(Head head, TileMap map, Changes traces, @Nullable TrixelException refusal) {
+        return new Outcome(head, map, traces, Set.of(), Command.KindCase.KIND_NOT_SET, 0, refusal);
     }
 
     private static Head advance(Head before, Entry entry) {

@@ -1,9 +1,12 @@
 package org.trixel.node.balance;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.state.Enrolment;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -36,13 +39,28 @@ public record MembersDesk(Network network, Catalog catalog, Prover prover) {
                         nodes, prover.ask(catalog.view().federation().active()).set(), timeout);
             case CHANGE_NOT_SET -> {}
         }
+        TileMap map = catalog.view().tileMap();
+        Map<String, Long> awaited = request.getChangeCase() == MembersRequest.ChangeCase.CHANGE_NOT_SET
+                ? prover.piecesAwaited(takersFrom(nodes, map))
+                : Map.of();
         Burdens burdens = new Burdens(catalog);
         return MemberList.newBuilder()
+                .setMapIndex(map.index())
+                .putAllPiecesAwaited(awaited)
                 .addAllNodes(nodes.stream()
                         .map(node ->
                                 burdens.describe(node, NodeStatus.newBuilder().setUp(isUp(node))))
                         .toList())
                 .build();
+    }
+
+    private static List<Member> takersFrom(List<Member> givers, TileMap map) {
+        return map.moves().keySet().stream()
+                .filter(slot -> !Collections.disjoint(map.holdersOfSlot(slot), givers))
+                .flatMap(slot -> map.moves().get(slot).stream()
+                        .filter(node -> !map.holdersOfSlot(slot).contains(node)))
+                .distinct()
+                .toList();
     }
 
     /** A site whose nodes have all left still names them, so that a removal can be repeated. */

@@ -52,6 +52,19 @@ public record Prover(Network network, Catalog catalog) {
                 replies.keySet());
     }
 
+    /** By name, for those that can tell: the pieces that each still lacks for pending changes. */
+    Map<String, Long> piecesAwaited(Collection<Member> nodes) {
+        ProveRequest request =
+                ProveRequest.newBuilder().setLogIndex(catalog.view().index()).build();
+        Map<String, Long> awaited = new ConcurrentHashMap<>();
+        Crew.forEach(
+                nodes,
+                node -> ask(node, request)
+                        .filter(ProveReply::hasProof)
+                        .ifPresent(reply -> awaited.put(node.name(), reply.getPiecesAwaited())));
+        return awaited;
+    }
+
     private Optional<ProveReply> ask(Member node, ProveRequest request) {
         try {
             return network.isSuspect(node)

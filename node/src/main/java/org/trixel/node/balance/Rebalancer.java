@@ -77,8 +77,8 @@ public final class Rebalancer implements Planner {
         if (moves.isEmpty()) {
             pause = new Patience(PAUSE_IF_BLOCKED);
         } else {
-            LOG.info("Beginning to move {} slots", moves.size());
             catalog.reshaping().begin(map, moves, List.of(), Steward.CATALOG_WAIT);
+            LOG.info("Began to move {} slots", moves.size());
         }
     }
 

@@ -17,16 +17,14 @@ public record Witness(Member self, Catalog catalog, Caretaker caretaker, LocalPi
     public ProveReply prove(ProveRequest request) {
         ProveReply.Builder reply = ProveReply.newBuilder().setHasRoom(pieces.hasRoom());
         if (catalog.isReady()) {
-            Receipt signature = Receipt.newBuilder()
-                    .setNode(self.name())
-                    .setDisk(catalog.disk())
-                    .setStarts(catalog.view().startsOf(self))
-                    .build();
+            Receipt signature =
+                    catalog.view().blankReceipt(self, catalog.disk()).build();
             caretaker
                     .incompleteSlotsAt(request.getLogIndex(), SURVEY_WAIT)
                     .ifPresent(slots -> reply.getProofBuilder()
                             .setSignature(signature)
                             .setIncompleteSlots(ByteString.copyFrom(slots.toByteArray())));
+            reply.setPiecesAwaited(caretaker.piecesAwaited());
         }
         return reply.build();
     }

@@ -43,10 +43,7 @@ public record PieceBuilder(Member self, Catalog catalog, LocalPieces pieces, Cpu
             throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "Node %s is still catching up.", self);
         }
         // Named before any piece is stored: if the disk is renewed meanwhile, the catalog ignores the receipt.
-        Receipt.Builder receipt = Receipt.newBuilder()
-                .setNode(self.name())
-                .setDisk(catalog.disk())
-                .setStarts(catalog.view().startsOf(self));
+        Receipt.Builder receipt = catalog.view().blankReceipt(self, catalog.disk());
         return receipt.setTiles(TileSetWire.encode(buildAll(request))).build();
     }
 

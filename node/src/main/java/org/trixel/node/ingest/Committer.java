@@ -97,11 +97,7 @@ public final class Committer {
                 .findFirst()
                 .flatMap(member -> catalog.view()
                         .diskOf(member)
-                        .map(disk -> Receipt.newBuilder()
-                                .setNode(name)
-                                .setDisk(disk)
-                                .setStarts(catalog.view().startsOf(member))
-                                .build()));
+                        .map(disk -> catalog.view().blankReceipt(member, disk).build()));
     }
 
     /** Nothing if the node does not answer. The catalog judges whether the other copies are enough. */

@@ -94,10 +94,8 @@ public final class SiteRelay {
                         new PieceKey(batch, ModelWire.decode(piece.getTile())),
                         piece.getPiece().toByteArray()));
         pieces.put(byKey);
-        return Receipt.newBuilder()
-                .setNode(network.self().name())
-                .setDisk(catalog.disk())
-                .setStarts(catalog.view().startsOf(network.self()))
+        return catalog.view()
+                .blankReceipt(network.self(), catalog.disk())
                 .setTiles(TileSetWire.encode(
                         byKey.keySet().stream().map(PieceKey::tile).toList()))
                 .build();

@@ -41,19 +41,16 @@ public final class Admission {
         this.limits = limits;
     }
 
-    /** @param beforeWrite is told the record that the log will have if no commit comes first, if peers can work from it */
+    /** @param beforeWrite is told the record that the log will have if no commit comes first, and may refuse it */
     Plan confirm(SubmitRequest request, Consumer<JobRecord> beforeWrite) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         OptionalLong snapshot = request.hasSnapshot() ? OptionalLong.of(request.getSnapshot()) : OptionalLong.empty();
         // A repeat stands by the first confirmation, whatever has been dropped or has expired since.
         while (catalog.view().job(request.getId()).isEmpty()) {
             JobRecord record = plans.check(record(request), timeout);
-            JobRecord guess = record.toBuilder()
+            beforeWrite.accept(record.toBuilder()
                     .setSnapshot(snapshot.orElseGet(catalog.view()::version))
-                    .build();
-            if (!guess.getDetached() && Plan.isSentWhole(guess)) {
-                beforeWrite.accept(guess);
-            }
+                    .build());
             try {
                 catalog.confirm(record, snapshot, timeout);
             } catch (TrixelException e) {

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.CatalogView;
+import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
@@ -37,6 +38,9 @@ import org.trixel.protocol.v1.SubmitRequest;
 public final class Coordinator {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
     private static final int MOST_CHUNKS_AT_ONCE = 16;
+
+    /** Nobody waits for a job that is computed ahead. */
+    private static final Duration AHEAD_TIMEOUT = Duration.ofDays(1);
 
     private final Network network;
     private final CatalogView catalog;
@@ -96,8 +100,12 @@ public final class Coordinator {
         Meter meter = new Meter(network);
         Plan plan;
         try (HeadStart early = new HeadStart(replies)) {
-            Consumer<JobRecord> begin =
-                    guess -> early.begin(guess, out -> deliver(admission.guessed(guess, wait), request, meter, out));
+            Consumer<JobRecord> begin = guess -> {
+                refuseIfFull(guess, wait);
+                if (!guess.getDetached() && Plan.isSentWhole(guess)) {
+                    early.begin(guess, out -> deliver(admission.guessed(guess, wait), request, meter, out));
+                }
+            };
             plan = request.hasSubmission()
                     ? admission.confirm(request.getSubmission(), begin)
                     : admission.admitted(request.getJob(), wait);
@@ -109,6 +117,18 @@ public final class Coordinator {
             }
         }
         deliver(plan, request, meter, replies);
+    }
+
+    /** Before the job is written, so that overload costs the catalog nothing and pins no version. */
+    private void refuseIfFull(JobRecord guess, Duration wait) {
+        try {
+            queue.checkRoom(guess.getUser(), () -> share(admission.guessed(guess, wait)));
+        } catch (TrixelException e) {
+            // This node may be behind, so any other refusal is for the log to make.
+            if (e.code() == ErrorCode.OVERLOADED) {
+                throw e;
+            }
+        }
     }
 
     private void deliver(Plan plan, FetchRequest request, Meter meter, Consumer<ResultFrame> replies) {
@@ -130,8 +150,9 @@ public final class Coordinator {
             Set<Integer> skipped,
             Meter meter,
             IntFunction<Consumer<JobFrame>> attempts) {
+        Duration timeout = template.getKeepOnly() ? AHEAD_TIMEOUT : Duration.ofMillis(template.getTimeoutMillis());
         try (var _ = running.begin(plan.record().getId())) {
-            queue.run(share(plan), () -> mergeNow(plan, template, skipped, meter, attempts));
+            queue.run(share(plan), timeout, () -> mergeNow(plan, template, skipped, meter, attempts));
         }
     }
 

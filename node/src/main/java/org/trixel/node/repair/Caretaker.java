@@ -46,6 +46,9 @@ public final class Caretaker implements AutoCloseable {
 
     private final List<Thread> threads;
 
+    /** Being fetched. The gaps learn of them only when all have come, which may take minutes. */
+    private volatile List<Duties.Duty> underWay = List.of();
+
     public Caretaker(Member self, Catalog catalog, LocalPieces pieces, Removals removals, Refill refill) {
         this.catalog = catalog;
         this.pieces = pieces;
@@ -74,6 +77,15 @@ public final class Caretaker implements AutoCloseable {
         return survey.await(basis -> basis.index() >= index, timeout)
                 ? Optional.of(gaps.slotsThrough(index))
                 : Optional.empty();
+    }
+
+    /** How many it lacks that only pending changes of the map need. */
+    public long piecesAwaited() {
+        long reviewed = gaps.piecesAhead();
+        return reviewed
+                - underWay.stream()
+                        .filter(duty -> duty.isAhead() && pieces.has(duty.key()))
+                        .count();
     }
 
     /** Stores the rims of a halo that is being widened, as far as their cells can be had now. */
@@ -121,12 +133,14 @@ public final class Caretaker implements AutoCloseable {
         }
 
         void fetch() {
+            underWay = List.copyOf(lacking);
             for (List<Duties.Duty> some : Lists.partition(lacking, FETCHED_AT_ONCE)) {
                 refill.fetch(some, waitsForTwins);
                 if (some.stream().anyMatch(duty -> pieces.has(duty.key()))) {
                     forTwins.progressed();
                 }
             }
+            underWay = List.of();
             datasets.forEach((batch, dataset) -> gaps.review(dataset, batch));
             datasets.clear();
             lacking.clear();

@@ -30,8 +30,8 @@ final class Gaps {
         }
     }
 
-    /** @param slotsAhead those in which only a pending change lacks something */
-    private record Gap(int pieces, List<Short> slots, List<Short> slotsAhead) {}
+    /** What is "ahead" is lacked only by a pending change. */
+    private record Gap(int pieces, int piecesAhead, List<Short> slots, List<Short> slotsAhead) {}
 
     private final Duties duties;
     private final Predicate<PieceKey> isHere;
@@ -59,7 +59,9 @@ final class Gaps {
             return false;
         }
         int due = (int) lacking.stream().filter(duty -> !duty.isAhead()).count();
-        gaps.put(Place.of(batch), alike.intern(new Gap(due, slots(lacking, false), slots(lacking, true))));
+        gaps.put(
+                Place.of(batch),
+                alike.intern(new Gap(due, lacking.size() - due, slots(lacking, false), slots(lacking, true))));
         return true;
     }
 
@@ -105,6 +107,10 @@ final class Gaps {
             mark(gap.slots(), slots);
         }
         return new Total(pieces, slots);
+    }
+
+    long piecesAhead() {
+        return gaps.values().stream().mapToLong(Gap::piecesAhead).sum();
     }
 
     /** The slots in which anything is missing of the batches up to a serial. */

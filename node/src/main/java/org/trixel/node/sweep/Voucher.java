@@ -32,11 +32,7 @@ public record Voucher(
             throw new TrixelException(ErrorCode.STALE_MAP, "Node %s does not know that tile map yet.", self);
         }
         // Named before any piece is looked at: if the disk is renewed meanwhile, the catalog ignores the receipts.
-        Receipt blank = Receipt.newBuilder()
-                .setNode(self.name())
-                .setDisk(disk.get())
-                .setStarts(catalog.startsOf(self))
-                .build();
+        Receipt blank = catalog.blankReceipt(self, disk.get()).build();
         Predicate<PieceKey> isHere = request.getVerify()
                 ? key -> cpu.compute(cpu.upkeep(), () -> pieces.readIntact(key)).isPresent()
                 : pieces::has;

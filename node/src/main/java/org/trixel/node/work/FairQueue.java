@@ -47,6 +47,11 @@ final class FairQueue {
         return ticket;
     }
 
+    /** How long ago the line last moved, or formed. */
+    synchronized Duration stillFor() {
+        return sinceEntry.elapsed();
+    }
+
     /** Lets the next one in beyond the capacity, if the line has not moved for this long. */
     synchronized void nudge(Duration standstill) {
         if (!waiting.isEmpty() && sinceEntry.elapsed().compareTo(standstill) >= 0) {

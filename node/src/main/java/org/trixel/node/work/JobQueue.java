@@ -1,8 +1,11 @@
 package org.trixel.node.work;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.Patience;
 
 /** Bounds the jobs that one node coordinates. Some run, more wait their user's turn, and the rest are refused. */
 public final class JobQueue {
@@ -33,14 +36,30 @@ public final class JobQueue {
         large = new FairQueue(LARGE_JOBS_A_CORE * Math.max(cores, FEWEST_CORES));
     }
 
-    public void run(Share share, Runnable job) {
-        FairQueue line = share.isSmall() ? small : large;
+    /** @param timeout how long it may wait while its line does not move */
+    public void run(Share share, Duration timeout, Runnable job) {
+        FairQueue line = lineOf(share);
         try (FairQueue.Ticket ticket = join(line, share.user())) {
-            while (!ticket.await(standstill.dividedBy(LOOKS_A_STANDSTILL))) {
+            Patience own = new Patience(timeout);
+            while (!ticket.await(Comparators.min(timeout, standstill).dividedBy(LOOKS_A_STANDSTILL))) {
                 line.nudge(standstill);
+                if (own.isOver() && line.stillFor().compareTo(timeout) >= 0) {
+                    throw overloaded(line, share.user());
+                }
             }
             job.run();
         }
+    }
+
+    /** Refuses a job as {@link #run} would now. Its share is asked for only if it matters. */
+    public void checkRoom(String user, Supplier<Share> share) {
+        if (isFull(small, user) || isFull(large, user)) {
+            checkRoom(lineOf(share.get()), user);
+        }
+    }
+
+    private FairQueue lineOf(Share share) {
+        return share.isSmall() ? small : large;
     }
 
     int waiting() {
@@ -48,14 +67,26 @@ public final class JobQueue {
     }
 
     private synchronized FairQueue.Ticket join(FairQueue line, String user) {
-        if (line.waiting() >= MOST_WAITING || line.waitingOf(user) >= MOST_WAITING_A_USER) {
-            throw new TrixelException(
-                    ErrorCode.OVERLOADED,
-                    "The federation is too busy: %,d such jobs are waiting at this node, %,d of them yours. Try again"
-                            + " later, run fewer at once, or allow a longer --timeout.",
-                    line.waiting(),
-                    line.waitingOf(user));
-        }
+        checkRoom(line, user);
         return line.join(user, 1);
+    }
+
+    private static void checkRoom(FairQueue line, String user) {
+        if (isFull(line, user)) {
+            throw overloaded(line, user);
+        }
+    }
+
+    private static boolean isFull(FairQueue line, String user) {
+        return line.waiting() >= MOST_WAITING || line.waitingOf(user) >= MOST_WAITING_A_USER;
+    }
+
+    private static TrixelException overloaded(FairQueue line, String user) {
+        return new TrixelException(
+                ErrorCode.OVERLOADED,
+                "The federation is too busy: %,d such jobs are waiting at this node, %,d of them yours. Try again"
+                        + " later, run fewer at once, or allow a longer --timeout.",
+                line.waiting(),
+                line.waitingOf(user));
     }
 }

@@ -6,6 +6,7 @@ import static org.trixel.node.net.FakeNetwork.A1;
 import static org.trixel.node.net.FakeNetwork.A2;
 
 import com.google.common.reflect.Reflection;
+import java.lang.reflect.InvocationHandler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -60,11 +61,13 @@ class CommitterTest {
     }
 
     private long commit() {
-        CatalogView view = Reflection.newProxy(CatalogView.class, (_, method, _) -> switch (method.getName()) {
-            case "diskOf" -> Optional.of("disk");
-            case "federation" -> new Federation(List.of(A1, A2), Tiling.DEFAULT);
-            default -> startsInView;
-        });
+        CatalogView view =
+                Reflection.newProxy(CatalogView.class, (proxy, method, arguments) -> switch (method.getName()) {
+                    case "diskOf" -> Optional.of("disk");
+                    case "federation" -> new Federation(List.of(A1, A2), Tiling.DEFAULT);
+                    case "blankReceipt" -> InvocationHandler.invokeDefault(proxy, method, arguments);
+                    default -> startsInView;
+                });
         Catalog catalog = Reflection.newProxy(
                 Catalog.class,
                 (_, method, arguments) ->

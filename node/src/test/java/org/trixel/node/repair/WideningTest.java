@@ -3,25 +3,19 @@ package org.trixel.node.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.grpc.BindableService;
 import io.grpc.MethodDescriptor;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.LoggedCatalog;
-import org.trixel.catalog.state.Proposals;
-import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.LoneCatalog;
 import org.trixel.catalog.v1.Command;
-import org.trixel.catalog.v1.Entry;
-import org.trixel.catalog.v1.Proposal;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
@@ -36,7 +30,6 @@ import org.trixel.model.time.Calendar;
 import org.trixel.node.data.Datasets;
 import org.trixel.node.net.LinkBudget;
 import org.trixel.node.net.Network;
-import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.v1.AlterRequest;
 
 class WideningTest implements Network {
@@ -45,12 +38,12 @@ class WideningTest implements Network {
 
     private final Federation federation = new Federation(List.of(self()), Tiling.DEFAULT);
 
-    private LoneCatalog catalog;
+    private RacedCatalog catalog;
     private Widening widening;
 
     @BeforeEach
     void start(@TempDir Path folder) {
-        catalog = new LoneCatalog(new Replica(folder, federation, 1, () -> {}));
+        catalog = new RacedCatalog(folder, federation);
         Schema schema = new Schema(
                 new Geometry.Swath(),
                 Schema.Timing.INSTANTS,
@@ -108,68 +101,21 @@ class WideningTest implements Network {
         throw new UnsupportedOperationException();
     }
 
-    /** Applies each command at once. */
-    private static final class LoneCatalog extends LoggedCatalog {
-        private final Replica replica;
+    private static final class RacedCatalog extends LoneCatalog {
         private Runnable beforeNextWidening = () -> {};
 
-        LoneCatalog(Replica replica) {
-            super(Thread::startVirtualThread);
-            this.replica = replica;
+        RacedCatalog(Path folder, Federation federation) {
+            super(folder, federation);
         }
 
         @Override
-        protected long write(Command command, Duration timeout) {
+        public long write(Command command, Duration timeout) {
             if (command.hasBeginWidening()) {
                 Runnable rival = beforeNextWidening;
                 beforeNextWidening = () -> {};
                 rival.run();
             }
-            Proposal proposal = Proposals.pack(command);
-            Future<Long> outcome = replica.expect(proposal);
-            replica.apply(Entry.newBuilder()
-                    .setIndex(replica.index() + 1)
-                    .setProposal(proposal)
-                    .build());
-            return Waits.join(outcome);
-        }
-
-        @Override
-        protected Replica replica() {
-            return replica;
-        }
-
-        @Override
-        public boolean isReady() {
-            return true;
-        }
-
-        @Override
-        public boolean leads() {
-            return true;
-        }
-
-        @Override
-        public String disk() {
-            return "the only disk";
-        }
-
-        @Override
-        public boolean votersHealthy() {
-            return true;
-        }
-
-        @Override
-        public void onChange(Runnable listener) {}
-
-        @Override
-        public BindableService service() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void close() {
-            replica.close();
+            return super.write(command, timeout);
         }
     }
 }

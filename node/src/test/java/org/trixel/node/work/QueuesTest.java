@@ -17,6 +17,7 @@ import org.trixel.model.error.TrixelException;
 
 @Timeout(120)
 class QueuesTest {
+    private static final Duration FOR_EVER = Duration.ofDays(1);
     private static final long MIB = 1 << 20;
 
     private final Threads threads = new Threads();
@@ -50,7 +51,7 @@ class QueuesTest {
         int before = arrived();
         List<Thread> callers = new ArrayList<>();
         for (int job = 0; job < count; job++) {
-            callers.add(threads.start(() -> jobs.run(new Share(user, cells), endless(user)), () -> true));
+            callers.add(threads.start(() -> jobs.run(new Share(user, cells), FOR_EVER, endless(user)), () -> true));
         }
         Threads.until(() -> arrived() == before + count);
         return callers;
@@ -110,8 +111,26 @@ class QueuesTest {
         assertThat(begun).endsWith("bob");
     }
 
+    @Test
+    void aJobGivesUpWhenItsLineStandsStillForItsTimeout() {
+        submit("ann", LARGE, 8);
+        assertThatThrownBy(() -> jobs.run(new Share("bob", LARGE), Duration.ofMillis(20), () -> begun.add("bob")))
+                .hasMessageContaining("too busy");
+        assertThat(jobs.waiting()).isZero();
+        assertThat(begun).doesNotContain("bob");
+    }
+
+    @Test
+    void onlyAFullLineTurnsAJobAwayBeforehand() {
+        submit("ann", LARGE, 8 + JobQueue.MOST_WAITING_A_USER);
+        assertThatThrownBy(() -> jobs.checkRoom("ann", () -> new Share("ann", LARGE)))
+                .hasMessageContaining("too busy");
+        jobs.checkRoom("ann", () -> new Share("ann", SMALL));
+        jobs.checkRoom("bob", () -> new Share("bob", LARGE));
+    }
+
     private void assertRefused(String user) {
-        assertThatThrownBy(() -> jobs.run(new Share(user, LARGE), () -> {}))
+        assertThatThrownBy(() -> jobs.run(new Share(user, LARGE), FOR_EVER, () -> {}))
                 .isInstanceOfSatisfying(
                         TrixelException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.OVERLOADED))
                 .hasMessageContaining("Try again later");
@@ -121,7 +140,7 @@ class QueuesTest {
     void jobsThatNeverEndDoNotHoldUpTheQueueForEver() {
         jobs = new JobQueue(1, Duration.ofMillis(20));
         submit("frozen", LARGE, 8);
-        jobs.run(new Share("bob", LARGE), () -> begun.add("bob"));
+        jobs.run(new Share("bob", LARGE), FOR_EVER, () -> begun.add("bob"));
         assertThat(begun).endsWith("bob");
     }
 }

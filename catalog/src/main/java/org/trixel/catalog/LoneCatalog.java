@@ -1,10 +1,9 @@
-package org.trixel.bench.catalog;
+package org.trixel.catalog;
 
 import io.grpc.BindableService;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Future;
-import org.trixel.catalog.LoggedCatalog;
 import org.trixel.catalog.raft.Retention;
 import org.trixel.catalog.state.Proposals;
 import org.trixel.catalog.state.Replica;
@@ -14,17 +13,17 @@ import org.trixel.catalog.v1.Proposal;
 import org.trixel.model.federation.Federation;
 import org.trixel.protocol.rpc.Waits;
 
-/** The real state machine on a real disk, without Raft: each command is applied at once. For one thread. */
-final class LoneCatalog extends LoggedCatalog {
+/** The real state machine on a real disk, without Raft: each command is applied at once. For tests and benchmarks, on one thread. */
+public class LoneCatalog extends LoggedCatalog {
     private final Replica replica;
     private long clockMillis;
 
-    LoneCatalog(Path folder, Federation federation) {
+    public LoneCatalog(Path folder, Federation federation) {
         super(Thread::startVirtualThread);
         replica = new Replica(folder, federation, Retention.DEFAULT.entries(), () -> {});
     }
 
-    void setClock(long millis) {
+    public void setClock(long millis) {
         clockMillis = millis;
     }
 
@@ -33,7 +32,7 @@ final class LoneCatalog extends LoggedCatalog {
         return write(Proposals.pack(command));
     }
 
-    long write(Proposal proposal) {
+    public long write(Proposal proposal) {
         Future<Long> outcome = replica.expect(proposal);
         replica.apply(Entry.newBuilder()
                 .setIndex(replica.index() + 1)
