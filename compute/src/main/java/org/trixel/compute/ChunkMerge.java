@@ -58,6 +58,7 @@ public final class ChunkMerge {
     private final GroupTable sparseGroups;
 
     private final BitSet finished = new BitSet();
+    private boolean hasRoom;
     private Question question = Question.FIRST;
 
     public ChunkMerge(Job job, Chunk chunk) {
@@ -70,9 +71,14 @@ public final class ChunkMerge {
                 .toList();
         tally = new Tally(job.joins().size());
         sparseGroups = new GroupTable(chunk, this::grow);
-        if (!chunk.isSparse()) {
+    }
+
+    /** Takes a dense chunk's memory now rather than at its first use. Any thread may, while the first tiles are scanned. */
+    public synchronized void makeRoom() {
+        if (!hasRoom && !chunk.isSparse()) {
             grow(GroupTable.mostGroups(chunk));
         }
+        hasRoom = true;
     }
 
     /** The memory of a merge and its blocks. Sums of values that span over 2^100 can take more: up to 1 kB each. */
@@ -111,7 +117,8 @@ public final class ChunkMerge {
     }
 
     /** Takes the bytes of a {@link Partial} of this pass. Throws {@link TooManyGroups} if the chunk must be halved. */
-    public void add(byte[] partial) {
+    public synchronized void add(byte[] partial) {
+        makeRoom();
         WireReader in = new WireReader(partial);
         in.require(in.readUnsigned() == question.pass());
         // Later passes scan the same cells again.
@@ -160,8 +167,9 @@ public final class ChunkMerge {
                 .toList();
     }
 
-    /** As {@link #finish(int)}, for one of the {@link #bands}. Its work may run while partials are added for others. */
-    public List<Supplier<ResultBlock>> finish(Chunk band) {
+    /** As {@link #finish(int)}, for one of the {@link #bands}. It and its work may run while partials are added for others. */
+    public synchronized List<Supplier<ResultBlock>> finish(Chunk band) {
+        makeRoom();
         List<Supplier<ResultBlock>> blocks = new ArrayList<>();
         for (int period = band.firstPeriod(); period < band.endPeriod(); period++) {
             int from = (int) GroupTable.keyOf(chunk, period, band.firstSpace());
@@ -177,6 +185,7 @@ public final class ChunkMerge {
         if (needsOnePass()) {
             return false;
         }
+        makeRoom();
         selections.forEach(Selection::narrow);
         int[] open = IntStream.range(0, slotCount())
                 .filter(slot -> selections.stream().anyMatch(selection -> selection.window(slot) != null))
@@ -196,6 +205,7 @@ public final class ChunkMerge {
      */
     public List<Supplier<ResultBlock>> finish(int groupsPerBlock) {
         checkState(selections.isEmpty() || (!question.isFirst() && question.keys().length == 0), "Quantiles are open");
+        makeRoom();
         long[] keys = IntStream.range(0, sparseGroups.size())
                 .mapToLong(this::keyOf)
                 .sorted()

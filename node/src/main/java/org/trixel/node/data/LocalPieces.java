@@ -19,6 +19,7 @@ public final class LocalPieces {
     private static final Logger LOG = LoggerFactory.getLogger(LocalPieces.class);
 
     private final PieceStore store;
+    private final KnownPieces known = new KnownPieces();
     private final List<Runnable> lossListeners = new CopyOnWriteArrayList<>();
 
     public LocalPieces(PieceStore store) {
@@ -26,6 +27,7 @@ public final class LocalPieces {
         store.listen(new PieceStore.Listener() {
             @Override
             public void rebuilt() {
+                known.forgetAll();
                 lossListeners.forEach(Runnable::run);
             }
         });
@@ -44,6 +46,7 @@ public final class LocalPieces {
     public void put(Map<PieceKey, byte[]> pieces) {
         if (!pieces.isEmpty()) {
             store.put(pieces);
+            pieces.keySet().forEach(known::forget);
         }
     }
 
@@ -56,6 +59,15 @@ public final class LocalPieces {
             discardIfDamaged(key, e);
             throw e;
         }
+    }
+
+    /** As {@link #open}, but quicker if it was opened lately. Whoever then fails to read it must {@link #forget} it. */
+    public Piece openKnown(PieceKey key) {
+        return known.open(key, this::open);
+    }
+
+    public void forget(PieceKey key) {
+        known.forget(key);
     }
 
     /** The whole piece, if it is here and passes every check. A damaged one is discarded. */
@@ -99,6 +111,7 @@ public final class LocalPieces {
         }
         LOG.warn("Discarding {}, to copy it again: {}", key, failure.getMessage());
         store.discard(key);
+        known.forget(key);
         lossListeners.forEach(Runnable::run);
         return true;
     }

@@ -42,21 +42,20 @@ public final class Admission {
     }
 
     /** @param beforeWrite is told the record that the log will have if no commit comes first, and may refuse it */
-    Plan confirm(SubmitRequest request, Consumer<JobRecord> beforeWrite) {
+    Plan confirm(SubmitRequest request, Consumer<Plans.Checked> beforeWrite) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         OptionalLong snapshot = request.hasSnapshot() ? OptionalLong.of(request.getSnapshot()) : OptionalLong.empty();
         // A repeat stands by the first confirmation, whatever has been dropped or has expired since.
         while (catalog.view().job(request.getId()).isEmpty()) {
-            JobRecord record = plans.check(record(request), timeout);
-            beforeWrite.accept(record.toBuilder()
-                    .setSnapshot(snapshot.orElseGet(catalog.view()::version))
-                    .build());
+            Plans.Checked checked = plans.check(record(request), timeout);
+            JobRecord record = checked.record();
+            beforeWrite.accept(checked.at(snapshot.orElseGet(catalog.view()::version)));
             try {
                 catalog.confirm(record, snapshot, timeout);
             } catch (TrixelException e) {
                 // If this node was behind on a drop, it is no longer, and the name may stand for a new dataset.
                 if (e.code() != ErrorCode.UNKNOWN_DATASET
-                        || plans.check(record, timeout).equals(record)) {
+                        || plans.check(record, timeout).record().equals(record)) {
                     throw e;
                 }
             }
@@ -72,9 +71,9 @@ public final class Admission {
     }
 
     /** For a record that is not in the log yet, and may never be. */
-    Plan guessed(JobRecord record, Duration timeout) {
-        catalog.keeping().check(record);
-        Plan plan = plans.of(record, timeout);
+    Plan guessed(Plans.Checked guess) {
+        catalog.keeping().check(guess.record());
+        Plan plan = plans.of(guess);
         checkLimits(plan);
         return plan;
     }
@@ -84,11 +83,9 @@ public final class Admission {
         catalog.sync(timeout);
         long snapshot =
                 request.hasSnapshot() ? request.getSnapshot() : catalog.view().version();
-        JobRecord record = plans.check(record(request), timeout).toBuilder()
-                .setSnapshot(snapshot)
-                .build();
-        catalog.keeping().check(record);
-        Plan plan = plans.draft(record, timeout);
+        Plans.Checked checked = plans.check(record(request), timeout).at(snapshot);
+        catalog.keeping().check(checked.record());
+        Plan plan = plans.draft(checked);
         long tiles = 0;
         SortedSet<String> nodes = new TreeSet<>();
         for (Tile tile : plan.tiles()) {

@@ -19,6 +19,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.node.net.Meter;
 import org.trixel.node.net.Network;
 import org.trixel.node.plan.Plan;
+import org.trixel.node.plan.Plans;
 import org.trixel.node.work.JobQueue;
 import org.trixel.node.work.Share;
 import org.trixel.protocol.ResultWire;
@@ -26,7 +27,6 @@ import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.JobFrame;
-import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.ResultFrame;
 import org.trixel.protocol.v1.SubmitRequest;
@@ -100,10 +100,10 @@ public final class Coordinator {
         Meter meter = new Meter(network);
         Plan plan;
         try (HeadStart early = new HeadStart(replies)) {
-            Consumer<JobRecord> begin = guess -> {
-                refuseIfFull(guess, wait);
-                if (!guess.getDetached() && Plan.isSentWhole(guess)) {
-                    early.begin(guess, out -> deliver(admission.guessed(guess, wait), request, meter, out));
+            Consumer<Plans.Checked> begin = guess -> {
+                refuseIfFull(guess);
+                if (!guess.record().getDetached() && Plan.isSentWhole(guess.record())) {
+                    early.begin(guess.record(), out -> deliver(admission.guessed(guess), request, meter, out));
                 }
             };
             plan = request.hasSubmission()
@@ -120,9 +120,9 @@ public final class Coordinator {
     }
 
     /** Before the job is written, so that overload costs the catalog nothing and pins no version. */
-    private void refuseIfFull(JobRecord guess, Duration wait) {
+    private void refuseIfFull(Plans.Checked guess) {
         try {
-            queue.checkRoom(guess.getUser(), () -> share(admission.guessed(guess, wait)));
+            queue.checkRoom(guess.record().getUser(), () -> share(admission.guessed(guess)));
         } catch (TrixelException e) {
             // This node may be behind, so any other refusal is for the log to make.
             if (e.code() == ErrorCode.OVERLOADED) {

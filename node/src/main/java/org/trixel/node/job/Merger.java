@@ -143,8 +143,14 @@ public final class Merger {
         }
 
         private void merge(Chunk chunk, Listing tiles) {
-            ChunkMerge merge = onCoreIf(chunk.groupCount() > FEW_GROUPS, () -> new ChunkMerge(plan.job(), chunk));
+            ChunkMerge merge = new ChunkMerge(plan.job(), chunk);
             try (Outflow outflow = new Outflow(Math.min(cpu.cores(), merge.mostBlocksAtOnce()), out)) {
+                if (chunk.groupCount() > FEW_GROUPS) {
+                    outflow.add(() -> {
+                        cpu.run(share, merge::makeRoom);
+                        return List.of();
+                    });
+                }
                 List<Chunk> bands = merge.bands(LEAST_BAND_GROUPS);
                 OpenBands open = new OpenBands(bands, tiles.trixels(), band -> send(merge.finish(band), outflow));
                 do {

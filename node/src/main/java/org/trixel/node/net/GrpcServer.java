@@ -23,6 +23,9 @@ import org.trixel.protocol.v1.PeersGrpc;
 
 /** The node's one port for clients and peers. */
 public final class GrpcServer implements AutoCloseable {
+    /** With less than a few messages' worth, a handler and the socket's thread would take turns. */
+    private static final int BUFFERED_BYTES = 256 << 10;
+
     private final Server server;
 
     public GrpcServer(
@@ -63,7 +66,10 @@ public final class GrpcServer implements AutoCloseable {
     private static <Q, R> void route(
             ServerServiceDefinition.Builder definition, MethodDescriptor<Q, R> method, Routes routes) {
         Routes.Handler<Q, R> handler = routes.handlerOf(method);
-        definition.addMethod(method, (call, _) -> new ServedCall<>(call, Gate.CALLER.get(), handler));
+        definition.addMethod(method, (call, _) -> {
+            call.setOnReadyThreshold(BUFFERED_BYTES);
+            return new ServedCall<>(call, Gate.CALLER.get(), handler);
+        });
     }
 
     @Override

@@ -24,6 +24,13 @@ public final class Plans {
 
     private static final int PLAN_BYTES = 16 << 10;
 
+    /** A job, and its record with the ids of its datasets, which fix what its names mean from now on. */
+    public record Checked(JobRecord record, Job job) {
+        public Checked at(long snapshot) {
+            return new Checked(record.toBuilder().setSnapshot(snapshot).build(), job);
+        }
+    }
+
     private final Catalog catalog;
     private final Datasets datasets;
     private final Tiling tiling;
@@ -42,11 +49,8 @@ public final class Plans {
         this.tiling = tiling;
     }
 
-    /**
-     * Refuses a job that makes no sense, or reaches past a halo, by the newest datasets. Returns its record with the ids
-     * of those, which fix what its names mean from now on.
-     */
-    public JobRecord check(JobRecord record, Duration timeout) {
+    /** Refuses a job that makes no sense, or reaches past a halo, by the newest datasets. */
+    public Checked check(JobRecord record, Duration timeout) {
         JobSpec spec = JobSpec.parse(record.getText());
         try {
             return checkNow(spec, record, timeout);
@@ -60,7 +64,7 @@ public final class Plans {
         }
     }
 
-    private JobRecord checkNow(JobSpec spec, JobRecord record, Duration timeout) {
+    private Checked checkNow(JobSpec spec, JobRecord record, Duration timeout) {
         Job job = Job.bind(spec, record.getRegions(), name -> datasets.find(name, timeout));
         job.checkHalos();
         List<String> ids = Stream.concat(
@@ -68,12 +72,18 @@ public final class Plans {
                 .map(Dataset::id)
                 .distinct()
                 .toList();
-        return record.toBuilder().clearDatasets().addAllDatasets(ids).build();
+        return new Checked(
+                record.toBuilder().clearDatasets().addAllDatasets(ids).build(), job);
     }
 
     /** A plan that is not kept, for a job that is not confirmed. */
-    public Plan draft(JobRecord record, Duration timeout) {
-        return new Plan(record, bind(record, timeout), tiling, catalog.view());
+    public Plan draft(Checked checked) {
+        return new Plan(checked.record(), checked.job(), tiling, catalog.view());
+    }
+
+    /** This node must have seen the snapshot. */
+    public Plan of(Checked checked) {
+        return plans.get(Plan.referenceTo(checked.record()), _ -> draft(checked));
     }
 
     public Plan ofId(String id, Duration timeout) {
@@ -105,15 +115,14 @@ public final class Plans {
         return plan;
     }
 
-    public Plan of(JobRecord record, Duration timeout) {
+    private Plan of(JobRecord record, Duration timeout) {
         Plan known = plans.getIfPresent(Plan.referenceTo(record));
         if (known != null) {
             return known;
         }
         // Only a node that has seen every commit up to the snapshot can tell "empty" from "missing".
         catalog.awaitVersion(record.getSnapshot(), timeout);
-        Plan plan = draft(record, timeout);
-        return plans.get(plan.reference(), _ -> plan);
+        return of(new Checked(record, bind(record, timeout)));
     }
 
     private Job bind(JobRecord record, Duration timeout) {

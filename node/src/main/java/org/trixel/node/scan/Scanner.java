@@ -80,7 +80,8 @@ public final class Scanner {
         this.cpu = cpu;
         this.load = load;
         this.memory = memory;
-        lanes = new Lanes(cpu.cores());
+        // Between two tiles a lane needs no core. With some to spare, a core finds its next tile waiting.
+        lanes = new Lanes(cpu.cores() + cpu.cores() / 3);
     }
 
     public void scan(Member caller, ScanRequest request, Consumer<JobFrame> replies) {

@@ -109,6 +109,9 @@ final class TileReading {
         try {
             return Optional.of(work.get());
         } catch (TrixelException e) {
+            if (e.code() != ErrorCode.CANCELLED) {
+                opened.keySet().forEach(pieces::forget);
+            }
             if (e.code() == ErrorCode.CORRUPT_DATA) {
                 // Finds the damaged piece, so that it is copied again.
                 opened.keySet().forEach(pieces::readIntact);
@@ -167,6 +170,6 @@ final class TileReading {
     }
 
     private Piece open(PieceKey key) {
-        return opened.computeIfAbsent(key, pieces::open);
+        return opened.computeIfAbsent(key, pieces::openKnown);
     }
 }

@@ -27,6 +27,7 @@ public final class Connection implements AutoCloseable {
     public static final int LARGEST_MESSAGE_BYTES = 64 << 20;
     public static final int LARGEST_HEADERS_BYTES = 64 << 10;
 
+    private static final int REPLIES_AHEAD = 4;
     private static final Duration QUIET = Duration.ofMillis(500);
     private static final Duration PING_DEADLINE = Duration.ofMillis(2500);
 
@@ -133,7 +134,7 @@ public final class Connection implements AutoCloseable {
         Exchange(Channel channel, MethodDescriptor<Q, R> method, CallOptions options, Q request) {
             call = channel.newCall(method, options);
             call.start(this, new Metadata());
-            call.request(2);
+            call.request(REPLIES_AHEAD);
             call.sendMessage(request);
             call.halfClose();
         }

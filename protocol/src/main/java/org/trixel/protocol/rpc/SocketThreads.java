@@ -34,6 +34,8 @@ public final class SocketThreads implements Dialer {
     @Override
     public Line dial(String host, int port) {
         return new EagerChannel(NettyChannelBuilder.forAddress(host, port, credentials)
+                // Replies are only queued for their callers, which needs no thread in between.
+                .directExecutor()
                 .eventLoopGroup(threads)
                 .channelType(NioSocketChannel.class)
                 .withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITTEN_AT_ONCE));

@@ -74,6 +74,14 @@ final class StoredBytes implements PieceBytes {
         }
     }
 
+    @Override
+    public PieceBytes reopen() {
+        StoredBytes fresh = new StoredBytes(segments, inventory, record);
+        // It will likely be read as it was before.
+        fresh.reads = reads > READS_BEFORE_MAPPING ? READS_BEFORE_MAPPING : 0;
+        return fresh;
+    }
+
     private boolean copy(int offset, int length, byte[] into) {
         int partBits = Math.max(LEAST_PART_BITS, Integer.SIZE - 6 - Integer.numberOfLeadingZeros(length()));
         long wanted = (2L << (offset + length - 1 >> partBits)) - (1L << (offset >> partBits));

@@ -19,14 +19,28 @@ public final class Piece {
     private final PieceBytes bytes;
     private final Header header;
 
-    private Piece(PieceBytes bytes) {
+    private Piece(PieceBytes bytes, Header header) {
         this.bytes = bytes;
-        this.header = Header.read(bytes);
+        this.header = header;
     }
 
     /** Reads and verifies the header alone. */
     public static Piece open(PieceBytes bytes) {
-        return new Piece(bytes);
+        return new Piece(bytes, Header.read(bytes));
+    }
+
+    /** For another scan, which then need not read the header. */
+    public Piece reopen() {
+        return new Piece(bytes.reopen(), header);
+    }
+
+    /** Roughly, in the heap. */
+    public int bytesHeld() {
+        int steps = header.stepLists().stream()
+                .mapToInt(list -> list.entries().size())
+                .sum();
+        int blocks = header.patches().stream().mapToInt(PatchEntry::blockCount).sum();
+        return 600 + 100 * steps + 360 * header.patches().size() + Integer.BYTES * blocks;
     }
 
     /** Checks every checksum and every bound. */

@@ -22,6 +22,11 @@ public interface PieceBytes {
         return read(0, length());
     }
 
+    /** The same bytes, without what has been learnt of how best to read them, which soon goes out of date. */
+    default PieceBytes reopen() {
+        return this;
+    }
+
     static PieceBytes of(byte[] bytes) {
         return new PieceBytes() {
             @Override

@@ -1,0 +1,41 @@
+package org.trixel.node.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.storage.disk.DiskPieceStore;
+import org.trixel.storage.disk.PieceStore;
+
+class LocalPiecesTest {
+    private static final PieceKey KEY = new PieceKey(new BatchId(new UUID(1, 2), 0), Tile.timeless(new Trixel(128)));
+
+    @Test
+    void aKnownPieceIsNotLookedForAgainUntilItIsForgottenOrFoundDamaged(@TempDir Path folder) {
+        try (PieceStore store = DiskPieceStore.open(folder)) {
+            LocalPieces pieces = new LocalPieces(store);
+            pieces.put(Map.of(KEY, SamplePiece.bytes()));
+            pieces.openKnown(KEY);
+            store.remove(List.of(KEY));
+            pieces.openKnown(KEY);
+            pieces.forget(KEY);
+            assertThatThrownBy(() -> pieces.openKnown(KEY)).hasMessageContaining("lacks");
+
+            byte[] damaged = SamplePiece.bytes().clone();
+            damaged[damaged.length - 1] ^= 1;
+            pieces.put(Map.of(KEY, damaged));
+            pieces.openKnown(KEY);
+            assertThat(pieces.readIntact(KEY)).isEmpty();
+            assertThatThrownBy(() -> pieces.openKnown(KEY)).hasMessageContaining("lacks");
+        }
+    }
+}
