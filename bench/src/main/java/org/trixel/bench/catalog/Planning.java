@@ -61,7 +61,7 @@ final class Planning {
                 .setText(text)
                 .setSnapshot(catalog.view().version())
                 .build();
-        Plan plan = plans.draft(plans.check(record, NO_WAIT), NO_WAIT);
+        Plan plan = plans.draft(plans.check(record, NO_WAIT));
         checkState(plan.estimate().resultBytes() >= 0);
         long holders = 0;
         for (Chunk chunk : plan.chunks()) {
