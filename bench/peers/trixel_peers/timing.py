@@ -12,6 +12,9 @@ import psutil
 from . import check
 
 LEAST_WARM_UPS = 2
+# A job of some milliseconds is timed more often than was asked, or its median would be noise.
+LEAST_TIMED_SECONDS = 1.5
+MOST_EXTRA_REPEATS = 25
 
 
 @dataclass(frozen=True)
@@ -30,7 +33,7 @@ class Method:
             run()
             warm_ups += 1
         seconds, checks, cpu_seconds = [], [], 0
-        for _ in range(self.repeats):
+        while self._wants_more(seconds):
             before = processor_time(processes)
             elapsed, fetch = run()
             cpu_seconds += processor_time(processes) - before
@@ -43,9 +46,13 @@ class Method:
             "seconds": seconds,
             "median_seconds": median,
             "cells_per_second_per_core": cells / median / len(self.cpus),
-            "cpu_seconds": cpu_seconds / self.repeats,
+            "cpu_seconds": cpu_seconds / len(seconds),
             **check.worst(checks),
         }
+
+    def _wants_more(self, seconds):
+        extra = len(seconds) - self.repeats
+        return extra < 0 or (extra < MOST_EXTRA_REPEATS and sum(seconds) < LEAST_TIMED_SECONDS)
 
 
 def processor_time(processes):
