@@ -43,12 +43,6 @@ record Link(Segment segment, PartnerRows rows, int block, int firstRow, int endR
         return count;
     }
 
-    void clear(long[] cells) {
-        for (int row = firstRow; row < endRow; row++) {
-            cells[row] &= ~segment.columns();
-        }
-    }
-
     /** The row bitmap, in the block, of the partners of those of some cells that are this link's. */
     long[] partnersOf(long[] cells) {
         long[] partners = new long[GridPatch.ROWS];

@@ -10,17 +10,26 @@ class LinkLoops {
     static final Kernels<LinkLoops> KERNELS =
             Kernels.ofWide(new LinkLoops(), () -> new WideLinkLoops(), LinkLoops::rehearsal);
 
-    /** Clears those of a link's cells whose partners are not in their block's row bitmap. */
-    void narrow(Link link, long[] passed, long[] cells) {
+    /**
+     * Gives each of a link's cells its partner's bit, at each step from one on.
+     *
+     * @param partners for each step, a row bitmap of the link's block
+     * @param bitmaps a row bitmap of the driver for each step, one after the other
+     */
+    void carry(Link link, long[][] partners, int from, long[] bitmaps) {
         Segment segment = link.segment();
-        PartnerRows rows = link.rows();
-        for (int row = link.firstRow(), end = link.endRow(); row < end; row++) {
-            cells[row] &= segment.expand(passed[rows.inBlock(row)]) | ~segment.columns();
+        for (int row = link.firstRow(); row < link.endRow(); row++) {
+            int source = link.rows().inBlock(row);
+            for (int step = from; step < partners.length; step++) {
+                int at = step * GridPatch.ROWS + row;
+                bitmaps[at] = bitmaps[at] & ~segment.columns() | segment.expand(partners[step][source]);
+            }
         }
     }
 
     private static Runnable rehearsal(LinkLoops loops) {
-        long[] cells = new long[GridPatch.ROWS];
+        long[][] partners = new long[GridPatch.MAX_STEPS][GridPatch.ROWS];
+        long[] bitmaps = new long[GridPatch.MAX_STEPS * GridPatch.ROWS];
         Link[] links = IntStream.of(1, 4, 5, 20)
                 .mapToObj(fifths -> {
                     int[] columns = IntStream.range(0, GridPatch.COLUMNS)
@@ -35,7 +44,7 @@ class LinkLoops {
                 .toArray(Link[]::new);
         return () -> {
             for (Link link : links) {
-                loops.narrow(link, cells, cells);
+                loops.carry(link, partners, link.firstRow(), bitmaps);
             }
         };
     }

@@ -1,9 +1,11 @@
 package org.trixel.compute.cell;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import org.trixel.compute.eval.LayerTest;
+import org.trixel.storage.codec.Cells;
 import org.trixel.storage.piece.GridPatch;
 
 /**
@@ -13,6 +15,8 @@ import org.trixel.storage.piece.GridPatch;
 public final class RowMap {
     static final int OUTSIDE = -1;
 
+    private static final long[] ALL_CELLS = Cells.first(Cells.MOST).words();
+    private static final long[] NO_CELLS = new long[GridPatch.ROWS];
     private static final double[] UNMATCHED =
             DoubleStream.generate(() -> Double.NaN).limit(GridPatch.MAX_CELLS).toArray();
 
@@ -20,8 +24,6 @@ public final class RowMap {
     private final PartnerColumns columns;
     private final long[] driving;
     private final Link[] links;
-    /** For each link, its block's cells that were last found to hold all of its partners. */
-    private final long[][] enough;
 
     /** @param driving the row bitmap of all the cells that it will be asked about */
     public RowMap(PartnerRows rows, PartnerColumns columns, long[] driving) {
@@ -33,7 +35,6 @@ public final class RowMap {
             link(segment, found);
         }
         links = found.toArray(new Link[0]);
-        enough = new long[links.length][];
     }
 
     private void link(Segment segment, List<Link> found) {
@@ -70,21 +71,35 @@ public final class RowMap {
         return count;
     }
 
-    /** Clears the cells of a row bitmap whose partners, at one of the partner's steps, fail a test. */
-    public void narrow(PartnerGrid partner, int step, LayerTest test, long[] cells) {
-        LinkLoops loops = LinkLoops.KERNELS.best();
-        for (int i = 0; i < links.length; i++) {
-            Link link = links[i];
-            if (link.isOutside() || step == PartnerGrid.NO_STEP) {
-                if (!test.holdsForMissing()) {
-                    link.clear(cells);
+    /**
+     * Writes a row bitmap for each driving step from one on: the cells whose partners pass a test. Only the bits of the
+     * cells that are asked about mean anything.
+     *
+     * @param steps the partner's, for each driving step
+     */
+    public void findPassing(PartnerGrid partner, int[] steps, int from, LayerTest test, long[] asked, long[] bitmaps) {
+        long[][] passed = new long[steps.length][];
+        long[] unmatched = test.holdsForMissing() ? ALL_CELLS : NO_CELLS;
+        for (Link link : links) {
+            if (link.hasAny(asked)) {
+                Arrays.fill(passed, unmatched);
+                if (!link.isOutside()) {
+                    test(link, partner, partner.tested(link.block(), test), steps, from, passed);
                 }
-            } else if (link.hasAny(cells)) {
-                PartnerGrid.TestedBlock block = partner.tested(link.block(), test);
-                if (block.present(step) != enough[i]) {
-                    enough[i] = checkCovered(link, block.present(step), partner);
+                LinkLoops.KERNELS.best().carry(link, passed, from, bitmaps);
+            }
+        }
+    }
+
+    private void test(
+            Link link, PartnerGrid partner, PartnerGrid.TestedBlock block, int[] steps, int from, long[][] passed) {
+        long[] enough = null;
+        for (int i = from; i < steps.length; i++) {
+            if (steps[i] != PartnerGrid.NO_STEP) {
+                if (block.present(steps[i]) != enough) {
+                    enough = checkCovered(link, block.present(steps[i]), partner);
                 }
-                loops.narrow(link, block.passed(step), cells);
+                passed[i] = block.passed(steps[i]);
             }
         }
     }

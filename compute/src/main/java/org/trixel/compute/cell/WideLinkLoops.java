@@ -14,37 +14,44 @@ final class WideLinkLoops extends LinkLoops {
     private static final int LANES = 8;
 
     @Override
-    void narrow(Link link, long[] passed, long[] cells) {
-        if (link.isStretch()) {
-            stretch(link, passed, cells);
-        } else {
-            super.narrow(link, passed, cells);
+    void carry(Link link, long[][] partners, int from, long[] bitmaps) {
+        if (!link.isStretch()) {
+            super.carry(link, partners, from, bitmaps);
+            return;
+        }
+        for (int first = link.firstRow(); first < link.endRow(); first = (first | LANES - 1) + 1) {
+            stretch(link, first, partners, from, bitmaps);
         }
     }
 
-    private static void stretch(Link link, long[] passed, long[] cells) {
+    /** Takes the link's rows from the first up to the next multiple of eight. */
+    private static void stretch(Link link, int first, long[][] partners, int from, long[] bitmaps) {
         Segment segment = link.segment();
         long[] moves = segment.moves();
-        long[] sources = link.rows().inBlock();
-        int rows = link.rowBits();
-        int turn = segment.turn();
-        for (int first = link.firstRow(); first < link.endRow(); first = (first | LANES - 1) + 1) {
-            int row = first & -LANES;
-            int top = Math.min((int) sources[first], GridPatch.ROWS - LANES);
-            LongVector bits = LongVector.fromArray(LONGS, sources, row)
-                    .sub(top)
-                    .and(LANES - 1)
-                    .selectFrom(LongVector.fromArray(LONGS, passed, top))
+        int row = first & -LANES;
+        int top = Math.min(link.rows().inBlock(first), GridPatch.ROWS - LANES);
+        LongVector sources =
+                LongVector.fromArray(LONGS, link.rows().inBlock(), row).sub(top).and(LANES - 1);
+        LongVector linked =
+                LongVector.zero(LONGS).blend(segment.columns(), VectorMask.fromLong(LONGS, link.rowBits() >>> row));
+        LongVector turn = LongVector.broadcast(LONGS, segment.turn());
+        LongVector by32 = LongVector.broadcast(LONGS, moves[5]);
+        LongVector by16 = LongVector.broadcast(LONGS, moves[4]);
+        LongVector by8 = LongVector.broadcast(LONGS, moves[3]);
+        LongVector by4 = LongVector.broadcast(LONGS, moves[2]);
+        LongVector by2 = LongVector.broadcast(LONGS, moves[1]);
+        LongVector by1 = LongVector.broadcast(LONGS, moves[0]);
+        for (int step = from; step < partners.length; step++) {
+            LongVector bits = sources.selectFrom(LongVector.fromArray(LONGS, partners[step], top))
                     .lanewise(ROL, turn);
-            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 32), moves[5]);
-            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 16), moves[4]);
-            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 8), moves[3]);
-            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 4), moves[2]);
-            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 2), moves[1]);
-            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 1), moves[0]);
-            LongVector before = LongVector.fromArray(LONGS, cells, row);
-            before.blend(before.and(bits.or(~segment.columns())), VectorMask.fromLong(LONGS, rows >>> row))
-                    .intoArray(cells, row);
+            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 32), by32);
+            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 16), by16);
+            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 8), by8);
+            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 4), by4);
+            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 2), by2);
+            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 1), by1);
+            int at = step * GridPatch.ROWS + row;
+            LongVector.fromArray(LONGS, bitmaps, at).bitwiseBlend(bits, linked).intoArray(bitmaps, at);
         }
     }
 }

@@ -35,6 +35,11 @@ public final class RowBitmaps {
         return RowLoops.KERNELS.best().intersect(left, right, both);
     }
 
+    /** Clears the cells that are not in a bitmap that starts at index {@code at}. */
+    public static void retain(long[] allowed, int at, long[] cells) {
+        RowLoops.KERNELS.best().retain(allowed, at, cells);
+    }
+
     public static void addAll(long[] more, long[] cells) {
         RowLoops.KERNELS.best().addAll(more, cells);
     }

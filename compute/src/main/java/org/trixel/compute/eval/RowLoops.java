@@ -26,6 +26,12 @@ class RowLoops {
         return count;
     }
 
+    void retain(long[] allowed, int at, long[] cells) {
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            cells[row] &= allowed[at + row];
+        }
+    }
+
     void addAll(long[] more, long[] cells) {
         for (int row = 0; row < GridPatch.ROWS; row++) {
             cells[row] |= more[row];
@@ -86,6 +92,7 @@ class RowLoops {
                 cells[0] = turn & 1;
                 loops.keep(cells, cells, loops.isEmpty(cells) ? 0 : -1, 0, loops.intersect(cells, many, cells), cells);
                 loops.addAll(many, cells);
+                loops.retain(many, turn, cells);
                 loops.subtract(cells, many, cells, many, turn * GridPatch.ROWS);
                 loops.addUp(many, 4 << turn, many);
             }

@@ -37,6 +37,15 @@ final class WideRowLoops extends RowLoops {
     }
 
     @Override
+    void retain(long[] allowed, int at, long[] cells) {
+        for (int row = 0; row < ROWS; row += LANES) {
+            LongVector.fromArray(LONGS, cells, row)
+                    .and(LongVector.fromArray(LONGS, allowed, at + row))
+                    .intoArray(cells, row);
+        }
+    }
+
+    @Override
     void addAll(long[] more, long[] cells) {
         for (int row = 0; row < ROWS; row += LANES) {
             LongVector.fromArray(LONGS, cells, row)

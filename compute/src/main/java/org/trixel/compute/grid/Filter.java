@@ -23,12 +23,14 @@ interface Filter {
     static Filter of(Expression condition) {
         Dependencies dependencies = Dependencies.of(condition);
         if (dependencies.isConstant() || dependencies.isPositional()) {
-            return (at, cells) -> retain(cells, at.layout().cellsWhere(condition));
+            return (at, cells) -> RowBitmaps.retain(at.layout().cellsWhere(condition), 0, cells);
         }
         if (dependencies.inputs().size() == 1
                 && dependencies.inputs().iterator().next() instanceof Expression.Value value) {
             LayerTest test = new LayerTest(condition, value);
-            return (at, cells) -> at.narrow(value.join(), test, cells);
+            return value.join() == Expression.Value.DRIVER
+                    ? (at, cells) -> test.narrow(at.driver(value.layer()).layer(), at.step(), cells)
+                    : new PartnerFilter(value.join(), test);
         }
         return switch (withoutLeadingNot(condition)) {
             case Expression.Binary(var operator, var x, var y)
@@ -93,11 +95,5 @@ interface Filter {
             System.arraycopy(cells, 0, tested, 0, tested.length);
             Bits.deposit(truths, tested, cells);
         };
-    }
-
-    private static void retain(long[] cells, long[] allowed) {
-        for (int row = 0; row < cells.length; row++) {
-            cells[row] &= allowed[row];
-        }
     }
 }

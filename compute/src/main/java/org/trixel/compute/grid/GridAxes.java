@@ -19,15 +19,28 @@ final class GridAxes {
     private static final int MOST_KEPT = 64;
 
     /**
+     * @param indexes for each row, its row of groups, if they form a grid; or {@link #OUTSIDE}. Likewise for columns.
+     * @param starts a bit for the first, and for each that differs from the one before
+     */
+    record Groups(int[] indexes, long starts) {
+        static Groups of(int[] indexes) {
+            long starts = 1;
+            for (int i = 1; i < indexes.length; i++) {
+                starts |= indexes[i] == indexes[i - 1] ? 0 : 1L << i;
+            }
+            return new Groups(indexes, starts);
+        }
+    }
+
+    /**
      * Rows beyond the grid's edge have no cells, and repeat its last.
      *
-     * @param groups for each, its row of groups, if they form a grid; or {@link #OUTSIDE}
      * @param partners by join
      */
-    record Rows(int[] latitudes, int[] groups, List<PartnerRows> partners) {}
+    record Rows(int[] latitudes, Groups groups, List<PartnerRows> partners) {}
 
     /** As {@link Rows}. */
-    record Columns(int[] longitudes, int[] groups, List<PartnerColumns> partners) {}
+    record Columns(int[] longitudes, Groups groups, List<PartnerColumns> partners) {}
 
     private final Job job;
     private final RectilinearGrid grid;
@@ -48,7 +61,7 @@ final class GridAxes {
             int[] latitudes = map(GridPatch.ROWS, row -> grid.latitude(Math.min(first + row, grid.rows() - 1)));
             return new Rows(
                     latitudes,
-                    map(GridPatch.ROWS, row -> groupRowOf(latitudes[row])),
+                    Groups.of(map(GridPatch.ROWS, row -> groupRowOf(latitudes[row]))),
                     job.joins().stream()
                             .map(join -> PartnerRows.of(join, latitudes))
                             .toList());
@@ -61,7 +74,7 @@ final class GridAxes {
                     map(GridPatch.COLUMNS, column -> grid.longitude(Math.min(first + column, grid.columns() - 1)));
             return new Columns(
                     longitudes,
-                    map(GridPatch.COLUMNS, column -> groupColumnOf(longitudes[column])),
+                    Groups.of(map(GridPatch.COLUMNS, column -> groupColumnOf(longitudes[column]))),
                     job.joins().stream()
                             .map(join -> new PartnerColumns(join, longitudes))
                             .toList());

@@ -33,9 +33,11 @@ record GridPlacement(long[] inChunk, Members members, int bandStarts, long runSt
 
     /** Only the first row of each band is worked out, a run of columns at a time. */
     private static GridPlacement byRowAndColumn(
-            Chunk chunk, long[] rows, int[] groupRows, int[] groupColumns, int groupsInARow) {
-        int bandStarts = (int) changes(groupRows);
-        long runStarts = changes(groupColumns);
+            Chunk chunk, long[] rows, GridAxes.Groups down, GridAxes.Groups across, int groupsInARow) {
+        int[] groupRows = down.indexes();
+        int[] groupColumns = across.indexes();
+        int bandStarts = (int) down.starts();
+        long runStarts = across.starts();
         long[] groups = new long[1 + Integer.bitCount(bandStarts) * Long.bitCount(runStarts)];
         int[] sheet = new int[GridPatch.MAX_CELLS];
         long[] inChunk = new long[GridPatch.ROWS];
@@ -72,15 +74,6 @@ record GridPlacement(long[] inChunk, Members members, int bandStarts, long runSt
             columns |= rows[row];
         }
         return groupRows[first] == GridAxes.OUTSIDE ? 0 : columns;
-    }
-
-    /** A bit for the first index, and for each that differs from the one before. */
-    private static long changes(int[] indexes) {
-        long changes = 1;
-        for (int i = 1; i < indexes.length; i++) {
-            changes |= indexes[i] == indexes[i - 1] ? 0 : 1L << i;
-        }
-        return changes;
     }
 
     private static GridPlacement cellByCell(Chunk chunk, long[] rows, int[] latitudes, int[] longitudes) {

@@ -24,6 +24,7 @@ final class GridStep {
     private long[] window;
     private Patch patch;
     private Schedule schedule;
+    private long patchNumber;
     private int cellCount;
     private int step;
 
@@ -45,6 +46,16 @@ final class GridStep {
     void enter(Patch patch, Schedule schedule) {
         this.schedule = schedule;
         this.patch = patch;
+        patchNumber++;
+    }
+
+    /** Changes whenever a patch is entered. */
+    long patchNumber() {
+        return patchNumber;
+    }
+
+    int step() {
+        return step;
     }
 
     /** Lets go of the partners' caches, since a scan may wait long for its next tile. */
@@ -74,14 +85,9 @@ final class GridStep {
         System.arraycopy(window, 0, bitmap, 0, window.length);
     }
 
-    /** Clears the cells of a row bitmap that fail a test of the driver's or a partner's value. */
-    void narrow(int join, LayerTest test, long[] bitmap) {
-        if (join == Expression.Value.DRIVER) {
-            DriverFrame frame = driver(test.layer());
-            test.narrow(frame.layer(), step, bitmap);
-        } else {
-            layout.rowMap(join).narrow(partners.get(join), partnerSteps[join], test, bitmap);
-        }
+    /** Writes a row bitmap for this step and each later one: the window's cells whose partners pass a test. */
+    void findPassing(int join, LayerTest test, long[] bitmaps) {
+        layout.rowMap(join).findPassing(partners.get(join), schedule.partnerSteps()[join], step, test, window, bitmaps);
     }
 
     /** Writes a partner's value for each cell of a row bitmap, from index {@code at} on. */

@@ -9,7 +9,7 @@ import org.trixel.compute.scan.PeriodFinder;
  * What the steps of a patch are matched with in one tile. Most patches of a piece have the same steps, and share this.
  *
  * @param periods by step
- * @param partnerSteps by join and step
+ * @param partnerSteps by join and step; none for a step outside the chunk
  */
 record Schedule(int[] periods, int[][] partnerSteps) {
 
@@ -18,7 +18,11 @@ record Schedule(int[] periods, int[][] partnerSteps) {
         Arrays.setAll(schedule.periods, step -> periods.periodOf(times[step]));
         for (int join = 0; join < partners.size(); join++) {
             PartnerGrid partner = partners.get(join);
-            Arrays.setAll(schedule.partnerSteps[join], step -> partner.stepAt(times[step]));
+            Arrays.setAll(
+                    schedule.partnerSteps[join],
+                    step -> schedule.periods[step] == PeriodFinder.OUTSIDE
+                            ? PartnerGrid.NO_STEP
+                            : partner.stepAt(times[step]));
         }
         return schedule;
     }

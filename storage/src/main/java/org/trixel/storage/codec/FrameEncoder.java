@@ -26,6 +26,9 @@ public final class FrameEncoder {
     /** Decompressing planes costs several times as much as all else that a scan does with them. */
     private static final double WORTHWHILE_SHARE_OF_PLANES = 0.5;
 
+    /** In bytes for each frame. Less does not pay for the tables that every decompression builds. */
+    private static final int LEAST_SAVING = 24;
+
     private static final int SHORTEST_REPEAT = 256;
 
     /** Blocks are put together in these, which stay in the processor's cache. There is one for each thread that seals. */
@@ -92,7 +95,8 @@ public final class FrameEncoder {
             previous = frame;
         }
         double share = 2 * inPlanes > content.size() ? WORTHWHILE_SHARE_OF_PLANES : Block.WORTHWHILE_SHARE;
-        byte[] block = Block.seal(content, share, !hasRepeats);
+        share = Math.min(share, 1 - (double) LEAST_SAVING * frames.size() / content.size());
+        byte[] block = share > 0 ? Block.seal(content, share, !hasRepeats) : Block.sealUncompressed(content);
         CONTENTS.add(content);
         return block;
     }
