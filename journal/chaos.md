@@ -111,7 +111,7 @@ the others at `1f0f68e`. Each `corrupt` fault is followed by a wipe.
 | 34 | A node whose RocksDB `MANIFEST` had been cut short started without its oldest table file, and without a word. It served with a catalog that had no datasets: it refused ingests and confirmed jobs, and failed other nodes' jobs with "has been dropped". The federation was never whole again. One ingest that it refused with status 2 had committed, so two answers were wrong by what clients had been told. With that write allowed, all were right. |
 | 31, 33 | With `--timeout 60s`, a drain showed 100% for 100 s, and a split 99% for 180 s, while a wiped site was down or refilling. Neither failed. Both changes were made in the end. |
 | 33 | After the last wipe the federation was not whole within 180 s. Each node lacked 40,000 to 150,000 tiny pieces, and fetched 60 to 250 a second, steadily. The load was 300 to 400; whether a quiet machine would do is not known. |
-| 35 | With one site deaf, most jobs of the other two stood still for about 23 s. None failed. |
+| 35 | With one site deaf, most jobs of the other two stood still for about 23 s. None failed. [The likely cause](deaf-voters.md). |
 
 **Wrong guesses.**
 
@@ -162,3 +162,6 @@ The last three had 120 splits, nine joins and removals, and 70 merges. They did 
 which holds it up. So that test no longer loses all eight at once, nor is sure of moves in flight; `wipe:site+movers@drain-pending` does both, and was
 among the faults at `77cf099`. And the first scrub could mend damaged pieces before the job that was meant to meet them. The test damages them
 again only if the logs show that.
+
+A review found the first of these weaker than the test it replaced. It now loses all eight at once again, the moment that a log
+shows the second round of moves begun, so moves are in flight for certain.

@@ -30,10 +30,6 @@ def disks(federation):
         yield disks
 
 
-def logged(cluster, text):
-    return any(text in log.read_text() for log in (cluster.folder / "logs").glob("*.log"))
-
-
 def test_a_killed_clients_pieces_are_never_seen_and_are_swept(federation, weather):
     cluster = federation.cluster
     home, *others = cluster.sites()
@@ -106,7 +102,7 @@ def test_full_disks_refuse_ingests_until_there_is_room(federation, disks, weathe
         assert not waiting.done()
         disks.empty(*names[:3])
         waiting.result()
-    assert not logged(cluster, "Proposing to bar"), "one client abandoned its ingest, and the other kept its lease"
+    assert not cluster.times_logged("Proposing to bar"), "one client abandoned its ingest, and the other kept its lease"
     federation.check(MAIN_JOB)
     cluster.await_full_replication()
 
@@ -117,7 +113,7 @@ def test_disks_that_another_program_fills_to_the_last_byte(federation, disks, we
     disks.fill(*names)
     federation.check(MAIN_JOB)
     eventually(lambda: all(map(disks.free, names)), "the nodes have dropped their ballast")
-    assert not logged(cluster, "It will not vote"), "a voter carries on in the room of its ballast"
+    assert not cluster.times_logged("It will not vote"), "a voter carries on in the room of its ballast"
 
     # Now the other program also takes the room that two of the nodes have made for themselves.
     disks.fill(*names[:2])
@@ -130,7 +126,9 @@ def test_disks_that_another_program_fills_to_the_last_byte(federation, disks, we
 
     # Those entries may all have fitted into a page that was in use already.
     federation.check(f"# {'x' * 10_000}\n{yaml.safe_dump(MAIN_JOB)}")
-    eventually(lambda: logged(cluster, f"{names[1]}/catalog/state/"), "a write to the catalog's state has failed", 60)
+    eventually(
+        lambda: cluster.times_logged(f"{names[1]}/catalog/state/"), "a write to the catalog's state has failed", 60
+    )
 
     cluster.kill(names[0])
     disks.fill(names[0])
@@ -139,7 +137,9 @@ def test_disks_that_another_program_fills_to_the_last_byte(federation, disks, we
 
     # With no room anywhere no job can be confirmed, but no voter may lose its seat over that.
     disks.fill(*names)
-    eventually(lambda: all(logged(cluster, f"The disk of {name} is full") for name in names), "the voters have stopped")
+    eventually(
+        lambda: all(cluster.times_logged(f"The disk of {name} is full") for name in names), "the voters have stopped"
+    )
     cluster.call("submit", federation.write(MAIN_JOB), timeout="5s").failed(3)
 
     disks.empty(*names)

@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import os
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -109,19 +111,19 @@ def test_a_site_and_two_nodes_are_lost_in_the_middle_of_a_drain(tmp_path, seed):
         leaver, dead = cluster.names(first)[5], cluster.names(third)[5]
         before = settled(cluster)
         held = before[leaver]["slots"]
-        # Two of those to be lost go first. The slots that both share with the leaver cannot move, so the drain lasts.
-        cluster.kill(cluster.names(first)[0], cluster.names(second)[0])
-        cluster.json("member", "drain", leaver, no_wait=True)
-
-        def slots():
-            return next(node["slots"] for node in cluster.status()["nodes"] if node["name"] == leaver)
-
-        eventually(lambda: slots() < held, "the first slots have moved")
         lost = cluster.names(second) + cluster.names(first)[:2]
-        seated = voters({node["name"]: node for node in cluster.status()["nodes"]})
-        assert len(seated & set(lost)) == 7, "the catalog must lose all the voters that it can spare"
+        assert len(voters(before) & set(lost)) == 7, "the catalog must lose all the voters that it can spare"
+        pids = [cluster.node(name)["pid"] for name in lost]
+        with ThreadPoolExecutor() as pool:
+            # The last round of moves may be over before any command could tell of it, so the logs give the moment.
+            begun = pool.submit(cluster.json, "member", "drain", leaver, no_wait=True, node=dead)
+            eventually(lambda: cluster.times_logged("Began to move") > 1, "a second round has begun", pause=0.01)
+            for pid in pids:
+                os.kill(pid, signal.SIGKILL)
+        begun.result()
         cluster.wipe(*lost)
-        assert slots() > 0, "the drain ended too soon for this test"
+        slots = next(node["slots"] for node in cluster.status()["nodes"] if node["name"] == leaver)
+        assert 0 < slots < held, "some slots must have moved, and not all"
         mirror.check(MAIN_JOB)
         mirror.ingest("rain", weather.rain(day=1))
         assert "stuck" in cluster.call("member", "drain", leaver, timeout="2s").failed(3)

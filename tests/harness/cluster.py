@@ -156,6 +156,9 @@ class Cluster:
                     continue
         return total
 
+    def times_logged(self, text):
+        return sum(log.read_text().count(text) for log in (self.folder / "logs").glob("*.log"))
+
     def is_running(self, name):
         """Checks the command line too, since the pid of a dead node may have gone to another process."""
         listing = ["ps", "-ww", "-o", "args=", "-p", str(self.node(name)["pid"])]
