@@ -166,7 +166,7 @@ final class RandomArchives {
         return steps;
     }
 
-    private static Dataset dataset(String name, Geometry geometry, Schema.Timing timing) {
+    static Dataset dataset(String name, Geometry geometry, Schema.Timing timing) {
         List<Variable> variables = List.of(new Variable("a", "", List.of()), new Variable("b", "", List.of()));
         return new Dataset(
                 name, new Schema(geometry, timing, Calendar.STANDARD, variables), new Halo(0, 3 * HOUR), Map.of());

@@ -1,120 +1,103 @@
 package org.trixel.compute.dense;
 
 import java.util.Arrays;
+import java.util.Optional;
 import org.trixel.compute.scan.Router;
 import org.trixel.compute.state.Moments;
+import org.trixel.storage.codec.Bits;
+import org.trixel.storage.piece.GridPatch;
 import org.trixel.storage.piece.Layer;
 
 /**
- * Counts and sums of float32 values that lie close together, as temperatures and pressures do, in 32-bit integers.
+ * The {@link Moments} of float32 values that lie close together, as temperatures and pressures do, in 32-bit integers. A
+ * step is taken only if its bounds show that its values are in a {@link Window}, and then their mantissas stand for them.
  *
- * <p>A step is taken only if its bounds show that its values are multiples of a <i>quantum</i>, and under 2^22 quanta
- * from a <i>centre</i>. Moving the centre to 1.5 * 2^23 quanta, the <i>origin</i>, then never rounds, and gives floats whose
- * bits rise by one for each quantum. So those bits are added, and 512 of them cannot overflow.
+ * <p>Totals are first kept by rank, for up to 16 steps that have the same non-zero cells. The window's floats are added as
+ * bits, straight from the stored codes: the low 27 are then the mantissas' sum, and the top five tell their number.
  */
 public final class NarrowTotals {
-    private static final double REACH = 0x1p22;
-    private static final double ORIGIN = 0x1.8p23;
-    private static final double FARTHEST_CENTRE = 0x1p30;
-    private static final int MOST_TERMS = 512;
+    private static final int MOST_STEPS = 16;
 
     private final Moments state;
-    private final Router router;
-    private final Bands bands;
-    private final PlacedFloats floats = new PlacedFloats();
-    private final int[] sums = new int[Bands.MOST_BINS];
-    private final int[] counts = new int[Bands.MOST_BINS];
-    private final int[] places = new int[Bands.MOST_BINS];
-    private final long[] runCounts = new long[Bands.MOST_BINS];
-    private final double[] runSums = new double[Bands.MOST_BINS];
+    private final NarrowBins bins;
+    private final NarrowStep step = new NarrowStep();
+    private final long[] cells = new long[GridPatch.ROWS];
     private final double[] bounds = new double[2];
+    /** As {@link NarrowBins} numbers its parts. */
+    private final int[][] totals;
 
-    private double quantum = Double.NaN;
-    private double centre;
-    /** No bin has more. */
-    private int terms;
+    private Window window = Window.NONE;
+    private int steps;
+    private int mostSteps;
 
-    /** The state must need no more than counts and sums. */
     public NarrowTotals(Moments state, Router router, Bands bands) {
         this.state = state;
-        this.router = router;
-        this.bands = bands;
+        bins = new NarrowBins(state, router, bands);
+        totals = NarrowBins.partsFor(state, RankLoops.LENGTH);
     }
 
     /** Takes some of a step's non-zero cells, or returns false. */
-    public boolean add(Layer layer, int step, long[] cells) {
-        double divisor = layer.floatQuantum(step);
-        layer.bound(step, bounds);
-        if (!suits(quantum, centre, divisor) && !aim(divisor)) {
+    public boolean add(Layer layer, int at, long[] kept) {
+        double divisor = layer.floatQuantum(at);
+        layer.bound(at, bounds);
+        if (!window.holds(bounds[0], bounds[1], divisor) && !move(divisor)) {
             return false;
         }
-        if (terms + bands.tallest > MOST_TERMS) {
-            drain();
+        long[] nonZero = layer.nonZero(at);
+        if (steps == mostSteps || !Arrays.equals(nonZero, cells)) {
+            fold();
+            System.arraycopy(nonZero, 0, cells, 0, cells.length);
+            step.count = Bits.count(cells);
         }
-        terms += bands.tallest;
-        floats.read(layer, step);
-        RowLoops.KERNELS.best().addBits(floats, cells, (float) (ORIGIN * quantum - centre), bands, sums, counts);
+        if (steps++ == 0) {
+            mostSteps = Math.min(MOST_STEPS, bins.mostSteps());
+        }
+        if (step.count == GridPatch.MAX_CELLS) {
+            System.arraycopy(kept, 0, step.kept, 0, kept.length);
+        } else {
+            Bits.extract(kept, cells, step.kept);
+        }
+        layer.addBits(at, step.kept, step.scale, step.addend, step.numbers, totals[NarrowBins.SUM]);
+        if (state.needsSquares() || state.needsExtremes()) {
+            layer.floats(at, step.numbers, 0);
+            addOtherParts(RankLoops.KERNELS.best());
+        }
         return true;
     }
 
-    private boolean suits(double quantum, double centre, double divisor) {
-        return quantum <= divisor && bounds[0] > centre - REACH * quantum && bounds[1] < centre + REACH * quantum;
+    private void addOtherParts(RankLoops loops) {
+        if (state.needsSquares()) {
+            loops.addSquares(step, totals[NarrowBins.HIGHS], totals[NarrowBins.MIXED], totals[NarrowBins.LOWS]);
+        }
+        if (state.needsExtremes()) {
+            loops.addExtremes(step, totals[NarrowBins.GREATEST], totals[NarrowBins.COMPLEMENT]);
+        }
     }
 
-    /** Starts again around the step in hand, if that would leave later steps as much room again on either side. */
-    private boolean aim(double divisor) {
-        double spread = bounds[1] - bounds[0];
-        // Smaller values may have a finer quantum.
-        double fine = 3 * spread < REACH * divisor ? divisor / 2 : divisor;
-        double middle = Math.rint((bounds[0] + bounds[1]) / (16 * fine)) * 8 * fine;
-        double addend = ORIGIN * fine - middle;
-        boolean canAim = 1.5 * spread < REACH * fine
-                && fine >= Float.MIN_NORMAL
-                && 4 * REACH * fine < Float.MAX_VALUE
-                && Math.abs(middle) < FARTHEST_CENTRE * fine
-                && addend == (float) addend
-                && suits(fine, middle, divisor);
-        if (canAim) {
+    private boolean move(double divisor) {
+        Optional<Window> moved = Window.around(bounds[0], bounds[1], divisor);
+        if (moved.isPresent()) {
             drain();
-            quantum = fine;
-            centre = middle;
+            window = moved.get();
+            step.scale = window.scale();
+            step.addend = window.addend();
         }
-        return canAim;
+        return moved.isPresent();
+    }
+
+    private void fold() {
+        if (steps > 0) {
+            bins.add(window, totals, cells, steps);
+            for (int[] part : totals) {
+                Arrays.fill(part, 0, Math.min(part.length, step.count), 0);
+            }
+            steps = 0;
+        }
     }
 
     /** To be called before the bands or the router's groups change. */
     public void drain() {
-        if (terms == 0) {
-            return;
-        }
-        int found = addRuns();
-        router.withSlots(places, found, slots -> {
-            state.addCounts(slots, runCounts, found);
-            if (state.needsSums()) {
-                state.addSums(slots, runSums, found);
-            }
-        });
-        Arrays.fill(sums, 0, bands.bins(), 0);
-        Arrays.fill(counts, 0, bands.bins(), 0);
-        terms = 0;
-    }
-
-    /** Lists the runs that have any cells. Under 2^15 values of under 2^31 quanta add up exactly. */
-    private int addRuns() {
-        int origin = Float.floatToRawIntBits((float) (ORIGIN * quantum));
-        int found = 0;
-        for (int run = 0; run < bands.runs; run++) {
-            long quanta = 0;
-            int count = 0;
-            for (int bin = bands.runStarts[run], end = bands.runEnds[run]; bin < end; bin++) {
-                quanta += sums[bin] - counts[bin] * origin;
-                count += counts[bin];
-            }
-            places[found] = bands.runPlaces[run];
-            runCounts[found] = count;
-            runSums[found] = (double) quanta * quantum + count * centre;
-            found += -count >>> 31;
-        }
-        return found;
+        fold();
+        bins.drain(window);
     }
 }

@@ -1,11 +1,14 @@
 package org.trixel.compute.dense;
 
 import static jdk.incubator.vector.VectorOperators.F2D;
+import static jdk.incubator.vector.VectorOperators.NE;
 import static org.trixel.storage.simd.Species.DOUBLES;
 import static org.trixel.storage.simd.Species.HALF_FLOATS;
+import static org.trixel.storage.simd.Species.LONGS;
 
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 
 /** The loops that fill an array of values for some {@link Strips}. */
@@ -14,9 +17,26 @@ final class StripLoads {
 
     private StripLoads() {}
 
+    /** A bit for each strip of some rows, which says whether it has any of a bitmap's cells. */
+    static long inUse(long[] cells, int firstRow) {
+        long strips = 0;
+        for (int row = 0; row < Strips.ROWS_IN_A_WORD; row += LANES) {
+            strips |= LongVector.fromArray(LONGS, cells, firstRow + row)
+                            .reinterpretAsShorts()
+                            .compare(NE, (short) 0)
+                            .toLong()
+                    << row * (Long.SIZE / Strips.WIDTH);
+        }
+        return strips;
+    }
+
     /** Cells without a number get zero. */
     static void widen(Strips strips, PlacedFloats floats, double scale, double offset, double[] values) {
         float[] numbers = floats.numbers;
+        DoubleVector scales =
+                LongVector.broadcast(LONGS, StripSums.bitsOf(scale)).reinterpretAsDoubles();
+        DoubleVector offsets =
+                LongVector.broadcast(LONGS, StripSums.bitsOf(offset)).reinterpretAsDoubles();
         DoubleVector zeros = DoubleVector.zero(DOUBLES);
         for (int strip = 0; strip < strips.count; strip++) {
             int place = strips.places[strip];
@@ -25,7 +45,7 @@ final class StripLoads {
             for (int lane = 0; lane < Strips.WIDTH; lane += LANES) {
                 DoubleVector stored = (DoubleVector) FloatVector.fromArray(HALF_FLOATS, numbers, start + lane)
                         .convertShape(F2D, DOUBLES, 0);
-                zeros.blend(stored.mul(scale).add(offset), VectorMask.fromLong(DOUBLES, bits >>> lane))
+                zeros.blend(stored.mul(scales).add(offsets), VectorMask.fromLong(DOUBLES, bits >>> lane))
                         .intoArray(values, strip * Strips.WIDTH + lane);
             }
         }

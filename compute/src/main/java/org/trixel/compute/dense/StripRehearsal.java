@@ -16,16 +16,17 @@ final class StripRehearsal implements Runnable {
 
     private StripRehearsal() {
         Arrays.fill(floats.cells, 0, 6, -2);
-        strips.list(floats.cells);
     }
 
     @Override
     public void run() {
+        strips.list(floats.cells);
         StripLoads.markMissing(strips, floats.cells, values);
         StripLoads.copy(strips, bins.low(), values);
         StripLoads.spread(strips, bins.low(), values);
         StripLoads.widen(strips, floats, 1, 0, values);
         loops.add(values, 1, 2, bins, bins.high());
+        loops.count(values, bins.high());
         loops.addSquares(values, 2, bins);
         loops.addSquareErrors(values, 2, bins);
         loops.addExtremes(values, bins.low(), bins.high());

@@ -33,10 +33,11 @@ final class StripSums {
     int add(double[] values, double floor, double ceiling, SplitBins sums, double[] counts) {
         double[] highs = sums.high();
         double[] lows = sums.low();
-        DoubleVector splitter = DoubleVector.broadcast(DOUBLES, SplitBins.SPLITTER * ceiling);
+        DoubleVector splitter = LongVector.broadcast(LONGS, bitsOf(SplitBins.SPLITTER * ceiling))
+                .reinterpretAsDoubles();
         DoubleVector ones = DoubleVector.broadcast(DOUBLES, 1);
-        LongVector ceilings = LongVector.broadcast(LONGS, Double.doubleToRawLongBits(ceiling));
-        LongVector floors = LongVector.broadcast(LONGS, Double.doubleToRawLongBits(floor) - 1);
+        LongVector ceilings = LongVector.broadcast(LONGS, bitsOf(ceiling));
+        LongVector floors = LongVector.broadcast(LONGS, bitsOf(floor) - 1);
         int others = 0;
         for (int strip = 0; strip < strips.count; strip++) {
             int bin = binOf(strip);
@@ -68,11 +69,28 @@ final class StripSums {
         return others;
     }
 
+    /** Takes the kept values that are not missing, and counts them. */
+    void count(double[] values, double[] counts) {
+        for (int strip = 0; strip < strips.count; strip++) {
+            int bin = binOf(strip);
+            int found = 0;
+            for (int lane = 0; lane < Strips.WIDTH; lane += LANES) {
+                DoubleVector value = DoubleVector.fromArray(DOUBLES, values, strip * Strips.WIDTH + lane);
+                VectorMask<Double> mask =
+                        value.eq(value).and(VectorMask.fromLong(DOUBLES, strips.masks[strip] >>> lane));
+                DoubleVector.fromArray(DOUBLES, counts, bin + lane).add(1, mask).intoArray(counts, bin + lane);
+                found |= (int) mask.toLong() << lane;
+            }
+            taken[strip] = found;
+        }
+    }
+
     /** Adds the squares of the values taken, as float64 rounds them. */
     void addSquares(double[] values, double ceiling, SplitBins squares) {
         double[] highs = squares.high();
         double[] lows = squares.low();
-        DoubleVector splitter = DoubleVector.broadcast(DOUBLES, SplitBins.SPLITTER * ceiling * ceiling);
+        DoubleVector splitter = LongVector.broadcast(LONGS, bitsOf(SplitBins.SPLITTER * ceiling * ceiling))
+                .reinterpretAsDoubles();
         for (int strip = 0; strip < strips.count; strip++) {
             int bin = binOf(strip);
             for (int lane = 0; lane < Strips.WIDTH; lane += LANES) {
@@ -94,7 +112,9 @@ final class StripSums {
     void addSquareErrors(double[] values, double ceiling, SplitBins errors) {
         double[] highs = errors.high();
         double[] lows = errors.low();
-        DoubleVector splitter = DoubleVector.broadcast(DOUBLES, SplitBins.SPLITTER * SQUARE_ERROR * ceiling * ceiling);
+        DoubleVector splitter = LongVector.broadcast(
+                        LONGS, bitsOf(SplitBins.SPLITTER * SQUARE_ERROR * ceiling * ceiling))
+                .reinterpretAsDoubles();
         for (int strip = 0; strip < strips.count; strip++) {
             int bin = binOf(strip);
             for (int lane = 0; lane < Strips.WIDTH; lane += LANES) {
@@ -125,6 +145,11 @@ final class StripSums {
                 greatest.blend(value, value.compare(GT, greatest).and(mask)).intoArray(maxima, bin + lane);
             }
         }
+    }
+
+    /** The JIT would broadcast a double again at each use, but not its bits. */
+    static long bitsOf(double value) {
+        return Double.doubleToRawLongBits(value);
     }
 
     private int binOf(int strip) {

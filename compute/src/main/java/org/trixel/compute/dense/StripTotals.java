@@ -29,7 +29,7 @@ public final class StripTotals {
     private final List<Router.Feed> feeds;
 
     private final double[] counts = new double[Bands.MOST_BINS];
-    private final SplitBins sums = SplitBins.of(true);
+    private final SplitBins sums;
     private final SplitBins squares;
     private final SplitBins errors;
     private final double[] minima;
@@ -54,6 +54,7 @@ public final class StripTotals {
         this.scratch = scratch;
         loops = new StripSums(strips, bands);
         feeds = List.of(new Router.Feed(state, scratch.values));
+        sums = SplitBins.of(state.needsSums());
         squares = SplitBins.of(state.needsSquares());
         errors = SplitBins.of(state.needsSquares());
         minima = new double[state.needsExtremes() ? Bands.MOST_BINS : 0];
@@ -69,8 +70,13 @@ public final class StripTotals {
             drain();
         }
         terms += length;
-        int others =
-                loops.add(values, ceiling * (state.needsSquares() ? FLOOR_FOR_SQUARES : FLOOR), ceiling, sums, counts);
+        int others = 0;
+        if (state.needsSums()) {
+            double floor = ceiling * (state.needsSquares() ? FLOOR_FOR_SQUARES : FLOOR);
+            others = loops.add(values, floor, ceiling, sums, counts);
+        } else {
+            loops.count(values, counts);
+        }
         if (state.needsSquares()) {
             loops.addSquares(values, ceiling, squares);
         }

@@ -15,7 +15,8 @@ public final class Strips {
 
     static final int WIDTH = 16;
     static final int MOST = GridPatch.MAX_CELLS / WIDTH;
-    static final int ALL = (1 << WIDTH) - 1;
+    /** So many rows have 64 strips. */
+    static final int ROWS_IN_A_WORD = Long.SIZE * WIDTH / GridPatch.COLUMNS;
 
     /** Of each one's first cell. */
     final int[] places = new int[MOST];
@@ -32,13 +33,11 @@ public final class Strips {
     /** Returns how many elements their arrays of values have. */
     public int list(long[] kept) {
         int found = 0;
-        for (int row = 0; row < GridPatch.ROWS; row++) {
-            long word = kept[row];
-            for (int column = 0; word != 0 && column < GridPatch.COLUMNS; column += WIDTH) {
-                int mask = (int) (word >>> column) & ALL;
-                places[found] = row * GridPatch.COLUMNS + column;
-                masks[found] = mask;
-                found += -mask >>> 31;
+        for (int first = 0; first < GridPatch.ROWS; first += ROWS_IN_A_WORD) {
+            for (long strips = StripLoads.inUse(kept, first); strips != 0; strips &= strips - 1, found++) {
+                int place = first * GridPatch.COLUMNS + Long.numberOfTrailingZeros(strips) * WIDTH;
+                places[found] = place;
+                masks[found] = (int) (kept[place >> 6] >>> place) & (1 << WIDTH) - 1;
             }
         }
         count = found;

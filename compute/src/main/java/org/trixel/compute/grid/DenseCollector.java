@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.compute.dense.Bands;
 import org.trixel.compute.dense.NarrowTotals;
 import org.trixel.compute.dense.Strips;
+import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.Router;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.state.Moments;
@@ -13,7 +14,7 @@ import org.trixel.storage.piece.GridPatch;
 
 /**
  * Takes the steps at which many neighbouring cells have to be visited, and leaves the rest to a collector of single cells.
- * The sum of a bare layer goes to {@link NarrowTotals} if it can, and all else to a {@link StripCollector}. Their memory
+ * A bare layer goes to {@link NarrowTotals} if it can, and all else to a {@link StripCollector}. Their memory
  * is taken only when it is needed.
  */
 final class DenseCollector implements Collector {
@@ -28,13 +29,13 @@ final class DenseCollector implements Collector {
     private final Router router;
     private final Expression.@Nullable Value sparse;
     private final Collector others;
-    private final boolean isBareSum;
+    private final boolean isBare;
     private final boolean suitsStrips;
     private final long[] chosen = new long[GridPatch.ROWS];
     private final long[] zeros = new long[GridPatch.ROWS];
 
     private @Nullable Bands bands;
-    private @Nullable Classes classesOfBands;
+    private @Nullable GridLayout layoutOfBands;
     private @Nullable NarrowTotals narrow;
     private @Nullable StripCollector strips;
     private int stepsToLeave;
@@ -53,11 +54,7 @@ final class DenseCollector implements Collector {
         this.sparse = sparse;
         this.targets = targets;
         this.router = router;
-        Moments first = (Moments) targets.getFirst().state();
-        isBareSum = targets.size() == 1
-                && targets.getFirst().argument().equals(sparse)
-                && !first.needsSquares()
-                && !first.needsExtremes();
+        isBare = targets.size() == 1 && targets.getFirst().argument().equals(sparse);
         suitsStrips = targets.stream().allMatch(target -> StripCollector.suits(target.argument()));
     }
 
@@ -72,6 +69,9 @@ final class DenseCollector implements Collector {
     }
 
     private boolean addIfDense(GridStep at, DriverFrame frame, long[] kept) {
+        if (frame.layer().hasOnlyNonZeros(frame.step())) {
+            return RowBitmaps.count(kept) >= FEWEST_CELLS && (addNarrow(at, frame, kept) || addStrips(at, kept));
+        }
         long[] nonZero = frame.nonZero();
         long[] missing = frame.missing();
         int count = 0;
@@ -89,7 +89,7 @@ final class DenseCollector implements Collector {
         if (count < FEWEST_CELLS) {
             return false;
         }
-        if (!isBareSum || !narrow(at.layout()).add(frame.layer(), frame.step(), chosen)) {
+        if (!addNarrow(at, frame, chosen)) {
             return addStrips(at, kept);
         }
         if (zeroCount > 0) {
@@ -98,12 +98,15 @@ final class DenseCollector implements Collector {
         return true;
     }
 
-    private NarrowTotals narrow(GridLayout layout) {
-        Bands bands = bandsOf(layout);
+    private boolean addNarrow(GridStep at, DriverFrame frame, long[] cells) {
+        if (!isBare) {
+            return false;
+        }
+        Bands bands = bandsOf(at.layout());
         if (narrow == null) {
             narrow = new NarrowTotals((Moments) targets.getFirst().state(), router, bands);
         }
-        return narrow;
+        return narrow.add(frame.layer(), frame.step(), cells);
     }
 
     private boolean addStrips(GridStep at, long[] kept) {
@@ -121,10 +124,10 @@ final class DenseCollector implements Collector {
         if (bands == null) {
             bands = new Bands();
         }
-        Classes classes = layout.classes(Classes.Grain.GROUP);
-        if (classes != classesOfBands) {
+        if (layout != layoutOfBands) {
+            Classes classes = layout.classes(Classes.Grain.GROUP);
             bands.set(classes::endOfBand, classes::startsIn);
-            classesOfBands = classes;
+            layoutOfBands = layout;
         }
         return bands;
     }

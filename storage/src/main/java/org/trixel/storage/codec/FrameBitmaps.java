@@ -70,6 +70,10 @@ final class FrameBitmaps {
         return nonZeroForm != Bitmaps.EMPTY;
     }
 
+    boolean hasOnlyNonZeros() {
+        return nonZeroForm == Bitmaps.FULL;
+    }
+
     int countNonZeros() {
         return switch (nonZeroForm) {
             case Bitmaps.EMPTY -> 0;

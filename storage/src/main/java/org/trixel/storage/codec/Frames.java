@@ -106,6 +106,10 @@ public final class Frames {
         return bitmaps.hasNonZeros();
     }
 
+    public boolean hasOnlyNonZeros() {
+        return bitmaps.hasOnlyNonZeros();
+    }
+
     /** Returns false, and does nothing, unless the frame is stored as {@link Planes}. */
     public boolean retainClasses(int classes, long whenMissing, long[] kept) {
         if (bitmaps.planes() instanceof Planes planes) {
@@ -182,6 +186,12 @@ public final class Frames {
         checkState(givesFloats(), "These values cannot be had as floats");
         Unpacker.KERNELS.best().unpack(coding(), codes, nonZeros, numbers, at);
         return nonZeros;
+    }
+
+    /** Adds the bits of each kept one of the {@link #floats}, times a scale and plus an addend, to a total of its own. */
+    public void addBits(long[] kept, float scale, float addend, float[] scratch, int[] totals) {
+        checkState(givesFloats(), "These values cannot be had as floats");
+        Unpacker.KERNELS.best().addBits(coding(), codes, nonZeros, kept, scale, addend, scratch, totals);
     }
 
     /** Writes every cell's value, with NaN for missing. */

@@ -3,7 +3,7 @@ package org.trixel.storage.codec;
 import java.util.stream.IntStream;
 import org.trixel.storage.simd.Kernels;
 
-/** Decodes all the codes of a frame to float32. This is the plain way, and {@link VectorUnpacker} is its twin. */
+/** Decodes the codes of a frame to float32. This is the plain way, and {@link VectorUnpacker} is its twin. */
 class Unpacker {
     static final Kernels<Unpacker> KERNELS =
             new Kernels<>(new Unpacker(), () -> new VectorUnpacker(), Unpacker::rehearsal);
@@ -23,6 +23,24 @@ class Unpacker {
         unpackEach(coding, codes, 2 * pairs, count, numbers, at);
     }
 
+    /** For each code whose bit is set in a stream, adds the bits of {@code number * scale + addend} to its total. */
+    void addBits(
+            Coding coding,
+            PackedCodes codes,
+            int count,
+            long[] kept,
+            float scale,
+            float addend,
+            float[] scratch,
+            int[] totals) {
+        for (int first = 0; first < count; first += Long.SIZE) {
+            for (long bits = kept[first >> 6]; bits != 0; bits &= bits - 1) {
+                int i = first + Long.numberOfTrailingZeros(bits);
+                totals[i] += Float.floatToRawIntBits((float) coding.numberOf(codes.get(i)) * scale + addend);
+            }
+        }
+    }
+
     static void unpackEach(Coding coding, PackedCodes codes, int from, int to, float[] numbers, int at) {
         for (int i = from; i < to; i++) {
             numbers[at + i] = (float) coding.numberOf(codes.get(i));
@@ -31,14 +49,17 @@ class Unpacker {
 
     private static Runnable rehearsal(Unpacker unpacker) {
         float[] numbers = new float[512];
+        int[] totals = new int[numbers.length];
+        long[] kept = {1, 0, -1, 5};
         Coding[] codings = {Coding.INTEGER, Coding.TENTHS, Coding.FLOAT32};
-        PackedCodes[] frames = IntStream.of(0, 1, 9, 20, 28, 32)
-                .mapToObj(width -> new PackedCodes(new byte[1200], 0, 0, 0, width, 0))
+        PackedCodes[] frames = IntStream.of(0, 1, 9, 20, 25, 28, 30, 32)
+                .mapToObj(width -> new PackedCodes(new byte[1200], 0, 0, width % 3, width, 0))
                 .toArray(PackedCodes[]::new);
         return () -> {
             for (PackedCodes codes : frames) {
                 for (Coding coding : codings) {
                     unpacker.unpack(coding, codes, 297 - codes.width() * coding.ordinal(), numbers, 0);
+                    unpacker.addBits(coding, codes, 250, kept, 1, 1, numbers, totals);
                 }
             }
         };

@@ -16,6 +16,7 @@ import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
 
 /**
  * Unpacks a vector of codes at a time. Eight codes fill whole bytes, so each vector has its codes at the same bits, and
@@ -51,6 +52,75 @@ final class VectorUnpacker extends Unpacker {
             multiply(coding.unit(), numbers, at, end);
         }
         unpackEach(coding, codes, vectors * LANES, count, numbers, at);
+    }
+
+    @Override
+    void addBits(
+            Coding coding,
+            PackedCodes codes,
+            int count,
+            long[] kept,
+            float scale,
+            float addend,
+            float[] scratch,
+            int[] totals) {
+        int words = (count + Long.SIZE - 1) / Long.SIZE;
+        boolean isUsual = coding == Coding.FLOAT32
+                & codes.shift() > 0
+                & codes.width() <= WIDEST_NARROW
+                & codes.width() + codes.shift() <= Integer.SIZE
+                & codes.start() + words * Long.BYTES * codes.width() + BYTES.length() <= codes.bytes().length;
+        if (isUsual) {
+            addCodes(codes, count, kept, Float.floatToRawIntBits(scale), Float.floatToRawIntBits(addend), totals);
+        } else {
+            unpack(coding, codes, count, scratch, 0);
+            addNumbers(scratch, count, kept, Float.floatToRawIntBits(scale), Float.floatToRawIntBits(addend), totals);
+        }
+    }
+
+    /**
+     * For floats of one sign, which is then the base's. The JIT would broadcast a
+     * float again at each use, so two come as bits.
+     */
+    private static void addCodes(PackedCodes codes, int count, long[] kept, int scale, int addend, int[] totals) {
+        IntVector firstBits = IntVector.zero(INTS).addIndex(1).mul(codes.width());
+        ByteVector sources =
+                firstBits.lanewise(LSHR, 3).mul(0x01010101).add(0x03020100).reinterpretAsBytes();
+        IntVector moves = IntVector.broadcast(INTS, codes.shift() - 1)
+                .sub(firstBits.and(7))
+                .and(31);
+        IntVector mask = IntVector.broadcast(INTS, (int) codes.mask() << codes.shift() - 1);
+        IntVector base = IntVector.broadcast(INTS, Integer.rotateRight((int) codes.base(), 1));
+        FloatVector scales = IntVector.broadcast(INTS, scale).reinterpretAsFloats();
+        FloatVector addends = IntVector.broadcast(INTS, addend).reinterpretAsFloats();
+        byte[] bytes = codes.bytes();
+        int stride = codes.width() * LANES / Byte.SIZE;
+        for (int i = 0, in = codes.start(); i < count; i += LANES, in += stride) {
+            IntVector terms = sources.selectFrom(ByteVector.fromArray(BYTES, bytes, in))
+                    .reinterpretAsInts()
+                    .lanewise(ROL, moves)
+                    .and(mask)
+                    .add(base)
+                    .reinterpretAsFloats()
+                    .fma(scales, addends)
+                    .reinterpretAsInts();
+            IntVector.fromArray(INTS, totals, i)
+                    .add(terms, VectorMask.fromLong(INTS, kept[i >> 6] >>> i))
+                    .intoArray(totals, i);
+        }
+    }
+
+    private static void addNumbers(float[] numbers, int count, long[] kept, int scale, int addend, int[] totals) {
+        FloatVector scales = IntVector.broadcast(INTS, scale).reinterpretAsFloats();
+        FloatVector addends = IntVector.broadcast(INTS, addend).reinterpretAsFloats();
+        for (int i = 0; i < count; i += LANES) {
+            IntVector terms = FloatVector.fromArray(FLOATS, numbers, i)
+                    .fma(scales, addends)
+                    .reinterpretAsInts();
+            IntVector.fromArray(INTS, totals, i)
+                    .add(terms, VectorMask.fromLong(INTS, kept[i >> 6] >>> i))
+                    .intoArray(totals, i);
+        }
     }
 
     /** Writes the bits of each code, rotated left by {@code turn}. */

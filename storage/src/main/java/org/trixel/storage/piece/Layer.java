@@ -29,6 +29,9 @@ public interface Layer {
     /** As {@link #hasMissing}. */
     boolean hasNonZeros(int step);
 
+    /** True only if every cell of the patch is in the non-zero bitmap. */
+    boolean hasOnlyNonZeros(int step);
+
     /** Writes the values of the cells in the non-zero bitmap, in order and from index 0 on, and returns their number. */
     int nonZeros(int step, double[] values);
 
@@ -88,4 +91,10 @@ public interface Layer {
      * {@link #givesFloats give floats}.
      */
     int floats(int step, float[] numbers, int at);
+
+    /**
+     * Adds the bits of {@code number * scale + addend}, for each of the {@link #floats} that has its bit set in {@code
+     * kept}, to the total with its index. Neither operation may round. Both arrays need 64 elements to spare.
+     */
+    void addBits(int step, long[] kept, float scale, float addend, float[] scratch, int[] totals);
 }

@@ -41,6 +41,11 @@ final class StoredLayer implements Layer {
     }
 
     @Override
+    public boolean hasOnlyNonZeros(int step) {
+        return at(step).hasOnlyNonZeros();
+    }
+
+    @Override
     public int nonZeros(int step, double[] values) {
         return at(step).nonZeros(values);
     }
@@ -103,6 +108,11 @@ final class StoredLayer implements Layer {
     @Override
     public int floats(int step, float[] numbers, int at) {
         return at(step).floats(numbers, at);
+    }
+
+    @Override
+    public void addBits(int step, long[] kept, float scale, float addend, float[] scratch, int[] totals) {
+        at(step).addBits(kept, scale, addend, scratch, totals);
     }
 
     private Frames at(int step) {

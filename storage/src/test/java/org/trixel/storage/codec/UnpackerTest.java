@@ -35,7 +35,7 @@ class UnpackerTest {
     private void check(Unpacker unpacker, Coding coding, int width, int shift) {
         int count = random.nextInt(200);
         int start = random.nextInt(9);
-        byte[] bytes = new byte[start + Math.ceilDiv(count * width, 8) + Block.TRAILER_BYTES + random.nextInt(70)];
+        byte[] bytes = new byte[start + Math.ceilDiv(count * width, 8) + Block.TRAILER_BYTES + random.nextInt(300)];
         random.nextBytes(bytes);
         long base = coding == Coding.FLOAT32 ? random.nextLong(1L << 32) : random.nextInt(-1 << 21, 1 << 21);
         PackedCodes codes = new PackedCodes(bytes, start, base, shift, width, 0);
@@ -49,6 +49,23 @@ class UnpackerTest {
             assertThat(Arrays.mismatch(Arrays.copyOf(found, 3 + count), expected))
                     .as("%s, width %s, shift %s", coding, width, shift)
                     .isEqualTo(-1);
+            checkAddBits(unpacker, coding, codes, Arrays.copyOfRange(expected, 3, 3 + count));
         }
+    }
+
+    private void checkAddBits(Unpacker unpacker, Coding coding, PackedCodes codes, float[] numbers) {
+        long[] kept = new long[Bits.WORDS];
+        int[] totals = random.ints(numbers.length + 64).toArray();
+        int[] expected = totals.clone();
+        for (int i = 0; i < numbers.length; i++) {
+            // A code that wraps round, or stands for NaN, is never written.
+            boolean isSound = Float.isFinite(numbers[i]) && codes.get(i) < 1L << 32 && Math.abs(numbers[i]) < 1e38;
+            if (isSound && random.nextBoolean()) {
+                kept[i >> 6] |= 1L << i;
+                expected[i] += Float.floatToRawIntBits(numbers[i] * 2 + 0.5f);
+            }
+        }
+        unpacker.addBits(coding, codes, numbers.length, kept, 2, 0.5f, new float[totals.length], totals);
+        assertThat(totals).isEqualTo(expected);
     }
 }

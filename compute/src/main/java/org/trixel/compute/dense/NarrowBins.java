@@ -1,0 +1,162 @@
+package org.trixel.compute.dense;
+
+import java.util.Arrays;
+import org.trixel.compute.scan.Router;
+import org.trixel.compute.state.Moments;
+
+/** The parts of {@link NarrowTotals} by bin, and their way to the groups. Sums are unsigned. */
+final class NarrowBins {
+    static final int SUM = 0;
+    static final int HIGHS = 1;
+    static final int MIXED = 2;
+    static final int LOWS = 3;
+    static final int GREATEST = 4;
+    static final int COMPLEMENT = 5;
+
+    /** So many mantissas fit in a bin, and half as many products of their parts. */
+    private static final int MOST_TERMS = 512;
+
+    private static final int LOW_HALF = 40;
+
+    private final Moments state;
+    private final Router router;
+    private final Bands bands;
+    private final int[][] parts;
+    private final int[] counts = new int[Bands.MOST_BINS];
+    /** No bin has more. */
+    private int terms;
+
+    private final int[] runs = new int[Bands.MOST_BINS];
+    private final int[] places = new int[Bands.MOST_BINS];
+    private final long[] runCounts = new long[Bands.MOST_BINS];
+    private final double[] runSums = new double[Bands.MOST_BINS];
+
+    NarrowBins(Moments state, Router router, Bands bands) {
+        this.state = state;
+        this.router = router;
+        this.bands = bands;
+        parts = partsFor(state, Bands.MOST_BINS);
+    }
+
+    /** Those that the state does not need are empty. */
+    static int[][] partsFor(Moments state, int length) {
+        int[][] parts = new int[COMPLEMENT + 1][];
+        Arrays.setAll(parts, part -> {
+            boolean isNeeded = part == SUM || (part < GREATEST ? state.needsSquares() : state.needsExtremes());
+            return new int[isNeeded ? length : 0];
+        });
+        return parts;
+    }
+
+    /** How many steps' totals may be added at once. */
+    int mostSteps() {
+        return mostTerms() / bands.tallest;
+    }
+
+    private int mostTerms() {
+        return state.needsSquares() ? MOST_TERMS / 2 : MOST_TERMS;
+    }
+
+    /** Adds totals by rank among some cells. */
+    void add(Window window, int[][] totals, long[] cells, int steps) {
+        if (terms + steps * bands.tallest > mostTerms()) {
+            drain(window);
+        }
+        terms += steps * bands.tallest;
+        RankLoops loops = RankLoops.KERNELS.best();
+        loops.foldCounted(totals[SUM], cells, bands, parts[SUM], counts);
+        for (int part = HIGHS; state.needsSquares() && part <= LOWS; part++) {
+            loops.foldSums(totals[part], cells, bands, parts[part]);
+        }
+        for (int part = GREATEST; state.needsExtremes() && part <= COMPLEMENT; part++) {
+            loops.foldGreatest(totals[part], cells, bands, parts[part]);
+        }
+    }
+
+    void drain(Window window) {
+        if (terms == 0) {
+            return;
+        }
+        int found = listRuns(window);
+        router.withSlots(places, found, slots -> addRuns(window, slots, found));
+        for (int[] part : parts) {
+            Arrays.fill(part, 0, Math.min(part.length, bands.bins()), 0);
+        }
+        Arrays.fill(counts, 0, bands.bins(), 0);
+        terms = 0;
+    }
+
+    /** Those that have any cells. Up to 2^15 values of under 2^31 quanta add up exactly. */
+    private int listRuns(Window window) {
+        int[] sums = parts[SUM];
+        int found = 0;
+        for (int run = 0; run < bands.runs; run++) {
+            long sum = 0;
+            int count = 0;
+            for (int bin = bands.runStarts[run], end = bands.runEnds[run]; bin < end; bin++) {
+                sum += Integer.toUnsignedLong(sums[bin]);
+                count += counts[bin];
+            }
+            runs[found] = run;
+            places[found] = bands.runPlaces[run];
+            runCounts[found] = count;
+            runSums[found] = (double) (sum + count * window.first()) * window.quantum();
+            found += -count >>> 31;
+        }
+        return found;
+    }
+
+    private void addRuns(Window window, int[] slots, int found) {
+        state.addCounts(slots, runCounts, found);
+        if (state.needsSums()) {
+            state.addSums(slots, runSums, found);
+        }
+        if (state.needsSquares()) {
+            addSquares(window, slots, found);
+        }
+        for (int i = 0; state.needsExtremes() && i < found; i++) {
+            if (slots[i] != Moments.NO_SLOT) {
+                state.addExtremes(
+                        slots[i],
+                        window.valueOf(greatest(COMPLEMENT, runs[i]) ^ RankLoops.MANTISSA),
+                        window.valueOf(greatest(GREATEST, runs[i])));
+            }
+        }
+    }
+
+    /** The sum of {@code (first + m)^2} has up to 76 bits, and is given as two doubles. */
+    private void addSquares(Window window, int[] slots, int found) {
+        double[] highs = new double[found];
+        double[] lows = new double[found];
+        double unit = window.quantum() * window.quantum();
+        for (int i = 0; i < found; i++) {
+            long squares = (sum(HIGHS, runs[i]) << 2 * RankLoops.LOW_BITS)
+                    + (sum(MIXED, runs[i]) << RankLoops.LOW_BITS + 1)
+                    + sum(LOWS, runs[i]);
+            long factor = 2 * sum(SUM, runs[i]) + runCounts[i] * window.first();
+            long product = window.first() * factor;
+            long productTop = Math.multiplyHigh(window.first(), factor) << Long.SIZE - LOW_HALF | product >>> LOW_HALF;
+            long lowBits = (1L << LOW_HALF) - 1;
+            highs[i] = Math.scalb((double) (productTop + (squares >> LOW_HALF)), LOW_HALF) * unit;
+            lows[i] = (double) ((product & lowBits) + (squares & lowBits)) * unit;
+        }
+        state.addSquares(slots, highs, found);
+        state.addSquares(slots, lows, found);
+    }
+
+    private long sum(int part, int run) {
+        long sum = 0;
+        for (int bin = bands.runStarts[run], end = bands.runEnds[run]; bin < end; bin++) {
+            sum += Integer.toUnsignedLong(parts[part][bin]);
+        }
+        return sum;
+    }
+
+    private int greatest(int part, int run) {
+        int greatest = 0;
+        for (int bin = bands.runStarts[run], end = bands.runEnds[run]; bin < end; bin++) {
+            greatest = Math.max(greatest, parts[part][bin]);
+        }
+        return greatest;
+    }
+}

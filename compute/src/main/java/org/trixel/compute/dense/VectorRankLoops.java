@@ -1,0 +1,114 @@
+package org.trixel.compute.dense;
+
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.XOR;
+import static org.trixel.storage.simd.Species.FLOATS;
+import static org.trixel.storage.simd.Species.INTS;
+
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
+import org.trixel.storage.piece.GridPatch;
+
+final class VectorRankLoops extends RankLoops {
+    private static final int LANES = INTS.length();
+
+    @Override
+    void spread(float[] numbers, int from, long[] cells, int to) {
+        for (int place = 0; place < GridPatch.MAX_CELLS; place += LANES) {
+            long bits = cells[place >> 6] >>> place & (1 << LANES) - 1;
+            FloatVector.fromArray(FLOATS, numbers, from)
+                    .expand(VectorMask.fromLong(FLOATS, bits))
+                    .intoArray(numbers, to + place);
+            from += Long.bitCount(bits);
+        }
+    }
+
+    @Override
+    void addSquares(NarrowStep step, int[] highs, int[] mixed, int[] lows) {
+        float[] numbers = step.numbers;
+        long[] kept = step.kept;
+        FloatVector scale =
+                IntVector.broadcast(INTS, Float.floatToRawIntBits(step.scale)).reinterpretAsFloats();
+        FloatVector addend =
+                IntVector.broadcast(INTS, Float.floatToRawIntBits(step.addend)).reinterpretAsFloats();
+        for (int rank = 0, count = step.count; rank < count; rank += LANES) {
+            IntVector bits = FloatVector.fromArray(FLOATS, numbers, rank)
+                    .fma(scale, addend)
+                    .reinterpretAsInts();
+            IntVector mantissa =
+                    IntVector.zero(INTS).blend(bits.and(MANTISSA), VectorMask.fromLong(INTS, kept[rank >> 6] >>> rank));
+            IntVector high = mantissa.lanewise(LSHR, LOW_BITS);
+            IntVector low = mantissa.and((1 << LOW_BITS) - 1);
+            IntVector.fromArray(INTS, highs, rank).add(high.mul(high)).intoArray(highs, rank);
+            IntVector.fromArray(INTS, mixed, rank).add(high.mul(low)).intoArray(mixed, rank);
+            IntVector.fromArray(INTS, lows, rank).add(low.mul(low)).intoArray(lows, rank);
+        }
+    }
+
+    @Override
+    void addExtremes(NarrowStep step, int[] greatest, int[] complements) {
+        float[] numbers = step.numbers;
+        long[] kept = step.kept;
+        FloatVector scale =
+                IntVector.broadcast(INTS, Float.floatToRawIntBits(step.scale)).reinterpretAsFloats();
+        FloatVector addend =
+                IntVector.broadcast(INTS, Float.floatToRawIntBits(step.addend)).reinterpretAsFloats();
+        IntVector zero = IntVector.zero(INTS);
+        for (int rank = 0, count = step.count; rank < count; rank += LANES) {
+            IntVector mantissa = FloatVector.fromArray(FLOATS, numbers, rank)
+                    .fma(scale, addend)
+                    .reinterpretAsInts()
+                    .and(MANTISSA);
+            VectorMask<Integer> mask = VectorMask.fromLong(INTS, kept[rank >> 6] >>> rank);
+            IntVector.fromArray(INTS, greatest, rank)
+                    .max(zero.blend(mantissa, mask))
+                    .intoArray(greatest, rank);
+            IntVector.fromArray(INTS, complements, rank)
+                    .max(zero.blend(mantissa.lanewise(XOR, MANTISSA), mask))
+                    .intoArray(complements, rank);
+        }
+    }
+
+    @Override
+    void foldCounted(int[] totals, long[] cells, Bands bands, int[] sums, int[] counts) {
+        for (int place = 0, rank = 0; place < GridPatch.MAX_CELLS; place += LANES) {
+            long bits = cells[place >> 6] >>> place & (1 << LANES) - 1;
+            int bin = bands.firstBins[place >> 6] + (place & 63);
+            IntVector total = IntVector.fromArray(INTS, totals, rank).expand(VectorMask.fromLong(INTS, bits));
+            IntVector.fromArray(INTS, sums, bin)
+                    .add(total.and((1 << SUM_BITS) - 1))
+                    .intoArray(sums, bin);
+            IntVector.fromArray(INTS, counts, bin)
+                    .add(total.lanewise(LSHR, SUM_BITS).mul(TO_COUNT).and(31))
+                    .intoArray(counts, bin);
+            rank += Long.bitCount(bits);
+        }
+    }
+
+    @Override
+    void foldSums(int[] totals, long[] cells, Bands bands, int[] bins) {
+        for (int place = 0, rank = 0; place < GridPatch.MAX_CELLS; place += LANES) {
+            long bits = cells[place >> 6] >>> place & (1 << LANES) - 1;
+            int bin = bands.firstBins[place >> 6] + (place & 63);
+            IntVector.fromArray(INTS, totals, rank)
+                    .expand(VectorMask.fromLong(INTS, bits))
+                    .add(IntVector.fromArray(INTS, bins, bin))
+                    .intoArray(bins, bin);
+            rank += Long.bitCount(bits);
+        }
+    }
+
+    @Override
+    void foldGreatest(int[] greatest, long[] cells, Bands bands, int[] bins) {
+        for (int place = 0, rank = 0; place < GridPatch.MAX_CELLS; place += LANES) {
+            long bits = cells[place >> 6] >>> place & (1 << LANES) - 1;
+            int bin = bands.firstBins[place >> 6] + (place & 63);
+            IntVector.fromArray(INTS, greatest, rank)
+                    .expand(VectorMask.fromLong(INTS, bits))
+                    .max(IntVector.fromArray(INTS, bins, bin))
+                    .intoArray(bins, bin);
+            rank += Long.bitCount(bits);
+        }
+    }
+}
