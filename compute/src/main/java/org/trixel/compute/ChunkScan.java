@@ -63,7 +63,12 @@ public final class ChunkScan {
         return GridScanner.canScan(job);
     }
 
-    /** The size of what {@link #drain} would free. */
+    /** How many groups it has met since the last {@link #drain}. */
+    public int groupCount() {
+        return state.groupCount();
+    }
+
+    /** The size of its groups' states. Their room stays after a {@link #drain}, for the next tiles. */
     public long bytesHeld() {
         return state.bytesHeld();
     }

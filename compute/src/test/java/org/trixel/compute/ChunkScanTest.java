@@ -153,16 +153,26 @@ class ChunkScanTest {
     }
 
     @Test
-    void memoryFollowsTheGroupsTouchedAndIsFreedByADrain() {
-        Setting setting = setting(TIME + "group: {degrees: 1, time: day}\ncompute: {n: mean(d.a)}");
+    void memoryFollowsTheGroupsTouchedAndIsUsedAgainAfterADrain() {
+        Setting setting = setting(TIME + "group: {degrees: 1, time: day}\ncompute: {n: sum(d.a)}");
         ChunkScan scan = setting.newScan();
         long empty = scan.bytesHeld();
         setting.tiles().forEach(scan::add);
-        assertThat(scan.bytesHeld())
-                .isGreaterThan(empty)
+        assertThat(scan.bytesHeld() - empty)
+                .isPositive()
                 .isLessThan(ChunkMerge.bytesNeeded(setting.job(), setting.chunk()) / 100);
-        scan.drain();
-        assertThat(scan.bytesHeld()).isEqualTo(empty);
+        long held = scan.bytesHeld();
+        double[][] first = finished(setting, scan.drain());
+        assertThat(scan.groupCount()).isZero();
+        setting.tiles().forEach(scan::add);
+        assertThat(scan.bytesHeld()).isEqualTo(held);
+        assertThat(Arrays.deepEquals(finished(setting, scan.drain()), first)).isTrue();
+    }
+
+    private static double[][] finished(Setting setting, Partial partial) {
+        ChunkMerge merge = new ChunkMerge(setting.job(), setting.chunk());
+        merge.add(partial);
+        return merge.finish(setting.job().groupsPerChunk()).getFirst().get().values();
     }
 
     @Test

@@ -18,6 +18,11 @@ public final class RecentValues<K, V> {
         this.weigher = weigher;
     }
 
+    public void clear() {
+        values.clear();
+        weight = 0;
+    }
+
     public V get(K key, Function<K, V> compute) {
         V value = values.get(key);
         if (value == null) {

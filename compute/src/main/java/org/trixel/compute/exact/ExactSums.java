@@ -179,6 +179,13 @@ public final class ExactSums {
         }
     }
 
+    /** The others must be zero already. */
+    public void clearBelow(int end) {
+        Arrays.fill(parts, 0, 2 * end, 0);
+        wide = new WideSum[0];
+        wideBytes = 0;
+    }
+
     /** The nearest float64, ties to even; infinite if the sum is too large. Zero is +0. */
     public double round(int index) {
         return (isWide(index) ? value(index).round() : parts[2 * index] + parts[2 * index + 1]) + 0.0;

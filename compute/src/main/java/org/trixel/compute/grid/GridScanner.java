@@ -6,6 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.TileInput;
 import org.trixel.compute.cell.Footprint;
 import org.trixel.compute.cell.PartnerGrid;
@@ -20,6 +21,7 @@ import org.trixel.compute.scan.Scope;
 import org.trixel.compute.scan.TileScanner;
 import org.trixel.job.Job;
 import org.trixel.job.join.Match;
+import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.storage.piece.GridPatch;
 import org.trixel.storage.piece.Patch;
@@ -50,6 +52,7 @@ public final class GridScanner implements TileScanner {
     private final Map<long[], Schedule> schedules = new IdentityHashMap<>();
 
     private final long[] kept = new long[GridPatch.ROWS];
+    private @Nullable Trixel trixel;
     private int period = PeriodFinder.OUTSIDE;
 
     public static boolean canScan(Job job) {
@@ -71,6 +74,11 @@ public final class GridScanner implements TileScanner {
 
     @Override
     public void scan(TileInput tile) {
+        if (!tile.tile().trixel().equals(trixel)) {
+            // Of no more use, and every collection would copy them.
+            layouts.clear();
+            trixel = tile.tile().trixel();
+        }
         Map<Footprint, List<Patch>> stacks = new LinkedHashMap<>();
         for (Patch patch : scope.patchesOf(tile)) {
             stacks.computeIfAbsent(new Footprint((GridPatch) patch), _ -> new ArrayList<>())

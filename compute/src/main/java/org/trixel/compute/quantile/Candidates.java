@@ -76,8 +76,8 @@ public final class Candidates implements GroupState {
     }
 
     @Override
-    public void clear() {
-        histograms = new Histogram[0];
+    public void clear(int used) {
+        Arrays.fill(histograms, 0, used, null);
     }
 
     @Override

@@ -32,7 +32,8 @@ public final class ScanState {
     private final Question question;
     private final List<Target> targets = new ArrayList<>();
     private final Tally tally;
-    private GroupTable groups;
+    private final GroupTable groups;
+    private final WireWriter out = new WireWriter();
 
     public ScanState(Job job, Chunk chunk, byte[] questionBytes, boolean mayShareValues) {
         StatePlan plan = new StatePlan(job.aggregates());
@@ -50,13 +51,15 @@ public final class ScanState {
                     new Candidates(slot -> windows == null ? Window.ALL : windows[slot], bucketLimit, mayShareValues);
             targets.add(new Target(plan.quantiles().get(quantile).argument(), candidates));
         }
+        groups = new GroupTable(
+                chunk, capacity -> targets.forEach(target -> target.state().grow(capacity)));
         clearGroups();
     }
 
+    /** The next tiles will need about as much room, and these arrays are in the processor's cache. */
     private void clearGroups() {
-        targets.forEach(target -> target.state().clear());
-        groups = new GroupTable(
-                chunk, capacity -> targets.forEach(target -> target.state().grow(capacity)));
+        targets.forEach(target -> target.state().clear(groups.size()));
+        groups.clear();
         // So that a slot is also an index into the question's windows.
         for (long key : question.keys()) {
             groups.add(key);
@@ -82,7 +85,7 @@ public final class ScanState {
     }
 
     public Partial drain() {
-        WireWriter out = new WireWriter();
+        out.clear();
         out.writeUnsigned(question.pass());
         tally.drain(out);
         int[] slots = filledSlots();
@@ -106,6 +109,10 @@ public final class ScanState {
             count += filled[slot] ? 1 : 0;
         }
         return Arrays.copyOf(slots, count);
+    }
+
+    public int groupCount() {
+        return groups.size();
     }
 
     public long bytesHeld() {

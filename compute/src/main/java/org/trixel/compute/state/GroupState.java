@@ -25,8 +25,8 @@ public interface GroupState {
     /** Returns how many of the bytes that it wrote are cell values not yet reduced. */
     int write(int[] slots, WireWriter out);
 
-    /** Forgets all values, and all slots. */
-    void clear();
+    /** Forgets all values, which lie in the slots below {@code used}. Keeps its capacity. */
+    void clear(int used);
 
     long bytesHeld();
 }

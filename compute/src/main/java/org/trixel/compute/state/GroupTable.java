@@ -55,6 +55,11 @@ public final class GroupTable {
         return keys.find(key);
     }
 
+    /** Slots will be handed out anew, within the capacity that the states already have. */
+    public void clear() {
+        keys.clear();
+    }
+
     public int size() {
         return keys.size();
     }
@@ -65,7 +70,7 @@ public final class GroupTable {
 
     /** As their distances from the least, which are shorter. */
     public void writeKeys(int[] slots, WireWriter out) {
-        long[] column = new long[slots.length];
+        long[] column = out.column(slots.length);
         long least = Long.MAX_VALUE;
         for (int i = 0; i < slots.length; i++) {
             column[i] = keys.key(slots[i]);
@@ -75,7 +80,7 @@ public final class GroupTable {
             column[i] -= least;
         }
         out.writeUnsigned(least);
-        out.writeColumn(column);
+        out.writeColumn(slots.length);
     }
 
     /** Reads so many keys, and gives their slots in a merge. In a dense chunk, those are the keys themselves. */

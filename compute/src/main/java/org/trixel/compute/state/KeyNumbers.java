@@ -12,5 +12,8 @@ sealed interface KeyNumbers permits LongIndex, PagedIndex {
     /** The key's number, which is new if the key is. */
     int add(long key);
 
+    /** Forgets the keys, and keeps their room. */
+    void clear();
+
     long bytesHeld();
 }

@@ -41,6 +41,12 @@ public final class LongIndex implements KeyNumbers {
         return size - 1;
     }
 
+    @Override
+    public void clear() {
+        Arrays.fill(table, 0);
+        size = 0;
+    }
+
     private int placeOf(long key) {
         int mask = table.length - 1;
         int place = (int) (key * 0x9E3779B97F4A7C15L >>> Long.numberOfLeadingZeros(mask));

@@ -20,18 +20,17 @@ public final class Moments implements GroupState {
     private final boolean hasMin;
     private final boolean hasMax;
 
-    private long[] counts;
-    private ExactSums sums;
-    private ExactSums squares;
-    private double[] minima;
-    private double[] maxima;
+    private long[] counts = {};
+    private final ExactSums sums = new ExactSums(0);
+    private final ExactSums squares = new ExactSums(0);
+    private double[] minima = {};
+    private double[] maxima = {};
 
     Moments(Set<Part> parts) {
         hasSum = parts.contains(Part.SUM);
         hasSquares = parts.contains(Part.SQUARES);
         hasMin = parts.contains(Part.MIN);
         hasMax = parts.contains(Part.MAX);
-        clear();
     }
 
     /** For real data. Squares of float64 values outgrow two doubles, and are allowed a wide sum of ten digits. */
@@ -47,12 +46,12 @@ public final class Moments implements GroupState {
     }
 
     @Override
-    public void clear() {
-        counts = new long[0];
-        sums = new ExactSums(0);
-        squares = new ExactSums(0);
-        minima = new double[0];
-        maxima = new double[0];
+    public void clear(int used) {
+        Arrays.fill(counts, 0, used, 0);
+        sums.clearBelow(hasSum ? used : 0);
+        squares.clearBelow(hasSquares ? used : 0);
+        Arrays.fill(minima, 0, hasMin ? used : 0, Double.POSITIVE_INFINITY);
+        Arrays.fill(maxima, 0, hasMax ? used : 0, Double.NEGATIVE_INFINITY);
     }
 
     @Override
@@ -171,11 +170,11 @@ public final class Moments implements GroupState {
 
     @Override
     public int write(int[] slots, WireWriter out) {
-        long[] column = new long[slots.length];
+        long[] column = out.column(slots.length);
         for (int i = 0; i < slots.length; i++) {
             column[i] = counts[slots[i]];
         }
-        out.writeColumn(column);
+        out.writeColumn(slots.length);
         if (hasSum) {
             sums.write(slots, out);
         }
@@ -200,13 +199,17 @@ public final class Moments implements GroupState {
         if (hasSquares) {
             squares.merge(slots, in);
         }
-        long[] least = hasMin ? in.readColumn(slots.length) : new long[0];
-        for (int i = 0; i < least.length; i++) {
-            addExtremes(slots[i], Double.longBitsToDouble(least[i]), Double.NaN);
+        if (hasMin) {
+            long[] least = in.readColumn(slots.length);
+            for (int i = 0; i < slots.length; i++) {
+                addExtremes(slots[i], Double.longBitsToDouble(least[i]), Double.NaN);
+            }
         }
-        long[] greatest = hasMax ? in.readColumn(slots.length) : new long[0];
-        for (int i = 0; i < greatest.length; i++) {
-            addExtremes(slots[i], Double.NaN, Double.longBitsToDouble(greatest[i]));
+        if (hasMax) {
+            long[] greatest = in.readColumn(slots.length);
+            for (int i = 0; i < slots.length; i++) {
+                addExtremes(slots[i], Double.NaN, Double.longBitsToDouble(greatest[i]));
+            }
         }
     }
 

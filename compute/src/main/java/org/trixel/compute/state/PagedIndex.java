@@ -1,21 +1,23 @@
 package org.trixel.compute.state;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** For keys from 0 up to a small limit. Neighbouring keys share a cache line, as they would not in a hash table. */
 final class PagedIndex implements KeyNumbers {
-    private static final int PAGE = 128;
+    private static final int PAGE_BITS = 5;
+    private static final int PAGE = 1 << PAGE_BITS;
 
-    /** Each key's number plus one. A page is made when it is first needed. */
-    private final int[] @Nullable [] pages;
+    /** Where each page lies among the numbers. Those that were never needed share the first, which stays empty. */
+    private final int[] pageStarts;
+    /** Each key's number plus one. */
+    private int[] numbers = new int[4 * PAGE];
 
+    private int numbersEnd = PAGE;
     private int[] keys = new int[64];
     private int size;
-    private int pageCount;
 
     PagedIndex(int limit) {
-        pages = new int[Math.ceilDiv(limit, PAGE)][];
+        pageStarts = new int[Math.ceilDiv(limit, PAGE)];
     }
 
     @Override
@@ -30,29 +32,42 @@ final class PagedIndex implements KeyNumbers {
 
     @Override
     public int find(long key) {
-        int[] page = pages[(int) key / PAGE];
-        return page == null ? LongIndex.ABSENT : page[(int) key % PAGE] - 1;
+        return numbers[pageStarts[(int) key >> PAGE_BITS] + ((int) key & PAGE - 1)] - 1;
     }
 
     @Override
     public int add(long key) {
-        int[] page = pages[(int) key / PAGE];
-        if (page == null) {
-            page = pages[(int) key / PAGE] = new int[PAGE];
-            pageCount++;
-        }
-        if (page[(int) key % PAGE] == 0) {
+        int start = pageStarts[(int) key >> PAGE_BITS];
+        int place = (start == 0 ? newPage((int) key >> PAGE_BITS) : start) + ((int) key & PAGE - 1);
+        if (numbers[place] == 0) {
             if (size == keys.length) {
                 keys = Arrays.copyOf(keys, 2 * size);
             }
             keys[size] = (int) key;
-            page[(int) key % PAGE] = ++size;
+            numbers[place] = ++size;
         }
-        return page[(int) key % PAGE] - 1;
+        return numbers[place] - 1;
+    }
+
+    private int newPage(int page) {
+        if (numbersEnd == numbers.length) {
+            numbers = Arrays.copyOf(numbers, 2 * numbersEnd);
+        }
+        pageStarts[page] = numbersEnd;
+        numbersEnd += PAGE;
+        return pageStarts[page];
+    }
+
+    @Override
+    public void clear() {
+        Arrays.fill(pageStarts, 0);
+        Arrays.fill(numbers, 0, numbersEnd, 0);
+        numbersEnd = PAGE;
+        size = 0;
     }
 
     @Override
     public long bytesHeld() {
-        return Integer.BYTES * (pages.length + keys.length + (long) PAGE * pageCount);
+        return Integer.BYTES * ((long) pageStarts.length + keys.length + numbers.length);
     }
 }

@@ -8,6 +8,7 @@ import org.trixel.storage.codec.ByteReader;
 public final class WireReader {
     private final ByteReader in;
     private final int length;
+    private long[] column = {};
 
     public WireReader(byte[] bytes) {
         in = new ByteReader(bytes, 0, bytes.length);
@@ -31,14 +32,15 @@ public final class WireReader {
         return Double.longBitsToDouble(Long.reverseBytes(readUnsigned()));
     }
 
+    /** The array is used again for the next column. */
     public long[] readColumn(int length) {
         long shift = readUnsigned();
         long width = readUnsigned();
         require(shift >= 0 && shift < Long.SIZE && width >= 0 && width <= Long.BYTES);
         require(width * length <= in.remaining());
-        long[] values = new long[length];
-        in.readLowBytes(values, (int) shift, (int) width);
-        return values;
+        column = column.length == length ? column : new long[length];
+        in.readLowBytes(column, (int) shift, (int) width);
+        return column;
     }
 
     /** Reads how many items follow. Each takes at least a byte, which bounds what a reader will allocate. */

@@ -5,6 +5,7 @@ import org.trixel.storage.codec.ByteWriter;
 /** Writes untagged numbers to memory. States have millions of small fields, too many for messages. */
 public final class WireWriter {
     private final ByteWriter out = new ByteWriter(1024);
+    private long[] column = {};
 
     /** One byte for every seven bits, taken as unsigned. */
     public void writeUnsigned(long value) {
@@ -20,29 +21,42 @@ public final class WireWriter {
         writeUnsigned(Long.reverseBytes(Double.doubleToRawLongBits(value)));
     }
 
+    /** Gives an array whose start the caller fills for {@link #writeColumn(int)}. */
+    public long[] column(int length) {
+        if (column.length < length) {
+            column = new long[Math.max(length, 2 * column.length)];
+        }
+        return column;
+    }
+
     /**
      * Writes numbers side by side, all in as few bytes as hold the bits that any of them uses. So a column of zeros takes
      * none, and the bits of doubles with short mantissas take few.
      */
-    public void writeColumn(long[] values) {
+    public void writeColumn(int length) {
+        long[] values = column;
         long used = 0;
-        for (long value : values) {
-            used |= value;
+        for (int i = 0; i < length; i++) {
+            used |= values[i];
         }
         int shift = Long.numberOfTrailingZeros(used) % Long.SIZE;
         int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(used >>> shift), Byte.SIZE);
         out.writeByte(shift);
         out.writeByte(width);
-        out.writeLowBytes(values, shift, width);
+        out.writeLowBytes(values, length, shift, width);
     }
 
     /** As a column, the doubles at {@code first + stride * index} for each of some indexes. */
     public void writeColumn(double[] values, int first, int stride, int[] indexes) {
-        long[] bits = new long[indexes.length];
-        for (int i = 0; i < bits.length; i++) {
+        long[] bits = column(indexes.length);
+        for (int i = 0; i < indexes.length; i++) {
             bits[i] = Double.doubleToRawLongBits(values[first + stride * indexes[i]]);
         }
-        writeColumn(bits);
+        writeColumn(indexes.length);
+    }
+
+    public void clear() {
+        out.clear();
     }
 
     public int size() {

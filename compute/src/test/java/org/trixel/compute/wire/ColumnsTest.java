@@ -18,7 +18,8 @@ class ColumnsTest {
                         .map(value -> value & mask)
                         .toArray();
                 WireWriter out = new WireWriter();
-                out.writeColumn(column);
+                System.arraycopy(column, 0, out.column(column.length), 0, column.length);
+                out.writeColumn(column.length);
                 assertThat(out.size()).isLessThanOrEqualTo(2 + column.length * Math.ceilDiv(bits, Byte.SIZE));
                 WireReader in = new WireReader(out.toBytes());
                 assertThat(in.readColumn(column.length)).isEqualTo(column);

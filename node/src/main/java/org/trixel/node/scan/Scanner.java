@@ -48,7 +48,7 @@ public final class Scanner {
 
     private static final Duration PARTIAL_AGE = Duration.ofSeconds(2);
 
-    private static final long LEAST_EARLY_BYTES = 32 << 10;
+    private static final int LEAST_EARLY_GROUPS = 512;
 
     private final Network network;
     private final CatalogView catalog;
@@ -157,18 +157,24 @@ public final class Scanner {
                     scan = new ChunkScan(plan.job(), chunk, question, mayShareValues);
                 }
                 load.measure(input.tile(), () -> scan.add(input));
-                return isDue(scan.bytesHeld()) ? Optional.of(scan.drain()) : Optional.empty();
+                boolean isFull = scan.bytesHeld() >= PARTIAL_BYTES;
+                Optional<Partial> partial = isFull || isDue() ? Optional.of(scan.drain()) : Optional.empty();
+                // A drain keeps the state's room.
+                scan = isFull ? null : scan;
+                return partial;
             }
 
             /**
              * A partial for each trixel keeps the state small, and lets the merger finish groups while scans go on. Other
              * trixels have other groups, so this sends little more; but to another site even that is too much.
              */
-            private boolean isDue(long bytesHeld) {
-                return bytesHeld >= PARTIAL_BYTES
-                        || age.isOver()
+            private boolean isDue() {
+                return age.isOver()
                         || queue.isEmpty()
-                        || (isByTrixel && mayShareValues && bytesHeld >= LEAST_EARLY_BYTES && cursor.hasEndedItsRun());
+                        || (isByTrixel
+                                && mayShareValues
+                                && scan.groupCount() >= LEAST_EARLY_GROUPS
+                                && cursor.hasEndedItsRun());
             }
 
             /** The state holds part of a damaged tile. Other replicas will do all that it covered. */

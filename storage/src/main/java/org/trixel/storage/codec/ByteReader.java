@@ -34,7 +34,7 @@ public final class ByteReader {
         return Bytes.longAt(bytes, skip(Long.BYTES));
     }
 
-    /** Undoes {@link ByteWriter#writeLowBytes(long[], int, int)}. */
+    /** Undoes {@link ByteWriter#writeLowBytes(long[], int, int, int)}. */
     public void readLowBytes(long[] values, int shift, int count) {
         Damage.check((long) count * values.length <= remaining(), "a part is shorter than its content");
         int start = skip(count * values.length);

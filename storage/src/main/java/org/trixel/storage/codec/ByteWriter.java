@@ -43,10 +43,10 @@ public final class ByteWriter {
         size += count;
     }
 
-    /** Of each value, once it is shifted down. */
-    public void writeLowBytes(long[] values, int shift, int count) {
-        int start = claim(count * values.length);
-        for (int i = 0; count > 0 && i < values.length; i++) {
+    /** Of each of the first values, once it is shifted down. */
+    public void writeLowBytes(long[] values, int length, int shift, int count) {
+        int start = claim(count * length);
+        for (int i = 0; count > 0 && i < length; i++) {
             Bytes.putLong(bytes, start + count * i, values[i] >>> shift);
         }
     }
