@@ -5,13 +5,20 @@ import java.util.Arrays;
 /** Reads what a {@link ByteWriter} wrote. Trusts nothing: whatever is out of bounds is {@link Damage}. */
 public final class ByteReader {
     private final byte[] bytes;
-    private final int end;
+    private int end;
     private int position;
 
     public ByteReader(byte[] bytes, int start, int end) {
         this.bytes = bytes;
         this.position = start;
         this.end = end;
+    }
+
+    /** Turns to another part of the same bytes. */
+    ByteReader moveTo(int start, int end) {
+        this.position = start;
+        this.end = end;
+        return this;
     }
 
     public int remaining() {

@@ -8,7 +8,7 @@ import org.trixel.model.cells.Packing;
 
 /** A cursor over the frames of one block, as {@link FrameEncoder} wrote them. Not thread-safe. */
 public final class Frames {
-    private final byte[] bytes;
+    private final ByteReader in;
     private final int[] starts;
     private final Cells cells;
     private final FrameBitmaps bitmaps;
@@ -29,7 +29,7 @@ public final class Frames {
     }
 
     public Frames(BlockBuffer block, int frameCount, Cells cells) {
-        ByteReader in = Block.open(block);
+        in = Block.open(block);
         int[] lengths = new int[frameCount];
         for (int frame = 0; frame < frameCount; frame++) {
             lengths[frame] = in.readCount();
@@ -40,7 +40,6 @@ public final class Frames {
         }
         in.expectEnd();
         this.starts[frameCount] = in.skip(0);
-        this.bytes = in.array();
         this.cells = cells;
         this.bitmaps = new FrameBitmaps(cells);
     }
@@ -49,8 +48,7 @@ public final class Frames {
     public Frames at(int frame) {
         if (frame != current) {
             current = -1;
-            ByteReader in = new ByteReader(bytes, starts[frame], starts[frame + 1]);
-            flags = in.readByte();
+            flags = in.moveTo(starts[frame], starts[frame + 1]).readByte();
             bitmaps.read(in, flags);
             valuesStart = in.skip(0);
             codes = null;
@@ -71,7 +69,7 @@ public final class Frames {
 
     /** The frame as it is stored. */
     public byte[] toBytes() {
-        return Arrays.copyOfRange(bytes, starts[current], starts[current + 1]);
+        return Arrays.copyOfRange(in.array(), starts[current], starts[current + 1]);
     }
 
     Coding coding() {
@@ -234,7 +232,7 @@ public final class Frames {
             codes = planes.toCodes(nonZero(), nonZeros);
             return codes;
         }
-        ByteReader in = new ByteReader(bytes, valuesStart, starts[current + 1]);
+        in.moveTo(valuesStart, starts[current + 1]);
         packing = (flags & FrameEncoder.PACKED_FLAG) == 0
                 ? null
                 : new Packing(Double.longBitsToDouble(in.readLong()), Double.longBitsToDouble(in.readLong()));
