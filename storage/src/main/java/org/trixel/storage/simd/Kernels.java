@@ -3,6 +3,7 @@ package org.trixel.storage.simd;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -23,6 +24,14 @@ public final class Kernels<T> {
     private static final boolean IS_FORCED = ALTERNATES || POLICY.equals("always");
     private static final int USES_BEFORE_REHEARSAL = 5_000;
     private static final int RUNS_BETWEEN_PAUSES = 20;
+
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    /** Rehearsals take turns, and rest after each. On one core they would starve the compiler that they wait for. */
+    private static final Semaphore TURNS = new Semaphore(Math.max(1, CORES - 1), true);
+
+    private static final double REST_PER_RUN = 3.0 / (CORES * CORES);
+
     /** The pauses leave the processor to the compiler, and grow, so that it has some minutes in all. */
     private static final Duration PAUSE_GROWTH = Duration.ofNanos(100_000);
 
@@ -70,7 +79,7 @@ public final class Kernels<T> {
         T candidate = vectorised.get();
         Runnable task = rehearsal.apply(candidate);
         for (int pauses = 0; pauses < MOST_PAUSES; pauses++) {
-            if (allocatesNothing(task)) {
+            if (takeTurn(task)) {
                 best = candidate;
                 return;
             }
@@ -78,8 +87,22 @@ public final class Kernels<T> {
         }
     }
 
-    private static boolean allocatesNothing(Runnable task) {
-        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    private static boolean takeTurn(Runnable task) {
+        TURNS.acquireUninterruptibly();
+        try {
+            ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+            long start = threads.getCurrentThreadCpuTime();
+            if (allocatesNothing(task, threads)) {
+                return true;
+            }
+            LockSupport.parkNanos((long) (REST_PER_RUN * (threads.getCurrentThreadCpuTime() - start)));
+            return false;
+        } finally {
+            TURNS.release();
+        }
+    }
+
+    private static boolean allocatesNothing(Runnable task, ThreadMXBean threads) {
         long before = threads.getCurrentThreadAllocatedBytes();
         for (int run = 0; run < RUNS_BETWEEN_PAUSES; run++) {
             task.run();
