@@ -71,7 +71,10 @@ final class SwathMaps {
 
     private void check(JoinMap map) {
         int[] links = new int[Patch.MAX_CELLS];
-        map.expand(driver.cellCount(), links);
+        for (int cell = 0, run = 0; cell < driver.cellCount(); cell++) {
+            run += (int) (map.starts()[cell / Long.SIZE] >>> cell) & 1;
+            links[cell] = map.partners()[run];
+        }
         assertThat(map.lacksPartners() || unmatched == 0).isTrue();
         check(Arrays.stream(links, 0, driver.cellCount())
                 .map(link -> link == 0

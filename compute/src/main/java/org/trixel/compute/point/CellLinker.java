@@ -20,8 +20,8 @@ import org.trixel.storage.piece.PointPatch;
 
 /** The {@code cell} match for points. A page is a block of the grid: the rectangle that a {@link GridPatch} lies in. */
 final class CellLinker implements Linker {
-    private static final int ROW_BITS = Integer.numberOfTrailingZeros(GridPatch.ROWS);
-    private static final int COLUMN_BITS = Integer.numberOfTrailingZeros(GridPatch.COLUMNS);
+    static final int ROW_BITS = Integer.numberOfTrailingZeros(GridPatch.ROWS);
+    static final int COLUMN_BITS = Integer.numberOfTrailingZeros(GridPatch.COLUMNS);
 
     /** Under a larger extent, most blocks may have no partner in them. */
     private static final int MOST_BLOCKS_UNDER_EXTENT = 12;
@@ -56,20 +56,16 @@ final class CellLinker implements Linker {
         for (int block = 0; block < height * width; block++) {
             blocks[1 + block] = pages.blockAt(firstRow + block / width, firstColumn + block % width);
         }
-        rows.measure(points.latitudes(), points.count(), extent.north(), firstRow << ROW_BITS, links);
-        across.measure(points.longitudes(), points.count(), extent.east(), firstColumn << COLUMN_BITS, columns);
-        toLinks(links, columns, points.count(), width);
+        PointLoops loops = PointLoops.best();
+        int count = points.count();
+        loops.divide(points.latitudes(), count, Divider.of(rows, extent.north(), firstRow << ROW_BITS), links);
+        loops.divide(
+                points.longitudes(), count, Divider.of(across, extent.east(), firstColumn << COLUMN_BITS), columns);
+        loops.toLinks(links, columns, count, width);
         return new Linked(1 + height * width, false);
     }
 
-    private static void toLinks(int[] rows, int[] columns, int count, int blocksInRow) {
-        for (int cell = 0; cell < count; cell++) {
-            int page = (rows[cell] >> ROW_BITS) * blocksInRow + (columns[cell] >> COLUMN_BITS) + 1;
-            rows[cell] = page * Page.CELLS | offsetOf(rows[cell], columns[cell]);
-        }
-    }
-
-    private static int offsetOf(int row, int column) {
+    static int offsetOf(int row, int column) {
         return (row & GridPatch.ROWS - 1) << COLUMN_BITS | column & GridPatch.COLUMNS - 1;
     }
 

@@ -36,7 +36,7 @@ final class NearestLinker implements Linker {
         if (map == null) {
             return null;
         }
-        map.expand(driver.cellCount(), links);
+        PointLoops.best().expand(map.starts(), map.partners(), driver.cellCount(), links);
         return new Linked(1 + map.patchCount(), map.lacksPartners());
     }
 

@@ -8,7 +8,6 @@ import org.trixel.compute.scan.Placement;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.mesh.Box;
-import org.trixel.mesh.Microdegrees;
 import org.trixel.model.dataset.Ruler;
 import org.trixel.storage.piece.Patch;
 import org.trixel.storage.piece.PointBuffer;
@@ -44,10 +43,11 @@ final class PointPlacement {
             Ruler across = rulerFrom(Box.WORLD.west(), extent.west(), degrees.microdegrees());
             int height = rows.intervalOf(extent.north()) + 1;
             int width = across.intervalOf(extent.east() - 1) + 1;
-            if ((long) height * width < Math.min(Ruler.MOST_INTERVALS, 64 + 4 * points.count())) {
-                rows.measure(points.latitudes(), points.count(), extent.north(), 0, sheet);
-                across.measure(points.longitudes(), points.count(), extent.east(), -1, columns);
-                numberBoxes(sheet, columns, points.count(), width);
+            if ((long) height * width < Math.min(Divider.MOST_INTERVALS, 64 + 4 * points.count())) {
+                PointLoops loops = PointLoops.best();
+                loops.divide(points.latitudes(), points.count(), Divider.of(rows, extent.north(), 0), sheet);
+                loops.divide(points.longitudes(), points.count(), Divider.of(across, extent.east(), -1), columns);
+                loops.toBoxes(sheet, columns, points.count(), width);
                 keepRegion(extent, points, cells);
                 return keepChunk(groupsOf(degrees, rows, height, across, width), points.count(), cells);
             }
@@ -67,12 +67,6 @@ final class PointPlacement {
 
     private static Ruler rulerFrom(int firstEdge, int least, int size) {
         return new Ruler(least - (least - firstEdge) % size, size, 0);
-    }
-
-    private static void numberBoxes(int[] rows, int[] columns, int count, int width) {
-        for (int cell = 0; cell < count; cell++) {
-            rows[cell] = rows[cell] * width + columns[cell];
-        }
     }
 
     /** By box, from 1 on. Each is asked for by its first position within the region, if it has one. */
@@ -97,24 +91,9 @@ final class PointPlacement {
     }
 
     private void keepRegion(Box extent, PointBuffer points, long[] cells) {
-        int south = region.south();
-        int north = region.north() == Box.WORLD.north() ? region.north() : region.north() - 1;
-        int west = region.west();
-        int width = region.width();
-        if (south <= extent.south()
-                && extent.north() <= region.north()
-                && Microdegrees.eastward(west, extent.west()) + extent.width() <= width) {
-            return;
+        if (!Placement.holdsAll(region, extent)) {
+            PointLoops.best().keepInside(points.latitudes(), points.longitudes(), points.count(), region, cells);
         }
-        int[] latitudes = points.latitudes();
-        int[] longitudes = points.longitudes();
-        int[] signs = columns;
-        for (int cell = 0, count = points.count(); cell < count; cell++) {
-            int east = longitudes[cell] - west;
-            east += east >> 31 & Microdegrees.FULL_TURN;
-            signs[cell] = latitudes[cell] - south | north - latitudes[cell] | width - 1 - east;
-        }
-        dropNegative(signs, points.count(), cells);
     }
 
     /** Drops the boxes that are not the chunk's, and their cells. */

@@ -57,7 +57,7 @@ public final class PointScanner implements TileScanner {
         periods = new PeriodFinder(state.chunk());
         placement = new PointPlacement(state.chunk());
         joins = job.joins().stream().map(Partners::new).toArray(Partners[]::new);
-        at = new PointStep(joins);
+        at = new PointStep(job.driver().schema().layerCount(), joins);
         filter = new PointFilter(job.where());
         arguments = Program.withPositionalInputs(
                 state.targets().stream().map(ScanState.Target::argument).toList());

@@ -1,12 +1,13 @@
 package org.trixel.compute.point;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.LayerTest;
 import org.trixel.compute.eval.Program;
 import org.trixel.compute.scan.DriverLayers;
 import org.trixel.compute.scan.PositionalValues;
 import org.trixel.job.expression.Expression;
+import org.trixel.model.cells.Packing;
 import org.trixel.storage.codec.BlockBuffer;
 import org.trixel.storage.piece.Layer;
 import org.trixel.storage.piece.Patch;
@@ -15,22 +16,28 @@ import org.trixel.storage.piece.PointPatch;
 
 /** The driving patch and step in hand, with its partners: where conditions and formulas get their values. */
 final class PointStep {
+    private static final long NAN_BITS = Double.doubleToRawLongBits(Double.NaN);
+
     private final Partners[] joins;
     private final PositionalValues.Programs positionalPrograms = new PositionalValues.Programs();
-    private final Map<Integer, BlockBuffer> buffers = new HashMap<>();
-    private final Map<Integer, Layer> layers = new HashMap<>();
+    private final @Nullable BlockBuffer[] buffers;
+    private final @Nullable Layer[] layers;
     private final double[] decoded = new double[Patch.MAX_CELLS];
+    private final float[] floats = new float[Patch.MAX_CELLS + Long.SIZE];
+    private final int[] firstRanks = new int[Layer.WORDS];
     private PointPatch patch;
     private PositionalValues positional;
     private int step;
 
-    PointStep(Partners[] joins) {
+    PointStep(int layerCount, Partners[] joins) {
+        buffers = new BlockBuffer[layerCount];
+        layers = new Layer[layerCount];
         this.joins = joins;
     }
 
     void enter(PointPatch driver, PointBuffer points) {
         patch = driver;
-        layers.clear();
+        Arrays.fill(layers, null);
         positional = new PositionalValues(positionalPrograms, () -> PointPlacement.centresOf(points));
     }
 
@@ -57,18 +64,54 @@ final class PointStep {
                 DriverLayers.pick(positional.of(input.expression()), cells, count, input.values());
             } else if (join != Expression.Value.DRIVER) {
                 joins[join].gather(layer, cells, count, input.values());
-            } else if (count == patch.cellCount()) {
-                layer(layer).decode(step, input.values());
             } else {
-                layer(layer).decode(step, decoded);
-                DriverLayers.pick(decoded, cells, count, input.values());
+                read(layer(layer), cells, count, input.values());
             }
         }
         program.run(count);
     }
 
+    private void read(Layer layer, int[] cells, int count, double[] values) {
+        if (!layer.givesFloats(step)) {
+            layer.decode(step, decoded);
+            DriverLayers.pick(decoded, cells, count, values);
+            return;
+        }
+        int nonZeros = layer.floats(step, floats, 0);
+        Packing packing = layer.packing(step);
+        if (nonZeros == patch.cellCount() && packing == Packing.NONE) {
+            for (int i = 0; i < count; i++) {
+                values[i] = floats[cells[i]];
+            }
+        } else {
+            pickByRank(layer, packing, cells, count, values);
+        }
+    }
+
+    private void pickByRank(Layer layer, Packing packing, int[] cells, int count, double[] values) {
+        long[] nonZero = layer.nonZero(step);
+        long[] missing = layer.missing(step);
+        for (int word = 1; word < Layer.WORDS; word++) {
+            firstRanks[word] = firstRanks[word - 1] + Long.bitCount(nonZero[word - 1]);
+        }
+        for (int i = 0; i < count; i++) {
+            int cell = cells[i];
+            int word = cell / Long.SIZE;
+            double number = floats[firstRanks[word] + Long.bitCount(nonZero[word] & (1L << cell) - 1)];
+            double value = packing == Packing.NONE ? number : number * packing.scale() + packing.offset();
+            // Without a branch, which scattered zeros would make a poor guess.
+            values[i] = Double.longBitsToDouble(Double.doubleToRawLongBits(value) & -(nonZero[word] >>> cell & 1)
+                    | NAN_BITS & -(missing[word] >>> cell & 1));
+        }
+    }
+
     private Layer layer(int layer) {
-        return layers.computeIfAbsent(
-                layer, _ -> patch.layer(layer, buffers.computeIfAbsent(layer, _ -> new BlockBuffer())));
+        if (buffers[layer] == null) {
+            buffers[layer] = new BlockBuffer();
+        }
+        if (layers[layer] == null) {
+            layers[layer] = patch.layer(layer, buffers[layer]);
+        }
+        return layers[layer];
     }
 }

@@ -1,20 +1,101 @@
 package org.trixel.compute.point;
 
+import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
+import static jdk.incubator.vector.VectorOperators.GE;
+import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.NE;
+import static jdk.incubator.vector.VectorOperators.S2I;
+import static jdk.incubator.vector.VectorOperators.UGE;
+import static org.trixel.storage.simd.Species.INTS;
 
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
+import org.trixel.mesh.Box;
+import org.trixel.mesh.Microdegrees;
+import org.trixel.storage.piece.GridPatch;
 import org.trixel.storage.piece.Layer;
 
 /** {@link PointLoops}, with the Vector API. */
 final class VectorPointLoops extends PointLoops {
-    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+    private static final int LANES = INTS.length();
+    private static final VectorSpecies<Short> HALF_SHORTS =
+            VectorSpecies.of(short.class, VectorShape.forBitSize(LANES * Short.SIZE));
 
-    private VectorPointLoops() {}
+    @Override
+    void divide(int[] values, int count, Divider divider, int[] intervals) {
+        IntVector origin = IntVector.broadcast(INTS, divider.origin());
+        IntVector size = IntVector.broadcast(INTS, divider.size());
+        IntVector shift = IntVector.broadcast(INTS, divider.shift());
+        IntVector factor = IntVector.broadcast(INTS, divider.factor());
+        IntVector added = IntVector.broadcast(INTS, divider.added());
+        for (int i = 0; i < count; i += LANES) {
+            IntVector offset = IntVector.fromArray(INTS, values, i).sub(origin);
+            IntVector guess = offset.lanewise(ASHR, shift).mul(factor).lanewise(ASHR, Divider.FRACTION_BITS);
+            guess.add(added)
+                    .add(1, offset.sub(guess.mul(size)).compare(GE, size))
+                    .intoArray(intervals, i);
+        }
+    }
 
-    static PointLoops create() {
-        return new VectorPointLoops();
+    @Override
+    void toBoxes(int[] rows, int[] columns, int count, int boxesInRow) {
+        for (int i = 0; i < count; i += LANES) {
+            IntVector.fromArray(INTS, rows, i)
+                    .mul(boxesInRow)
+                    .add(IntVector.fromArray(INTS, columns, i))
+                    .intoArray(rows, i);
+        }
+    }
+
+    @Override
+    void toLinks(int[] rows, int[] columns, int count, int blocksInRow) {
+        for (int i = 0; i < count; i += LANES) {
+            IntVector row = IntVector.fromArray(INTS, rows, i);
+            IntVector column = IntVector.fromArray(INTS, columns, i);
+            row.lanewise(ASHR, CellLinker.ROW_BITS)
+                    .mul(blocksInRow)
+                    .add(column.lanewise(ASHR, CellLinker.COLUMN_BITS))
+                    .add(1)
+                    .lanewise(LSHL, CellLinker.ROW_BITS + CellLinker.COLUMN_BITS)
+                    .or(row.and(GridPatch.ROWS - 1).lanewise(LSHL, CellLinker.COLUMN_BITS))
+                    .or(column.and(GridPatch.COLUMNS - 1))
+                    .intoArray(rows, i);
+        }
+    }
+
+    @Override
+    void keepInside(int[] latitudes, int[] longitudes, int count, Box box, long[] cells) {
+        int height = box.north() - box.south() + (box.north() == Box.WORLD.north() ? 1 : 0);
+        int width = box.width();
+        for (int i = 0; i < count; i += LANES) {
+            IntVector north = IntVector.fromArray(INTS, latitudes, i).sub(box.south());
+            IntVector east = IntVector.fromArray(INTS, longitudes, i).sub(box.west());
+            east = east.add(east.lanewise(ASHR, 31).and(Microdegrees.FULL_TURN));
+            cells[i / Long.SIZE] &=
+                    ~(north.compare(UGE, height).or(east.compare(GE, width)).toLong() << i);
+        }
+    }
+
+    @Override
+    void expand(long[] starts, char[] runs, int count, int[] links) {
+        IntVector upToLane = IntVector.broadcast(INTS, 2)
+                .lanewise(LSHL, IntVector.zero(INTS).addIndex(1))
+                .sub(2);
+        for (int i = 0, run = 0; i < count; i += LANES) {
+            int bits = (int) (starts[i / Long.SIZE] >>> i) & (1 << LANES) - 1;
+            IntVector some = (IntVector) ShortVector.fromCharArray(HALF_SHORTS, runs, run + (bits & 1))
+                    .convertShape(S2I, INTS, 0);
+            upToLane.and(bits)
+                    .lanewise(BIT_COUNT)
+                    .selectFrom(some)
+                    .and(Character.MAX_VALUE)
+                    .intoArray(links, i);
+            run += Integer.bitCount(bits);
+        }
     }
 
     @Override
@@ -31,7 +112,7 @@ final class VectorPointLoops extends PointLoops {
     private static long lookUp(int[] links, int[] outcomes, long[] cells, int word, int[] places) {
         long passed = 0;
         long present = 0;
-        for (int i = 0; i < Long.SIZE; i += INTS.length()) {
+        for (int i = 0; i < Long.SIZE; i += LANES) {
             IntVector link = IntVector.fromArray(INTS, links, word * Long.SIZE + i);
             link.lanewise(LSHR, 4).intoArray(places, i);
             IntVector found = IntVector.fromArray(INTS, outcomes, 0, places, i).lanewise(LSHR, link.add(link));

@@ -45,7 +45,7 @@ public final class Placement {
         return of(chunk, centres);
     }
 
-    private static boolean holdsAll(Box region, Box extent) {
+    public static boolean holdsAll(Box region, Box extent) {
         return region.south() <= extent.south()
                 && extent.north() <= region.north()
                 && Microdegrees.eastward(region.west(), extent.west()) + extent.width() <= region.width();

@@ -3,10 +3,11 @@ package org.trixel.storage.piece;
 import java.util.Arrays;
 import org.trixel.mesh.Box;
 import org.trixel.model.cells.Positions;
+import org.trixel.model.time.TimeRange;
 import org.trixel.storage.codec.Block;
 import org.trixel.storage.codec.BlockBuffer;
 import org.trixel.storage.codec.ByteReader;
-import org.trixel.storage.codec.Curve;
+import org.trixel.storage.codec.CurveReader;
 import org.trixel.storage.codec.Damage;
 
 /**
@@ -14,16 +15,18 @@ import org.trixel.storage.codec.Damage;
  * for. The arrays are by cell, may be longer than the patch, and must not be changed. Not thread-safe.
  */
 public final class PointBuffer {
+    private static final String TIME_OUTSIDE = "a cell's time lies outside its patch";
+
     private final BlockBuffer block = new BlockBuffer();
+    private final CurveReader curves = new CurveReader();
     private final int[] latitudes;
     private final int[] longitudes;
-
-    /** Scratch space until the times are asked for. */
-    private final long[] times;
-
+    private int[] delays = {};
+    private long[] times = {};
     private PointShape shape;
     private ByteReader timesPart;
     private ByteReader indexesPart;
+    private boolean hasDelays;
     private boolean hasTimes;
 
     public PointBuffer() {
@@ -31,9 +34,8 @@ public final class PointBuffer {
     }
 
     PointBuffer(int capacity) {
-        latitudes = new int[capacity];
-        longitudes = new int[capacity];
-        times = new long[Curve.roomFor(capacity)];
+        latitudes = new int[CurveReader.roomFor(capacity)];
+        longitudes = new int[latitudes.length];
     }
 
     PointBuffer load(PieceBytes bytes, PatchEntry entry) {
@@ -44,13 +46,14 @@ public final class PointBuffer {
         timesPart = shape.hasTimes() ? in.readPart() : in;
         indexesPart = in.readPart();
         in.expectEnd();
+        hasDelays = false;
         hasTimes = !shape.hasTimes();
         Box extent = shape.extent();
-        Curve.read(places, count(), extent.south(), latitudes, extent.west(), longitudes, times);
         int north = extent.north() == Box.WORLD.north() ? extent.north() : extent.north() - 1;
+        int[] origins = {extent.south(), extent.west()};
+        int[] greatest = {north - extent.south(), extent.east() - 1 - extent.west()};
         Damage.check(
-                areBetween(latitudes, extent.south(), north)
-                        && areBetween(longitudes, extent.west(), extent.east() - 1),
+                curves.read(places, count(), new int[][] {latitudes, longitudes}, origins, greatest),
                 "a cell lies outside its patch");
         return this;
     }
@@ -67,44 +70,55 @@ public final class PointBuffer {
         return longitudes;
     }
 
+    /** Milliseconds after the patch's first time. Only of a swath's patch whose times span less than 2^31. */
+    public int[] delays() {
+        if (!hasDelays) {
+            delays = delays.length == 0 ? new int[latitudes.length] : delays;
+            int[] greatest = {Math.toIntExact(longestDelay())};
+            Damage.check(curves.read(timesPart, count(), new int[][] {delays}, new int[1], greatest), TIME_OUTSIDE);
+            hasDelays = true;
+        }
+        return delays;
+    }
+
     /** Only of a swath. */
     public long[] times() {
         if (!hasTimes) {
-            Curve.read(timesPart, count(), shape.times().start(), times);
-            Damage.check(
-                    areBetween(times, shape.times().start(), shape.times().end() - 1),
-                    "a cell's time lies outside its patch");
+            times = times.length == 0 ? new long[latitudes.length] : times;
+            readTimes(shape.times(), count());
             hasTimes = true;
         }
         return times;
     }
 
-    /** Only once, and only if the buffer was made for this patch alone. */
+    private void readTimes(TimeRange range, int count) {
+        if (longestDelay() > Integer.MAX_VALUE) {
+            curves.read(timesPart, count, range.start(), times);
+            Damage.check(Arrays.stream(times, 0, count).allMatch(range::contains), TIME_OUTSIDE);
+            return;
+        }
+        int[] after = delays();
+        long first = range.start();
+        for (int cell = 0; cell < count; cell++) {
+            times[cell] = first + after[cell];
+        }
+    }
+
+    private long longestDelay() {
+        return shape.times().end() - 1 - shape.times().start();
+    }
+
     Positions toPositions() {
-        return new Positions(latitudes, longitudes, Arrays.copyOf(times(), shape.hasTimes() ? count() : 0));
+        return new Positions(
+                Arrays.copyOf(latitudes, count()),
+                Arrays.copyOf(longitudes, count()),
+                Arrays.copyOf(times(), shape.hasTimes() ? count() : 0));
     }
 
     /** Only once. */
     long[] indexesInFile() {
-        long[] indexes = new long[Curve.roomFor(count())];
-        Curve.read(indexesPart, count(), 0, indexes);
+        long[] indexes = new long[CurveReader.roomFor(count())];
+        curves.read(indexesPart, count(), 0, indexes);
         return indexes;
-    }
-
-    /** Both included. Signs are gathered, since the compiler makes vector code of that. */
-    private boolean areBetween(int[] values, int least, int greatest) {
-        int signs = 0;
-        for (int i = 0, count = count(); i < count; i++) {
-            signs |= (values[i] - least) | (greatest - values[i]);
-        }
-        return signs >= 0;
-    }
-
-    private boolean areBetween(long[] values, long least, long greatest) {
-        long signs = 0;
-        for (int i = 0, count = count(); i < count; i++) {
-            signs |= (values[i] - least) | (greatest - values[i]);
-        }
-        return signs >= 0;
     }
 }

@@ -5,22 +5,23 @@ import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LE;
+import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.MAX;
 import static jdk.incubator.vector.VectorOperators.MIN;
 import static jdk.incubator.vector.VectorOperators.ULE;
+import static jdk.incubator.vector.VectorOperators.XOR;
+import static org.trixel.storage.simd.Species.FLOATS;
+import static org.trixel.storage.simd.Species.INTS;
 
 import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorSpecies;
+import jdk.incubator.vector.VectorMask;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Microdegrees;
 
 /** The loops of {@link SweepSearch}, with the Vector API. They work on whole vectors, so arrays need a word of cells to spare. */
 final class SweepLoops {
-    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
-    private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
-
     /** How many queries are searched for together. */
     int lanes() {
         return INTS.length();
@@ -37,6 +38,17 @@ final class SweepLoops {
             east = east.add(east.lanewise(ASHR, 31).and(Microdegrees.FULL_TURN));
             inside[i / Long.SIZE] |=
                     north.compare(ULE, height).and(east.lt(width)).toLong() << i;
+        }
+    }
+
+    /** Replaces the numbers of partners by their origins, and leaves negative outcomes as they are. */
+    void toOrigins(int[] found, int count, int[] origins, int[] scratch) {
+        for (int i = 0; i < count; i += INTS.length()) {
+            IntVector outcomes = IntVector.fromArray(INTS, found, i);
+            outcomes.max(0).intoArray(scratch, 0);
+            IntVector.fromArray(INTS, origins, 0, scratch, 0)
+                    .blend(outcomes, outcomes.lt(0))
+                    .intoArray(found, i);
         }
     }
 
@@ -114,36 +126,74 @@ final class SweepLoops {
         }
     }
 
-    /** Lists the partners within a margin of the rectangle around some queries, and returns their number. */
-    int listAround(SweepPoints queries, int from, SweepPoints partners, float margin, int[] listed) {
-        FloatVector along = FloatVector.fromArray(FLOATS, queries.along, from);
-        FloatVector across = FloatVector.fromArray(FLOATS, queries.across, from);
-        return listWithin(
-                partners,
-                along.reduceLanes(MIN) - margin,
-                along.reduceLanes(MAX) + margin,
-                across.reduceLanes(MIN) - margin,
-                across.reduceLanes(MAX) + margin,
-                listed);
+    /** Finds how far across each vector of points reaches. */
+    void bound(SweepPoints points) {
+        for (int i = 0; i < points.count; i += FLOATS.length()) {
+            IntVector bits = FloatVector.fromArray(FLOATS, points.across, i).reinterpretAsInts();
+            IntVector ranks = bits.lanewise(XOR, bits.lanewise(ASHR, 31).lanewise(LSHR, 1));
+            points.lefts[i / FLOATS.length()] = floatOf(ranks.reduceLanes(MIN));
+            points.rights[i / FLOATS.length()] = floatOf(ranks.reduceLanes(MAX));
+        }
     }
 
-    private static int listWithin(SweepPoints points, float first, float last, float left, float right, int[] listed) {
+    /** Extremes of floats are slow to find, so they are turned into ints of the same order, and here back again. */
+    private static float floatOf(int rank) {
+        return Float.intBitsToFloat(rank ^ rank >> 31 >>> 1);
+    }
+
+    /** Lists the partners within a margin of the rectangle around a vector of queries, and returns their number. */
+    int listAround(SweepPoints queries, int from, SweepPoints partners, float margin, int[] listed) {
+        IntVector bits = FloatVector.fromArray(FLOATS, queries.along, from).reinterpretAsInts();
+        IntVector ranks = bits.lanewise(XOR, bits.lanewise(ASHR, 31).lanewise(LSHR, 1));
+        float first = floatOf(ranks.reduceLanes(MIN)) - margin;
+        float last = floatOf(ranks.reduceLanes(MAX)) + margin;
+        float left = queries.lefts[from / FLOATS.length()] - margin;
+        float right = queries.rights[from / FLOATS.length()] + margin;
+        int vectors = Math.ceilDiv(partners.count, FLOATS.length());
         int count = 0;
-        for (int from = 0; from < points.count; from += Long.SIZE) {
-            long inside = 0;
-            for (int i = 0; i < Long.SIZE; i += FLOATS.length()) {
-                FloatVector along = FloatVector.fromArray(FLOATS, points.along, from + i);
-                FloatVector across = FloatVector.fromArray(FLOATS, points.across, from + i);
-                inside |= along.compare(GE, first)
-                                .and(along.compare(LE, last))
-                                .and(across.compare(GE, left))
-                                .and(across.compare(LE, right))
-                                .toLong()
-                        << i;
-            }
-            for (; inside != 0; inside &= inside - 1) {
-                listed[count++] = from + Long.numberOfTrailingZeros(inside);
-            }
+        for (int word = 0; word < vectors; word += Long.SIZE) {
+            long near = overlapping(partners, word, Math.min(vectors - word, Long.SIZE), left, right);
+            count = listWithin(partners, word, near, first, last, left, right, listed, count);
+        }
+        return count;
+    }
+
+    /** A bit for each of some vectors of points, whether it may have one from left to right. */
+    private static long overlapping(SweepPoints points, int from, int count, float left, float right) {
+        long near = 0;
+        for (int i = 0; i < count; i += FLOATS.length()) {
+            near |= FloatVector.fromArray(FLOATS, points.rights, from + i)
+                            .compare(GE, left)
+                            .and(FloatVector.fromArray(FLOATS, points.lefts, from + i)
+                                    .compare(LE, right))
+                            .toLong()
+                    << i;
+        }
+        return near & -1L >>> -count;
+    }
+
+    private static int listWithin(
+            SweepPoints points,
+            int from,
+            long vectors,
+            float first,
+            float last,
+            float left,
+            float right,
+            int[] listed,
+            int count) {
+        IntVector lanes = IntVector.zero(INTS).addIndex(1);
+        for (; vectors != 0; vectors &= vectors - 1) {
+            int i = (from + Long.numberOfTrailingZeros(vectors)) * FLOATS.length();
+            FloatVector along = FloatVector.fromArray(FLOATS, points.along, i);
+            FloatVector across = FloatVector.fromArray(FLOATS, points.across, i);
+            VectorMask<Integer> inside = along.compare(GE, first)
+                    .and(along.compare(LE, last))
+                    .and(across.compare(GE, left))
+                    .and(across.compare(LE, right))
+                    .cast(INTS);
+            lanes.add(i).compress(inside).intoArray(listed, count);
+            count += inside.trueCount();
         }
         return count;
     }

@@ -79,14 +79,11 @@ final class SweepPartners {
 
     void project(SweepPoints.Frame frame, SweepLoops loops, float[] scratch) {
         points.project(latitudes, longitudes, frame, loops, scratch);
-        points.pad(Float.NaN);
+        points.finish(Float.NaN, loops);
     }
 
-    /** Replaces the numbers of partners by their patches and cells, and leaves negative outcomes as they are. */
-    void toOrigins(int[] found, int count) {
-        for (int query = 0; query < count; query++) {
-            found[query] = found[query] < 0 ? found[query] : origins[found[query]];
-        }
+    int[] origins() {
+        return origins;
     }
 
     Candidate candidate(int partner) {

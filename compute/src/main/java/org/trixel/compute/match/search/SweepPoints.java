@@ -1,6 +1,5 @@
 package org.trixel.compute.match.search;
 
-import java.util.Arrays;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.mesh.Trigonometry;
@@ -49,6 +48,11 @@ final class SweepPoints {
     /** In milliseconds from any origin. */
     final int[] times;
 
+    /** The least and greatest {@link #across} in each vector of points. */
+    final float[] lefts;
+
+    final float[] rights;
+
     int count;
 
     SweepPoints(int capacity) {
@@ -56,6 +60,8 @@ final class SweepPoints {
         across = new float[capacity];
         down = new float[capacity];
         times = new int[capacity];
+        lefts = new float[capacity / 4];
+        rights = new float[capacity / 4];
     }
 
     void project(int[] latitudes, int[] longitudes, Frame frame, SweepLoops loops, float[] scratch) {
@@ -64,13 +70,13 @@ final class SweepPoints {
         loops.project(this, scratch, frame);
     }
 
-    /** Fills the last word of cells with one value of {@link #along}, and the last cell's other numbers. */
-    void pad(float value) {
-        int end = count + (-count & Long.SIZE - 1);
-        Arrays.fill(along, count, end, value);
-        for (int i = count; i < end; i++) {
+    /** Fills the last vector with one value of {@link #along}, and finds the bounds. */
+    void finish(float padding, SweepLoops loops) {
+        for (int i = count; i % loops.lanes() != 0; i++) {
+            along[i] = padding;
             across[i] = across[count - 1];
         }
+        loops.bound(this);
     }
 
     double chord(int point, SweepPoints others, int other) {

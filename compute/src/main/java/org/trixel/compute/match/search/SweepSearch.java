@@ -86,10 +86,12 @@ public final class SweepSearch {
             }
             for (; doubtful != 0; doubtful &= doubtful - 1) {
                 int query = from + Long.numberOfTrailingZeros(doubtful);
-                found[query] = query < queries.count ? settle(points, query, count) : beyond;
+                found[query] = query < queries.count
+                        ? settle(points, query, driver.times().start() + queries.times[query], count)
+                        : beyond;
             }
         }
-        partners.toOrigins(found, queries.count);
+        loops.toOrigins(found, queries.count, partners.origins(), listed);
         return found;
     }
 
@@ -109,17 +111,13 @@ public final class SweepSearch {
         partners.project(frame, loops, scratch);
         queries.count = points.count();
         queries.project(points.latitudes(), points.longitudes(), frame, loops, scratch);
-        queries.pad(queries.along[queries.count - 1]);
-        long[] times = points.times();
-        long origin = driver.times().start();
-        for (int query = 0, count = queries.count; query < count; query++) {
-            queries.times[query] = (int) (times[query] - origin);
-        }
+        queries.finish(queries.along[queries.count - 1], loops);
+        System.arraycopy(points.delays(), 0, queries.times, 0, queries.count);
         return true;
     }
 
     /** Takes exact distances for the listed partners that may be the nearest. */
-    private int settle(PointBuffer points, int query, int count) {
+    private int settle(PointBuffer points, int query, long time, int count) {
         double nearest = Double.POSITIVE_INFINITY;
         for (int i = 0; i < count; i++) {
             nearest = Math.min(nearest, chordIfEligible(query, listed[i]));
@@ -130,7 +128,6 @@ public final class SweepSearch {
         }
         int latitude = points.latitudes()[query];
         int longitude = points.longitudes()[query];
-        long time = points.times()[query];
         int best = VicinitySearch.NONE;
         for (int i = 0; i < count; i++) {
             if (chordIfEligible(query, listed[i]) <= farthest
@@ -158,12 +155,16 @@ public final class SweepSearch {
         SweepPoints points = new SweepPoints(count);
         points.count = count;
         float[] scratch = new float[count];
-        int[][] lists = new int[3][count];
+        int[][] lists = new int[4][count];
         long[] inside = new long[Layer.WORDS];
         return () -> {
-            for (int run = 0; run < 20; run++) {
-                loops.select(coordinates, coordinates, count, Box.WORLD, inside);
-                points.project(coordinates, coordinates, frame, loops, scratch);
+            for (int run = 0; run < 4; run++) {
+                if (run == 0) {
+                    loops.select(coordinates, coordinates, count, Box.WORLD, inside);
+                    points.project(coordinates, coordinates, frame, loops, scratch);
+                    loops.bound(points);
+                    loops.toOrigins(lists[3], count, lists[3], lists[0]);
+                }
                 int near = loops.listAround(points, 0, points, run % 2 == 0 ? 0.01f : -1, lists[0]);
                 loops.compare(points, 0, points, lists[0], near, 0, lists[1], lists[2]);
                 loops.decide(lists[1], lists[2], 0, 0, 1, 0);

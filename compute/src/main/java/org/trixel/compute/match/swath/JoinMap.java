@@ -13,10 +13,9 @@ public final class JoinMap {
     /** So that a patch's number and a cell there fit in two bytes, with number 0 for no partner. */
     private static final int MOST_PATCHES = Character.MAX_VALUE / Patch.MAX_CELLS;
 
-    /** A bit for each driving cell that starts a run. */
-    private final long[] starts;
+    private static final int SPARE = 16;
 
-    /** By run, from 1 on. */
+    private final long[] starts;
     private final char[] partners;
 
     private final int[] patches;
@@ -39,14 +38,15 @@ public final class JoinMap {
         int runs = 0;
         for (int word = 0, last = VicinitySearch.OPEN; word < starts.length; word++) {
             long bits = 0;
-            for (int cell = word * Long.SIZE; cell < Math.min(count, (word + 1) * Long.SIZE); cell++) {
-                int change = found[cell] ^ last;
-                int isNew = (change | -change) >>> 31;
-                last = found[runs] = found[cell];
-                bits |= (long) isNew << cell;
-                runs += isNew;
+            int end = Math.min(count, (word + 1) * Long.SIZE);
+            for (int cell = word * Long.SIZE; cell < end; cell++) {
+                long isNew = -Integer.toUnsignedLong(found[cell] ^ last) & Long.MIN_VALUE;
+                last = found[cell];
+                found[runs] = last;
+                bits = bits >>> 1 | isNew;
+                runs += (int) (isNew >>> 63);
             }
-            starts[word] = bits;
+            starts[word] = bits >>> -end;
         }
         return numbered(starts, found, runs, nearCount);
     }
@@ -54,7 +54,7 @@ public final class JoinMap {
     private static @Nullable JoinMap numbered(long[] starts, int[] found, int runs, int nearCount) {
         int[] numbers = new int[nearCount];
         int[] patches = new int[nearCount];
-        char[] partners = new char[1 + runs];
+        char[] partners = new char[1 + runs + SPARE];
         int used = 0;
         boolean lacksPartners = false;
         for (int run = 0; run < runs; run++) {
@@ -72,16 +72,17 @@ public final class JoinMap {
         return used > MOST_PATCHES ? null : new JoinMap(starts, partners, Arrays.copyOf(patches, used), lacksPartners);
     }
 
-    /** Writes for each cell the number of its partner's patch times {@link Patch#MAX_CELLS}, plus the cell there; or 0. */
-    public void expand(int count, int[] links) {
-        for (int word = 0, run = 0; word < starts.length; word++) {
-            long bits = starts[word];
-            for (int cell = word * Long.SIZE, end = Math.min(count, cell + Long.SIZE); cell < end; cell++) {
-                run += (int) bits & 1;
-                bits >>>= 1;
-                links[cell] = partners[run];
-            }
-        }
+    /** A bit for each driving cell that starts a run. The caller must not change it. */
+    public long[] starts() {
+        return starts;
+    }
+
+    /**
+     * By run from 1 on, with a vector to spare: the number of the partner's patch times {@link Patch#MAX_CELLS}, plus its
+     * cell there; or 0. The caller must not change it.
+     */
+    public char[] partners() {
+        return partners;
     }
 
     /** Those that hold a partner, which are numbered from 1. */
