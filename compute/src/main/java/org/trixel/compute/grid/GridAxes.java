@@ -42,6 +42,16 @@ final class GridAxes {
     /** As {@link Rows}. */
     record Columns(int[] longitudes, Groups groups, List<PartnerColumns> partners) {}
 
+    /**
+     * Where bands of rows cross runs of columns.
+     *
+     * @param sheet for each place, its crossing, numbered row by row from 1. Most rectangles share one of a few.
+     */
+    record Lattice(Groups down, Groups across, int[] sheet) {}
+
+    private record Starts(long bands, long runs) {}
+
+    private final RecentValues<Starts, int[]> sheets = new RecentValues<>(MOST_KEPT / 2, (_, _) -> 1);
     private final Job job;
     private final RectilinearGrid grid;
     private final SpaceGroups space;
@@ -79,6 +89,23 @@ final class GridAxes {
                             .map(join -> new PartnerColumns(join, longitudes))
                             .toList());
         });
+    }
+
+    Lattice lattice(Rows down, Columns across) {
+        Starts starts = new Starts(down.groups.starts, across.groups.starts);
+        return new Lattice(down.groups, across.groups, sheets.get(starts, GridAxes::sheetOf));
+    }
+
+    private static int[] sheetOf(Starts starts) {
+        int[] runs = map(GridPatch.COLUMNS, column -> Long.bitCount(starts.runs << ~column));
+        int[] sheet = new int[GridPatch.MAX_CELLS];
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            int before = (Long.bitCount(starts.bands << ~row) - 1) * Long.bitCount(starts.runs);
+            for (int column = 0; column < GridPatch.COLUMNS; column++) {
+                sheet[row * GridPatch.COLUMNS + column] = before + runs[column];
+            }
+        }
+        return sheet;
     }
 
     private int groupRowOf(int latitude) {

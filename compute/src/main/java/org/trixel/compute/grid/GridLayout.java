@@ -41,7 +41,7 @@ final class GridLayout {
         GridAxes.Columns columns = axes.columnsFrom(footprint.firstColumn());
         latitudes = rows.latitudes();
         longitudes = columns.longitudes();
-        placement = GridPlacement.of(chunk, footprint.rows(), rows, columns);
+        placement = GridPlacement.of(chunk, footprint, axes);
         byRow = new PositionalValues(programs, () -> new Centres(latitudes, new int[GridPatch.ROWS]));
         byPlace = new PositionalValues(programs, this::centres);
         rowMaps = new RowMap[rows.partners().size()];

@@ -3,6 +3,7 @@ package org.trixel.compute.grid;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.trixel.compute.cell.Footprint;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.Centres;
 import org.trixel.compute.scan.Members;
@@ -21,59 +22,45 @@ import org.trixel.storage.piece.GridPatch;
  */
 record GridPlacement(long[] inChunk, Members members, int bandStarts, long runStarts) {
 
-    static GridPlacement of(Chunk chunk, long[] cells, GridAxes.Rows rows, GridAxes.Columns columns) {
+    static GridPlacement of(Chunk chunk, Footprint footprint, GridAxes axes) {
+        GridAxes.Rows rows = axes.rowsFrom(footprint.firstRow());
+        GridAxes.Columns columns = axes.columnsFrom(footprint.firstColumn());
         return switch (chunk.grouping().space()) {
             case SpaceGroups.Degrees degrees ->
-                byRowAndColumn(chunk, cells, rows.groups(), columns.groups(), degrees.columns());
-            case SpaceGroups.Whole _ -> byRowAndColumn(chunk, cells, rows.groups(), columns.groups(), 1);
+                byBandAndRun(chunk, footprint.rows(), axes.lattice(rows, columns), degrees.columns());
+            case SpaceGroups.Whole _ -> byBandAndRun(chunk, footprint.rows(), axes.lattice(rows, columns), 1);
             case SpaceGroups.Trixels _, SpaceGroups.Regions _ ->
-                cellByCell(chunk, cells, rows.latitudes(), columns.longitudes());
+                cellByCell(chunk, footprint.rows(), rows.latitudes(), columns.longitudes());
         };
     }
 
-    /** Only the first row of each band is worked out, a run of columns at a time. */
-    private static GridPlacement byRowAndColumn(
-            Chunk chunk, long[] rows, GridAxes.Groups down, GridAxes.Groups across, int groupsInARow) {
-        int[] groupRows = down.indexes();
-        int[] groupColumns = across.indexes();
-        int bandStarts = (int) down.starts();
-        long runStarts = across.starts();
+    private static GridPlacement byBandAndRun(Chunk chunk, long[] rows, GridAxes.Lattice lattice, int groupsInARow) {
+        int bandStarts = (int) lattice.down().starts();
+        long runStarts = lattice.across().starts();
         long[] groups = new long[1 + Integer.bitCount(bandStarts) * Long.bitCount(runStarts)];
-        int[] sheet = new int[GridPatch.MAX_CELLS];
         long[] inChunk = new long[GridPatch.ROWS];
-        long columns = 0;
-        int member = 0;
-        for (int row = 0; row < GridPatch.ROWS; row++) {
-            int first = row * GridPatch.COLUMNS;
-            if ((bandStarts >>> row & 1) == 0) {
-                System.arraycopy(sheet, first - GridPatch.COLUMNS, sheet, first, GridPatch.COLUMNS);
-            } else {
-                long inBand = columnsOfBand(rows, groupRows, row);
-                columns = 0;
-                for (long left = runStarts; left != 0; left &= left - 1) {
-                    int column = Long.numberOfTrailingZeros(left);
-                    long run = Long.lowestOneBit(left & left - 1) - Long.lowestOneBit(left);
-                    long group = (long) groupRows[row] * groupsInARow + groupColumns[column];
-                    if ((run & inBand) != 0 && groupColumns[column] != GridAxes.OUTSIDE && chunk.holdsSpace(group)) {
-                        member += member == 0 || groups[member] != group ? 1 : 0;
-                        groups[member] = group;
-                        Arrays.fill(sheet, first + column, first + column + Long.bitCount(run), member);
-                        columns |= run;
-                    }
-                }
+        for (int bands = bandStarts, member = 1; bands != 0; bands &= bands - 1) {
+            int first = Integer.numberOfTrailingZeros(bands);
+            int end = Integer.numberOfTrailingZeros(bands & bands - 1);
+            int groupRow = lattice.down().indexes()[first];
+            long inBand = 0;
+            for (int row = first; row < end && groupRow != GridAxes.OUTSIDE; row++) {
+                inBand |= rows[row];
             }
-            inChunk[row] = rows[row] & columns;
+            long columns = 0;
+            for (long runs = runStarts; runs != 0; runs &= runs - 1) {
+                long run = Long.lowestOneBit(runs & runs - 1) - Long.lowestOneBit(runs);
+                int groupColumn = lattice.across().indexes()[Long.numberOfTrailingZeros(runs)];
+                long group = (long) groupRow * groupsInARow + groupColumn;
+                boolean isMet = (run & inBand) != 0 && groupColumn != GridAxes.OUTSIDE && chunk.holdsSpace(group);
+                groups[member++] = isMet ? group : Placement.OUTSIDE;
+                columns |= isMet ? run : 0;
+            }
+            for (int row = first; row < end; row++) {
+                inChunk[row] = rows[row] & columns;
+            }
         }
-        Members members = new Members(List.of(sheet), Arrays.copyOf(groups, member + 1));
-        return new GridPlacement(inChunk, members, bandStarts, runStarts);
-    }
-
-    private static long columnsOfBand(long[] rows, int[] groupRows, int first) {
-        long columns = 0;
-        for (int row = first; row < GridPatch.ROWS && groupRows[row] == groupRows[first]; row++) {
-            columns |= rows[row];
-        }
-        return groupRows[first] == GridAxes.OUTSIDE ? 0 : columns;
+        return new GridPlacement(inChunk, new Members(List.of(lattice.sheet()), groups), bandStarts, runStarts);
     }
 
     private static GridPlacement cellByCell(Chunk chunk, long[] rows, int[] latitudes, int[] longitudes) {

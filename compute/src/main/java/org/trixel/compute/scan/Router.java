@@ -106,7 +106,8 @@ public final class Router {
 
     private int slotOf(int member) {
         if (slotOfMember[member] == UNKNOWN) {
-            slotOfMember[member] = state.slotOf(period, members.groups()[member]);
+            long group = members.groups()[member];
+            slotOfMember[member] = group == Placement.OUTSIDE ? GroupState.NO_SLOT : state.slotOf(period, group);
         }
         return slotOfMember[member];
     }

@@ -52,9 +52,21 @@ final class Bitmaps {
         }
     }
 
-    /** Words without cells are left alone: nothing ever sets a bit in them. */
+    /** Most halo patches are this thin. */
+    private static void spread(long bits, long[] cells, long[] bitmap) {
+        for (int word = 0; word < Bits.WORDS; word++) {
+            bitmap[word] = Long.expand(bits, cells[word]);
+            bits >>>= Long.bitCount(cells[word]);
+        }
+    }
+
+    /** Words without cells may be left alone: nothing ever sets a bit in them. */
     private static void readPlain(byte[] bytes, int start, Cells cells, long[] bitmap) {
         long[] words = cells.words();
+        if (cells.count() <= Long.SIZE) {
+            spread(Bytes.longAt(bytes, start), words, bitmap);
+            return;
+        }
         for (int left = cells.wordsInUse(), bit = 0; left != 0; left &= left - 1) {
             int word = Integer.numberOfTrailingZeros(left);
             int at = start + (bit >>> 3);
