@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,6 +52,7 @@ final class Nodes implements AutoCloseable {
     private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
     private final ReentrantLock choosing = new ReentrantLock();
     private final Stopwatch sinceChosen = new Stopwatch();
+    private final Neighbours neighbours;
     private int current;
     private String currentSite = "";
     private String shunnedSite = "";
@@ -59,6 +61,7 @@ final class Nodes implements AutoCloseable {
     Nodes(List<String> urls, Dialer dialer) {
         this.urls = urls.stream().map(Nodes::parse).toList();
         this.dialer = dialer;
+        this.neighbours = new Neighbours(urls.size(), node -> connection(node).ping());
     }
 
     private static URI parse(String text) {
@@ -83,6 +86,34 @@ final class Nodes implements AutoCloseable {
         List<R> replies = new ArrayList<>();
         withFailover(patience, node -> node.stream(method, request.apply(millisForTry(patience)), replies::add));
         return replies.getLast();
+    }
+
+    /** As {@link #call}, but the first try may go to one of the {@link Neighbours}. */
+    <Q, R> R callInTurn(MethodDescriptor<Q, R> method, LongFunction<Q> request, Duration timeout) {
+        OptionalInt neighbour = nextNeighbour();
+        if (neighbour.isPresent()) {
+            try {
+                List<R> replies = new ArrayList<>();
+                connection(neighbour.getAsInt()).stream(
+                        method, request.apply(millisForTry(new Patience(timeout))), replies::add);
+                return replies.getLast();
+            } catch (TrixelException e) {
+                if (!mayDifferElsewhere(e.code())) {
+                    throw e;
+                }
+                neighbours.failed(neighbour.getAsInt());
+            }
+        }
+        return call(method, request, timeout);
+    }
+
+    private OptionalInt nextNeighbour() {
+        choosing.lock();
+        try {
+            return currentAnswers ? neighbours.next(current, currentSite) : OptionalInt.empty();
+        } finally {
+            choosing.unlock();
+        }
     }
 
     static long millisForTry(Patience patience) {

@@ -7,13 +7,16 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.Unit;
 import org.trixel.model.dataset.Dataset;
@@ -43,7 +46,7 @@ final class Upload implements AutoCloseable {
     private static final long BATCH_BYTES =
             Math.min(160L << 20, Runtime.getRuntime().maxMemory() / 6);
     private static final int PARCEL_BYTES = 4 << 20;
-    private static final int PARCELS_IN_FLIGHT = 6;
+    private static final int PARCELS_IN_FLIGHT = 8;
 
     private final Nodes nodes;
     private final Dataset dataset;
@@ -51,6 +54,10 @@ final class Upload implements AutoCloseable {
     private final Duration timeout;
     private final UUID id = UUID.randomUUID();
     private final Crew senders = new Crew(PARCELS_IN_FLIGHT);
+
+    /** Hands one batch's parcels to the senders while the next is cut. The senders are its own until it has ended. */
+    private final Crew dispatcher = new Crew(1);
+
     private final List<SentBatch> batches = new ArrayList<>();
     private final Lease lease;
 
@@ -74,6 +81,7 @@ final class Upload implements AutoCloseable {
             }
         }
         cutter.finish();
+        dispatcher.awaitAll();
         senders.awaitAll();
         long version = commitOrBar(manifest(cutter.units()));
         lease.committed();
@@ -114,6 +122,21 @@ final class Upload implements AutoCloseable {
         lease.beforeSending();
         SentBatch sent = new SentBatch(batch);
         batches.add(sent);
+        Queue<Parcel> parcels = parcelsOf(batch);
+        double cellsPerByte = (double) batch.cells() / sent.description.getBytes();
+        dispatcher.start(() -> {
+            while (!parcels.isEmpty()) {
+                Parcel parcel = parcels.remove();
+                senders.start(() -> {
+                    sent.add(replicate(parcel));
+                    progress.stored(cellsPerByte * bytesOf(parcel));
+                });
+            }
+        });
+    }
+
+    private Queue<Parcel> parcelsOf(Batch batch) {
+        Queue<Parcel> parcels = new ArrayDeque<>();
         Parcel.Builder parcel = Parcel.newBuilder().setBatch(ModelWire.encode(new BatchId(id, batch.number())));
         long bytes = 0;
         for (Map.Entry<Tile, List<byte[]>> piece : batch.parts().entrySet()) {
@@ -122,23 +145,29 @@ final class Upload implements AutoCloseable {
             parcel.addPiecesBuilder().setTile(ModelWire.encode(piece.getKey())).setPiece(joined);
             bytes += joined.size();
             if (bytes >= PARCEL_BYTES || piece.getKey().equals(batch.parts().lastKey())) {
-                ReplicateRequest.Builder request = ReplicateRequest.newBuilder()
-                        .setParcel(parcel.build())
-                        .setCut(CutProto.newBuilder()
-                                .setDataset(dataset.id())
-                                .setHalo(ModelWire.encode(dataset.ingestHalo())));
-                double cells = (double) batch.cells() * bytes / sent.description.getBytes();
-                senders.start(() -> {
-                    sent.add(nodes.call(
-                            ClientsGrpc.getReplicateMethod(),
-                            millis -> request.setTimeoutMillis(millis).build(),
-                            timeout));
-                    progress.stored(cells);
-                });
+                parcels.add(parcel.build());
                 parcel.clearPieces();
                 bytes = 0;
             }
         }
+        return parcels;
+    }
+
+    private Receipts replicate(Parcel parcel) {
+        ReplicateRequest.Builder builder = ReplicateRequest.newBuilder()
+                .setParcel(parcel)
+                .setCut(CutProto.newBuilder().setDataset(dataset.id()).setHalo(ModelWire.encode(dataset.ingestHalo())));
+        LongFunction<ReplicateRequest> request =
+                millis -> builder.setTimeoutMillis(millis).build();
+        return bytesOf(parcel) >= PARCEL_BYTES
+                ? nodes.callInTurn(ClientsGrpc.getReplicateMethod(), request, timeout)
+                : nodes.call(ClientsGrpc.getReplicateMethod(), request, timeout);
+    }
+
+    private static long bytesOf(Parcel parcel) {
+        return parcel.getPiecesList().stream()
+                .mapToLong(piece -> piece.getPiece().size())
+                .sum();
     }
 
     private IngestManifest manifest(List<Unit> units) {
@@ -158,6 +187,7 @@ final class Upload implements AutoCloseable {
 
     @Override
     public void close() {
+        dispatcher.close();
         senders.close();
         lease.close();
     }

@@ -39,6 +39,9 @@ public final class Replicator {
     /** What the copy rule can ask of one site. */
     private static final int MOST_COPIES_AT_A_SITE = 3;
 
+    /** Each node keeps to a few, since a far connection that is seldom used starts slowly every time. */
+    private static final int RELAYS_AT_A_SITE = 3;
+
     private static final Duration PAUSE = Duration.ofMillis(500);
 
     private final Network network;
@@ -76,7 +79,8 @@ public final class Replicator {
             List<TilePiece> pieces = lacking;
             Set<String> failing =
                     round == 0 ? silentSites() : Set.copyOf(catalog.federation().sites());
-            int turn = relayTurn.incrementAndGet();
+            int turn = catalog.federation().members().indexOf(network.self())
+                    + Math.floorMod(relayTurn.incrementAndGet(), RELAYS_AT_A_SITE);
             Crew.forEach(
                     catalog.federation().sites(),
                     site -> relay(site, turn, request(parcel, pieces, site, failing, copies), copies));

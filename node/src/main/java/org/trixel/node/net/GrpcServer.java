@@ -26,6 +26,9 @@ public final class GrpcServer implements AutoCloseable {
     /** With less than a few messages' worth, a handler and the socket's thread would take turns. */
     private static final int BUFFERED_BYTES = 256 << 10;
 
+    /** At gRPC's 1 MiB, the first parcels from a far site would take four round trips each. */
+    private static final int WINDOW_BYTES = 8 << 20;
+
     private final Server server;
 
     public GrpcServer(
@@ -41,6 +44,7 @@ public final class GrpcServer implements AutoCloseable {
         server = NettyServerBuilder.forAddress(new InetSocketAddress(address, self.port()), Tls.forServer(credentials))
                 .executor(Executors.newVirtualThreadPerTaskExecutor())
                 .maxInboundMessageSize(Connection.LARGEST_MESSAGE_BYTES)
+                .initialFlowControlWindow(WINDOW_BYTES)
                 // Frees what a frozen or vanished caller holds up.
                 .keepAliveTime(15, TimeUnit.SECONDS)
                 .keepAliveTimeout(45, TimeUnit.SECONDS)

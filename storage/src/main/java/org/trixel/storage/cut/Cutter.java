@@ -28,7 +28,7 @@ public final class Cutter {
     private long dropped;
 
     /**
-     * @param budgetBytes about the most that a batch holds. The cutter needs up to three times that much memory, and
+     * @param budgetBytes about the most that a batch holds. The cutter needs up to twice that much memory, and
      *     one band of one layer as it is read. The larger it is, the more steps a patch can have.
      */
     public Cutter(Dataset dataset, Tiling tiling, long budgetBytes, Consumer<Batch> sink) {
