@@ -15,11 +15,11 @@ from pathlib import Path
 from . import check, exact, others, report
 from .data import Data, say
 from .jobs import HEADLINES, JOBS
-from .system import latency, scans
+from .system import bulk, latency, scans
 from .system.federation import federation
 from .timing import Method, idlest_cpus
 
-PARTS = ("trixel", *others.PARTS, "ack", "series")
+PARTS = ("trixel", *others.PARTS, "ack", "bulk", "series")
 PACKAGES = ("xarray", "dask", "flox", "zarr", "numcodecs", "numba", "numpy", "duckdb", "pyspark")
 
 
@@ -79,6 +79,9 @@ def measure(options):
     if "ack" in options.only:
         with federation(method, options.output, latency.FAR_SITES) as started:
             figures["acknowledgements"] = latency.acknowledgements(started, options.seed)
+    if "bulk" in options.only:
+        with federation(method, options.output, bulk.SMALL_NODES) as started:
+            figures["bulk"] = bulk.load(started, data)
     if "series" in options.only:
         with federation(method, options.output, shape) as started:
             figures["series"] = latency.series(started, options.seed)

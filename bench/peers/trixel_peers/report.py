@@ -4,7 +4,7 @@ from .jobs import HEADLINES, MAIN
 
 
 def describe(figures):
-    sections = (_setting, _headlines, _generality, _ingest, _acknowledgements, _series)
+    sections = (_setting, _headlines, _generality, _ingest, _acknowledgements, _bulk, _series)
     return "\n\n".join(text for section in sections if (text := section(figures)))
 
 
@@ -55,6 +55,14 @@ def _acknowledgements(figures):
         for site, timed in figures.get("acknowledgements", {}).items()
     ]
     return _table(["acknowledged at", "s (range)", "longest round trips"], rows)
+
+
+def _bulk(figures):
+    rows = [
+        [name, f"{load['mbit_per_second']:.0f}", " ".join(f"{each:.1f}" for each in load["node_ms_per_mb"])]
+        for name, load in figures.get("bulk", {}).items()
+    ]
+    return _table(["bulk load", "Mbit/s", "each node's ms a stored MB"], rows)
 
 
 def _series(figures):
