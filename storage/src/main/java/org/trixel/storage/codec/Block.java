@@ -21,11 +21,8 @@ public final class Block {
     /** Every scan pays for decompressing, so it must save a good part of the bytes. */
     static final double WORTHWHILE_SHARE = 0.8;
 
-    private static final int SAMPLE_BYTES = 4 << 10;
-    private static final int SHORTEST_SAMPLED = 3 * SAMPLE_BYTES;
-
-    /** A sample compresses less than the whole, in which more repeats are found. */
-    private static final double SAMPLE_SLACK = 0.13;
+    /** Zstandard also finds repeats, which counting bytes does not. */
+    private static final double ESTIMATE_SLACK = 0.13;
 
     private Block() {}
 
@@ -36,12 +33,12 @@ public final class Block {
     /**
      * Compresses the content only if no more than a share of its bytes are left.
      *
-     * @param maySample whether a long content is taken not to compress if a sample from its middle does badly
+     * @param maySample whether a content is taken not to compress if a sample of its bytes looks like noise
      */
     static byte[] seal(ByteWriter content, double share, boolean maySample) {
         int length = content.size();
         checkArgument(length + TRAILER_BYTES <= MAX_BYTES, "A block cannot hold %s bytes", length);
-        if (maySample && length >= SHORTEST_SAMPLED ? isPromising(content, share) : length >= SHORTEST_COMPRESSED) {
+        if (length >= SHORTEST_COMPRESSED && !(maySample && Entropy.exceeds(content, share + ESTIMATE_SLACK))) {
             Optional<byte[]> packed = Compression.compress(content.array(), length, (int) (length * share));
             if (packed.isPresent()) {
                 return withTrailer(packed.get(), packed.get().length, length);
@@ -54,13 +51,6 @@ public final class Block {
     public static byte[] sealUncompressed(ByteWriter content) {
         checkArgument(content.size() + TRAILER_BYTES <= MAX_BYTES, "A block cannot hold %s bytes", content.size());
         return withTrailer(content.array(), content.size(), 0);
-    }
-
-    private static boolean isPromising(ByteWriter content, double share) {
-        int start = (content.size() - SAMPLE_BYTES) / 2;
-        byte[] sample = Arrays.copyOfRange(content.array(), start, start + SAMPLE_BYTES);
-        return Compression.compress(sample, SAMPLE_BYTES, (int) (SAMPLE_BYTES * (share + SAMPLE_SLACK)))
-                .isPresent();
     }
 
     /** Checks the checksum alone. */
