@@ -38,6 +38,16 @@ public final class PartnerGrid {
 
     private static final long[] NO_CELLS = new long[GridPatch.ROWS];
 
+    /** Takes cells from the patches of a block. */
+    interface Taker {
+        boolean wantsMore();
+
+        /** Given a patch's row bitmap. If so, it gets that patch next. */
+        boolean wantsAnyOf(long[] cells);
+
+        boolean take(Layer layer, int step);
+    }
+
     private record Source(int number, GridPatch patch, long[] rows) {}
 
     /**
@@ -217,6 +227,19 @@ public final class PartnerGrid {
             }
         }
         return picker.block();
+    }
+
+    /** Offers the block's patches in turn, for as long as cells are wanted. Returns false if one could not be taken. */
+    boolean offer(int block, int step, int layer, Taker taker) {
+        for (Part part = partsOf(block)[step]; taker.wantsMore(); part = part.next) {
+            if (part == null) {
+                throw haloIsIncomplete();
+            }
+            if (taker.wantsAnyOf(part.source.rows) && !taker.take(layerOf(part, layer), step - part.firstStep)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     double present(double value) {

@@ -125,6 +125,23 @@ public final class RowMap {
         }
     }
 
+    /** As {@link #gather}, on vectors. Returns false unless the partner has floats, in columns that are no narrower. */
+    public boolean stretch(PartnerGrid partner, int step, int layer, long[] cells, Stretcher stretcher) {
+        for (Link link : links) {
+            if (link.segment().moves() == null) {
+                return false;
+            }
+        }
+        stretcher.begin(rows, columns, cells);
+        for (Link link : links) {
+            if (!stretcher.add(link, partner, step, layer)) {
+                return false;
+            }
+        }
+        stretcher.end(rows);
+        return true;
+    }
+
     private void gather(Link link, double[] block, long[] cells, double[] values, int rowStart) {
         long linked = link.segment().columns();
         long before = Long.lowestOneBit(linked) - 1;

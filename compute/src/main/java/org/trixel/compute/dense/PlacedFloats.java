@@ -15,7 +15,7 @@ public final class PlacedFloats {
     private static final int SPREAD = GridPatch.MAX_CELLS + 2 * MARGIN;
 
     /** By rank from {@link #MARGIN} on, and by place from {@link #SPREAD} on. */
-    final float[] numbers = new float[SPREAD + GridPatch.MAX_CELLS];
+    final float[] numbers = new float[SPREAD + GridPatch.MAX_CELLS + MARGIN];
 
     final int[] rowStarts = new int[GridPatch.ROWS];
     /** A copy of the step's non-zero bitmap. */

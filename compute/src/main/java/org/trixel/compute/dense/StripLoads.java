@@ -4,12 +4,16 @@ import static jdk.incubator.vector.VectorOperators.F2D;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static org.trixel.storage.simd.Species.DOUBLES;
 import static org.trixel.storage.simd.Species.HALF_FLOATS;
+import static org.trixel.storage.simd.Species.FLOATS;
+import static org.trixel.storage.simd.Species.INTS;
 import static org.trixel.storage.simd.Species.LONGS;
 
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.IntVector;
+import org.trixel.model.cells.Packing;
 
 /** The loops that fill an array of values for some {@link Strips}. */
 final class StripLoads {
@@ -31,17 +35,16 @@ final class StripLoads {
     }
 
     /** Cells without a number get zero. */
-    static void widen(Strips strips, PlacedFloats floats, double scale, double offset, double[] values) {
-        float[] numbers = floats.numbers;
+    static void widen(Strips strips, float[] numbers, int[] rowStarts, long[] cells, Packing packing, double[] values) {
         DoubleVector scales =
-                LongVector.broadcast(LONGS, StripSums.bitsOf(scale)).reinterpretAsDoubles();
+                LongVector.broadcast(LONGS, StripSums.bitsOf(packing.scale())).reinterpretAsDoubles();
         DoubleVector offsets =
-                LongVector.broadcast(LONGS, StripSums.bitsOf(offset)).reinterpretAsDoubles();
+                LongVector.broadcast(LONGS, StripSums.bitsOf(packing.offset())).reinterpretAsDoubles();
         DoubleVector zeros = DoubleVector.zero(DOUBLES);
         for (int strip = 0; strip < strips.count; strip++) {
             int place = strips.places[strip];
-            int start = floats.rowStarts[place >> 6] + (place & 63);
-            long bits = floats.cells[place >> 6] >>> place;
+            int start = rowStarts[place >> 6] + (place & 63);
+            long bits = cells[place >> 6] >>> place;
             for (int lane = 0; lane < Strips.WIDTH; lane += LANES) {
                 DoubleVector stored = (DoubleVector) FloatVector.fromArray(HALF_FLOATS, numbers, start + lane)
                         .convertShape(F2D, DOUBLES, 0);
@@ -54,11 +57,34 @@ final class StripLoads {
     static void markMissing(Strips strips, long[] missing, double[] values) {
         for (int strip = 0; strip < strips.count; strip++) {
             int place = strips.places[strip];
-            long bits = missing[place >> 6] >>> place;
+            long bits = missing[place >> 6] >>> place & strips.masks[strip];
+            if (bits == 0) {
+                continue;
+            }
             for (int lane = 0; lane < Strips.WIDTH; lane += LANES) {
                 DoubleVector.fromArray(DOUBLES, values, strip * Strips.WIDTH + lane)
                         .blend(Double.NaN, VectorMask.fromLong(DOUBLES, bits >>> lane))
                         .intoArray(values, strip * Strips.WIDTH + lane);
+            }
+        }
+    }
+
+    /** A vector of driving columns looks into no more than a vector of the source's. */
+    static void stretch(StretchedFloats floats, int[] sourceColumns, long columns) {
+        float[] source = floats.source.numbers;
+        int first = Long.numberOfTrailingZeros(columns);
+        int end = Long.SIZE - Long.numberOfLeadingZeros(columns);
+        for (int column = first & -FLOATS.length(); column < end; column += FLOATS.length()) {
+            int least = sourceColumns[Math.max(first, column)];
+            IntVector lanes = IntVector.fromArray(INTS, sourceColumns, column).sub(least);
+            for (int left = floats.takers; left != 0; left &= left - 1) {
+                int row = Integer.numberOfTrailingZeros(left);
+                int from = floats.source.rowStarts[floats.sourceRows[row]] + least;
+                int to = row * Long.SIZE + column;
+                FloatVector found = lanes.selectFrom(FloatVector.fromArray(FLOATS, source, from).reinterpretAsInts()).reinterpretAsFloats();
+                FloatVector.fromArray(FLOATS, floats.numbers, to)
+                        .blend(found, VectorMask.fromLong(FLOATS, floats.taken[row] >>> column))
+                        .intoArray(floats.numbers, to);
             }
         }
     }

@@ -1,6 +1,7 @@
 package org.trixel.compute.dense;
 
 import java.util.Arrays;
+import org.trixel.model.cells.Packing;
 import org.trixel.storage.piece.GridPatch;
 import org.trixel.storage.simd.Kernels;
 
@@ -10,21 +11,27 @@ final class StripRehearsal implements Runnable {
 
     private final Strips strips = new Strips();
     private final PlacedFloats floats = new PlacedFloats();
+    private final StretchedFloats stretched = new StretchedFloats();
+    private final int[] columns = new int[GridPatch.COLUMNS];
     private final StripSums loops = new StripSums(strips, new Bands());
     private final SplitBins bins = SplitBins.of(true);
     private final double[] values = new double[GridPatch.MAX_CELLS];
 
     private StripRehearsal() {
         Arrays.fill(floats.cells, 0, 6, -2);
+        Arrays.fill(stretched.missing, 0, 3, -2);
+        stretched.takers = 0x3F;
     }
 
     @Override
     public void run() {
         strips.list(floats.cells);
-        StripLoads.markMissing(strips, floats.cells, values);
+        StripLoads.markMissing(strips, stretched.missing, values);
         StripLoads.copy(strips, bins.low(), values);
         StripLoads.spread(strips, bins.low(), values);
-        StripLoads.widen(strips, floats, 1, 0, values);
+        StripLoads.widen(strips, floats.numbers, floats.rowStarts, floats.cells, Packing.NONE, values);
+        StripLoads.stretch(stretched, columns, 1L << 40);
+        StripLoads.stretch(stretched, columns, -1);
         loops.add(values, 1, 2, bins, bins.high());
         loops.count(values, bins.high());
         loops.addSquares(values, 2, bins);

@@ -1,6 +1,6 @@
 package org.trixel.compute.dense;
 
-import org.trixel.model.cells.Packing;
+import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.storage.piece.GridPatch;
 import org.trixel.storage.piece.Layer;
 
@@ -47,10 +47,16 @@ public final class Strips {
     /** Writes a step's values, which must {@link Layer#givesFloats give floats}. {@code floats} is scratch space. */
     public void read(Layer layer, int step, PlacedFloats floats, double[] values) {
         floats.read(layer, step);
-        Packing packing = layer.packing(step);
-        StripLoads.widen(this, floats, packing.scale(), packing.offset(), values);
+        StripLoads.widen(this, floats.numbers, floats.rowStarts, floats.cells, layer.packing(step), values);
         if (layer.hasMissing(step)) {
             StripLoads.markMissing(this, layer.missing(step), values);
+        }
+    }
+
+    public void read(StretchedFloats floats, double[] values) {
+        StripLoads.widen(this, floats.numbers, floats.rowStarts, floats.nonZero, floats.packing(), values);
+        if (!RowBitmaps.isEmpty(floats.missing)) {
+            StripLoads.markMissing(this, floats.missing, values);
         }
     }
 

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
+import org.trixel.compute.cell.Stretcher;
 import org.trixel.compute.eval.LayerTest;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.state.Tally;
@@ -88,6 +89,12 @@ final class GridStep {
     /** Writes a row bitmap for this step and each later one: the window's cells whose partners pass a test. */
     void findPassing(int join, LayerTest test, long[] bitmaps) {
         layout.rowMap(join).findPassing(partners.get(join), schedule.partnerSteps()[join], step, test, window, bitmaps);
+    }
+
+    /** Returns false if the partner's values for a row bitmap cannot be had so, but must be gathered. */
+    boolean stretch(Expression.Value value, long[] cells, Stretcher stretcher) {
+        int join = value.join();
+        return layout.rowMap(join).stretch(partners.get(join), partnerSteps[join], value.layer(), cells, stretcher);
     }
 
     /** Writes a partner's value for each cell of a row bitmap, from index {@code at} on. */

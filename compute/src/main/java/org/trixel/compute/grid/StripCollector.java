@@ -2,6 +2,8 @@ package org.trixel.compute.grid;
 
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.cell.Stretcher;
 import org.trixel.compute.dense.Bands;
 import org.trixel.compute.dense.PlacedFloats;
 import org.trixel.compute.dense.StripTotals;
@@ -34,6 +36,7 @@ final class StripCollector {
     private final Strips strips = new Strips();
     private final int[] places = new int[RowBitmaps.LIST_LENGTH];
     private final double[] ofKept = new double[Strips.LIST_LENGTH];
+    private @Nullable Stretcher stretcher;
 
     static boolean suits(Expression expression) {
         boolean isCostly = expression instanceof Expression.Unary unary && COSTLY.contains(unary.operator())
@@ -75,10 +78,21 @@ final class StripCollector {
         if (!(inputs[input].expression() instanceof Expression.Value value)) {
             strips.copy(at.layout().valuesOf(inputs[input].expression()), values);
         } else if (value.join() != Expression.Value.DRIVER) {
-            at.gather(value, kept, ofKept, 0);
-            strips.spread(ofKept, values);
+            loadPartner(at, value, kept, values);
         } else {
             load(at.driver(value.layer()), input, kept, count);
+        }
+    }
+
+    private void loadPartner(GridStep at, Expression.Value value, long[] kept, double[] values) {
+        if (stretcher == null) {
+            stretcher = new Stretcher();
+        }
+        if (at.stretch(value, kept, stretcher)) {
+            strips.read(stretcher.floats(), values);
+        } else {
+            at.gather(value, kept, ofKept, 0);
+            strips.spread(ofKept, values);
         }
     }
 

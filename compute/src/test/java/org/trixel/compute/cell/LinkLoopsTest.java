@@ -35,7 +35,7 @@ class LinkLoopsTest {
             int[] columns = sources(COLUMNS, first);
             int[] rows = sources(ROWS, firstRow);
             PartnerRows partnerRows = new PartnerRows(
-                    new int[ROWS], Arrays.stream(rows).asLongStream().toArray());
+                    new int[ROWS], Arrays.stream(rows).asLongStream().toArray(), new int[0]);
             long[][] partners = new long[STEPS][];
             Arrays.setAll(partners, _ -> random.longs(ROWS).toArray());
             long[] bitmaps = random.longs(STEPS * ROWS).toArray();

@@ -50,7 +50,7 @@ class Unpacker {
     private static Runnable rehearsal(Unpacker unpacker) {
         float[] numbers = new float[512];
         int[] totals = new int[numbers.length];
-        long[] kept = {1, 0, -1, 5};
+        long[] kept = {0, 1, -1, 5, 0};
         Coding[] codings = {Coding.INTEGER, Coding.TENTHS, Coding.FLOAT32};
         PackedCodes[] frames = IntStream.of(0, 1, 9, 20, 25, 28, 30, 32)
                 .mapToObj(width -> new PackedCodes(new byte[1200], 0, 0, width % 3, width, 0))
@@ -59,7 +59,7 @@ class Unpacker {
             for (PackedCodes codes : frames) {
                 for (Coding coding : codings) {
                     unpacker.unpack(coding, codes, 297 - codes.width() * coding.ordinal(), numbers, 0);
-                    unpacker.addBits(coding, codes, 250, kept, 1, 1, numbers, totals);
+                    unpacker.addBits(coding, codes, 290 - codes.width() * 3, kept, 1, 1, numbers, totals);
                 }
             }
         };

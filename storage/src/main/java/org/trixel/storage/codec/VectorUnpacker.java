@@ -71,18 +71,43 @@ final class VectorUnpacker extends Unpacker {
                 & codes.width() + codes.shift() <= Integer.SIZE
                 & codes.start() + words * Long.BYTES * codes.width() + BYTES.length() <= codes.bytes().length;
         if (isUsual) {
-            addCodes(codes, count, kept, Float.floatToRawIntBits(scale), Float.floatToRawIntBits(addend), totals);
+            addCodes(
+                    codes,
+                    firstKept(kept, words),
+                    endOfKept(kept, words),
+                    kept,
+                    Float.floatToRawIntBits(scale),
+                    Float.floatToRawIntBits(addend),
+                    totals);
         } else {
             unpack(coding, codes, count, scratch, 0);
             addNumbers(scratch, count, kept, Float.floatToRawIntBits(scale), Float.floatToRawIntBits(addend), totals);
         }
     }
 
+    /** Rounded down to a vector's first. */
+    private static int firstKept(long[] kept, int words) {
+        int word = 0;
+        while (word < words && kept[word] == 0) {
+            word++;
+        }
+        return word * Long.SIZE + (word == words ? 0 : Long.numberOfTrailingZeros(kept[word]) & -LANES);
+    }
+
+    private static int endOfKept(long[] kept, int words) {
+        int end = words;
+        while (end > 0 && kept[end - 1] == 0) {
+            end--;
+        }
+        return end * Long.SIZE - (end == 0 ? 0 : Long.numberOfLeadingZeros(kept[end - 1]));
+    }
+
     /**
      * For floats of one sign, which is then the base's. The JIT would broadcast a
      * float again at each use, so two come as bits.
      */
-    private static void addCodes(PackedCodes codes, int count, long[] kept, int scale, int addend, int[] totals) {
+    private static void addCodes(
+            PackedCodes codes, int from, int to, long[] kept, int scale, int addend, int[] totals) {
         IntVector firstBits = IntVector.zero(INTS).addIndex(1).mul(codes.width());
         ByteVector sources =
                 firstBits.lanewise(LSHR, 3).mul(0x01010101).add(0x03020100).reinterpretAsBytes();
@@ -95,7 +120,7 @@ final class VectorUnpacker extends Unpacker {
         FloatVector addends = IntVector.broadcast(INTS, addend).reinterpretAsFloats();
         byte[] bytes = codes.bytes();
         int stride = codes.width() * LANES / Byte.SIZE;
-        for (int i = 0, in = codes.start(); i < count; i += LANES, in += stride) {
+        for (int i = from, in = codes.start() + from / LANES * stride; i < to; i += LANES, in += stride) {
             IntVector terms = sources.selectFrom(ByteVector.fromArray(BYTES, bytes, in))
                     .reinterpretAsInts()
                     .lanewise(ROL, moves)
