@@ -36,7 +36,6 @@
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
-    <trixel.vectors>once-compiled</trixel.vectors>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
@@ -243,9 +242,6 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-exports=java.base/jdk.internal.module=ALL-UNNAMED</argLine>
-          <systemPropertyVariables>
-            <trixel.vectors>${trixel.vectors}</trixel.vectors>
-          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

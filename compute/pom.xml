@@ -30,4 +30,19 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- So that small jobs meet the fast paths as well as the plain ones. -->
+          <systemPropertyVariables>
+            <trixel.vectors>${trixel.vectors}</trixel.vectors>
+            <trixel.cellsBeforeCompiling>2000</trixel.cellsBeforeCompiling>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

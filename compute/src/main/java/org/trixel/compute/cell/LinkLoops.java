@@ -39,7 +39,12 @@ class LinkLoops {
                             .map(row -> Math.min(GridPatch.ROWS - 1, row * fifths / 5 + 3))
                             .toArray();
                     Segment segment = Segment.of(0, columns, 2, 50);
-                    return Link.of(segment, new PartnerRows(new int[0], rows, new int[0]), 0, fifths, GridPatch.ROWS - 9 / fifths);
+                    return Link.of(
+                            segment,
+                            new PartnerRows(new int[0], rows, new int[0]),
+                            0,
+                            fifths,
+                            GridPatch.ROWS - 9 / fifths);
                 })
                 .toArray(Link[]::new);
         return () -> {

@@ -22,7 +22,9 @@ public record PartnerRows(int[] firstBlocks, long[] inBlock, int[] leaders) {
             int partnerRow = extents.rowOf(latitudes[row]);
             rows.firstBlocks[row] = partnerRow < 0 ? RowMap.OUTSIDE : PartnerGrid.blockOf(grid, partnerRow, 0);
             rows.inBlock[row] = Math.max(0, partnerRow) % GridPatch.ROWS;
-            boolean follows = row > 0 && rows.firstBlocks[row] == rows.firstBlocks[row - 1] && rows.inBlock[row] == rows.inBlock[row - 1];
+            boolean follows = row > 0
+                    && rows.firstBlocks[row] == rows.firstBlocks[row - 1]
+                    && rows.inBlock[row] == rows.inBlock[row - 1];
             rows.leaders[row] = follows ? rows.leaders[row - 1] : row;
         }
         return rows;

@@ -3,16 +3,16 @@ package org.trixel.compute.dense;
 import static jdk.incubator.vector.VectorOperators.F2D;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static org.trixel.storage.simd.Species.DOUBLES;
-import static org.trixel.storage.simd.Species.HALF_FLOATS;
 import static org.trixel.storage.simd.Species.FLOATS;
+import static org.trixel.storage.simd.Species.HALF_FLOATS;
 import static org.trixel.storage.simd.Species.INTS;
 import static org.trixel.storage.simd.Species.LONGS;
 
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.IntVector;
 import org.trixel.model.cells.Packing;
 
 /** The loops that fill an array of values for some {@link Strips}. */
@@ -81,7 +81,9 @@ final class StripLoads {
                 int row = Integer.numberOfTrailingZeros(left);
                 int from = floats.source.rowStarts[floats.sourceRows[row]] + least;
                 int to = row * Long.SIZE + column;
-                FloatVector found = lanes.selectFrom(FloatVector.fromArray(FLOATS, source, from).reinterpretAsInts()).reinterpretAsFloats();
+                FloatVector found = lanes.selectFrom(
+                                FloatVector.fromArray(FLOATS, source, from).reinterpretAsInts())
+                        .reinterpretAsFloats();
                 FloatVector.fromArray(FLOATS, floats.numbers, to)
                         .blend(found, VectorMask.fromLong(FLOATS, floats.taken[row] >>> column))
                         .intoArray(floats.numbers, to);

@@ -1,5 +1,7 @@
 package org.trixel.compute.eval;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,6 +25,7 @@ public final class Program {
 
     private final Predicate<Expression> isInput;
     private final Map<Expression, double[]> registers = new HashMap<>();
+    private final Multiset<Expression> uses = HashMultiset.create();
     private final List<Input> inputs = new ArrayList<>();
     private final List<IntConsumer> instructions = new ArrayList<>();
     private final List<double[]> outputs;
@@ -40,7 +43,14 @@ public final class Program {
 
     private Program(List<Expression> expressions, Predicate<Expression> isInput) {
         this.isInput = isInput;
+        expressions.forEach(this::countUses);
         this.outputs = expressions.stream().map(this::registerOf).toList();
+    }
+
+    private void countUses(Expression expression) {
+        if (uses.add(expression, 1) == 0) {
+            expression.operands().forEach(this::countUses);
+        }
     }
 
     public List<Input> inputs() {
@@ -74,13 +84,16 @@ public final class Program {
             inputs.add(new Input(expression, out));
         } else if (Dependencies.of(expression).isConstant()) {
             Arrays.fill(out, expression.evaluate(_ -> Double.NaN));
+        } else if (Fusion.isArithmetic(expression)) {
+            instructions.add(new Fusion.Builder(part -> uses.count(part) > 1 || isInput.test(part), this::registerOf)
+                    .build(expression, out));
         } else {
             double[][] in = expression.operands().stream().map(this::registerOf).toArray(double[][]::new);
             instructions.add(instruction(expression, in, out));
         }
     }
 
-    private static IntConsumer instruction(Expression expression, double[][] in, double[] out) {
+    static IntConsumer instruction(Expression expression, double[][] in, double[] out) {
         return switch (expression) {
             case Expression.Unary unary -> count -> Vectors.apply(unary.operator(), in[0], out, count);
             case Expression.Binary binary -> count -> Vectors.apply(binary.operator(), in[0], in[1], out, count);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.trixel.job.expression.BinaryOperator;
@@ -42,15 +43,46 @@ class ProgramTest {
         Arrays.stream(UnaryOperator.values()).forEach(operator -> expressions.add(new Expression.Unary(operator, X)));
         Arrays.stream(BinaryOperator.values())
                 .forEach(operator -> expressions.add(new Expression.Binary(operator, X, Y)));
+        // Often enough for the JIT to vectorise the loops.
+        check(expressions, 3000);
+    }
+
+    /** The first round runs one operation after another, and the last a loop that was made for the whole expression. */
+    @Test
+    void soDoesAnyArithmeticBeforeAndAfterItIsCompiled() {
+        assertThat(Long.getLong("trixel.cellsBeforeCompiling")).isBetween(1000L, 5000L);
+        Random random = new Random(1);
+        for (int trial = 0; trial < 150; trial++) {
+            Expression shared = arithmetic(random, 2);
+            check(List.of(arithmetic(random, 6), shared, new Expression.Binary(BinaryOperator.DIVIDE, X, shared)), 20);
+        }
+    }
+
+    private static Expression arithmetic(Random random, int depth) {
+        int kind = depth == 0 ? random.nextInt(3) : random.nextInt(16);
+        return switch (kind) {
+            case 0 -> X;
+            case 1 -> Y;
+            case 2 -> new Expression.Constant(EDGES[random.nextInt(1, EDGES.length)]);
+            case 3 -> new Expression.Unary(UnaryOperator.ABS, arithmetic(random, depth - 1));
+            case 4 -> new Expression.Unary(UnaryOperator.NEGATE, arithmetic(random, depth - 1));
+            default ->
+                new Expression.Binary(
+                        BinaryOperator.values()[kind % 5],
+                        arithmetic(random, depth - 1),
+                        arithmetic(random, depth - 1));
+        };
+    }
+
+    private static void check(List<Expression> expressions, int rounds) {
         Program program = Program.of(expressions);
         int pairs = EDGES.length * EDGES.length;
         for (Program.Input input : program.inputs()) {
             Arrays.setAll(input.values(), i -> valueOf(input.expression(), i % pairs));
         }
-        // Often enough for the JIT to vectorise the loops.
-        for (int round = 0; round < 3000; round++) {
+        for (int round = 0; round < rounds; round++) {
             program.run(pairs);
-            for (int e = 0; round % 2999 == 0 && e < expressions.size(); e++) {
+            for (int e = 0; round % (rounds - 1) == 0 && e < expressions.size(); e++) {
                 Expression expression = expressions.get(e);
                 double[] expected = IntStream.range(0, pairs)
                         .mapToDouble(i -> expression.evaluate(input -> valueOf(input, i)) + 0.0)
