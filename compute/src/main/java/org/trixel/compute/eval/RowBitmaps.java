@@ -35,9 +35,9 @@ public final class RowBitmaps {
         return RowLoops.KERNELS.best().intersect(left, right, both);
     }
 
-    /** Clears the cells that are not in a bitmap that starts at index {@code at}. */
-    public static void retain(long[] allowed, int at, long[] cells) {
-        RowLoops.KERNELS.best().retain(allowed, at, cells);
+    /** Writes those of some cells that are in a bitmap that starts at index {@code at}. Returns whether there are any. */
+    public static boolean select(long[] cells, long[] allowed, int at, long[] selected) {
+        return RowLoops.KERNELS.best().select(cells, allowed, at, selected);
     }
 
     public static void addAll(long[] more, long[] cells) {

@@ -26,10 +26,13 @@ class RowLoops {
         return count;
     }
 
-    void retain(long[] allowed, int at, long[] cells) {
+    boolean select(long[] cells, long[] allowed, int at, long[] selected) {
+        long any = 0;
         for (int row = 0; row < GridPatch.ROWS; row++) {
-            cells[row] &= allowed[at + row];
+            selected[row] = cells[row] & allowed[at + row];
+            any |= selected[row];
         }
+        return any != 0;
     }
 
     void addAll(long[] more, long[] cells) {
@@ -92,7 +95,7 @@ class RowLoops {
                 cells[0] = turn & 1;
                 loops.keep(cells, cells, loops.isEmpty(cells) ? 0 : -1, 0, loops.intersect(cells, many, cells), cells);
                 loops.addAll(many, cells);
-                loops.retain(many, turn, cells);
+                loops.select(cells, turn < 2 ? cells : many, 0, cells);
                 loops.subtract(cells, many, cells, many, turn * GridPatch.ROWS);
                 loops.addUp(many, 4 << turn, many);
             }

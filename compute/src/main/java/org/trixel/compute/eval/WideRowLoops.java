@@ -37,12 +37,15 @@ final class WideRowLoops extends RowLoops {
     }
 
     @Override
-    void retain(long[] allowed, int at, long[] cells) {
+    boolean select(long[] cells, long[] allowed, int at, long[] selected) {
+        LongVector any = LongVector.zero(LONGS);
         for (int row = 0; row < ROWS; row += LANES) {
-            LongVector.fromArray(LONGS, cells, row)
-                    .and(LongVector.fromArray(LONGS, allowed, at + row))
-                    .intoArray(cells, row);
+            LongVector bits =
+                    LongVector.fromArray(LONGS, cells, row).and(LongVector.fromArray(LONGS, allowed, at + row));
+            bits.intoArray(selected, row);
+            any = any.or(bits);
         }
+        return any.compare(NE, 0).anyTrue();
     }
 
     @Override

@@ -20,10 +20,17 @@ interface Filter {
     /** Clears the cells of a row bitmap for which the condition is false or missing. */
     void narrow(GridStep at, long[] cells);
 
+    /** Writes the cells of the window in hand that pass, and returns whether there are any. */
+    default boolean select(GridStep at, long[] cells) {
+        System.arraycopy(at.window(), 0, cells, 0, cells.length);
+        narrow(at, cells);
+        return !RowBitmaps.isEmpty(cells);
+    }
+
     static Filter of(Expression condition) {
         Dependencies dependencies = Dependencies.of(condition);
         if (dependencies.isConstant() || dependencies.isPositional()) {
-            return (at, cells) -> RowBitmaps.retain(at.layout().cellsWhere(condition), 0, cells);
+            return (at, cells) -> RowBitmaps.select(cells, at.layout().cellsWhere(condition), 0, cells);
         }
         if (dependencies.inputs().size() == 1
                 && dependencies.inputs().iterator().next() instanceof Expression.Value value) {

@@ -11,7 +11,6 @@ import org.trixel.compute.TileInput;
 import org.trixel.compute.cell.Footprint;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.cell.RecentValues;
-import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.PeriodFinder;
 import org.trixel.compute.scan.PlainScanner;
 import org.trixel.compute.scan.PositionalValues;
@@ -126,9 +125,8 @@ public final class GridScanner implements TileScanner {
     }
 
     private void scan(int step) {
-        at.visit(step, state.tally(), kept);
-        filter.narrow(at, kept);
-        if (!RowBitmaps.isEmpty(kept)) {
+        at.visit(step, state.tally());
+        if (filter.select(at, kept)) {
             for (Collector collector : collectors) {
                 collector.add(at, kept);
             }

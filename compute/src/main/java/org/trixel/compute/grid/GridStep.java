@@ -55,6 +55,10 @@ final class GridStep {
         return patchNumber;
     }
 
+    long[] window() {
+        return window;
+    }
+
     int step() {
         return step;
     }
@@ -75,15 +79,14 @@ final class GridStep {
         return frames[layer].at(patch, step);
     }
 
-    /** Moves to a step, counts the window's cells as scanned, and writes their row bitmap. */
-    void visit(int step, Tally tally, long[] bitmap) {
+    /** Moves to a step, and counts the window's cells as scanned. */
+    void visit(int step, Tally tally) {
         this.step = step;
         tally.addScanned(cellCount);
         for (int join = 0; join < partnerSteps.length; join++) {
             partnerSteps[join] = schedule.partnerSteps()[join][step];
             tally.addUnmatched(join, partnerSteps[join] == PartnerGrid.NO_STEP ? cellCount : cellsOutside[join]);
         }
-        System.arraycopy(window, 0, bitmap, 0, window.length);
     }
 
     /** Writes a row bitmap for this step and each later one: the window's cells whose partners pass a test. */

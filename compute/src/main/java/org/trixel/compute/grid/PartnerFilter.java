@@ -20,10 +20,19 @@ final class PartnerFilter implements Filter {
 
     @Override
     public void narrow(GridStep at, long[] cells) {
+        select(at, cells, cells);
+    }
+
+    @Override
+    public boolean select(GridStep at, long[] cells) {
+        return select(at, at.window(), cells);
+    }
+
+    private boolean select(GridStep at, long[] cells, long[] selected) {
         if (patchNumber != at.patchNumber()) {
             at.findPassing(join, test, passing);
             patchNumber = at.patchNumber();
         }
-        RowBitmaps.retain(passing, at.step() * GridPatch.ROWS, cells);
+        return RowBitmaps.select(cells, passing, at.step() * GridPatch.ROWS, selected);
     }
 }

@@ -50,7 +50,7 @@ class RowLoopsTest {
         single[random.nextInt(ROWS)] = random.nextLong(2) << random.nextInt();
         out[0][0] = loops.isEmpty(single) ? 1 : 0;
         out[0][1] = loops.intersect(out[0], nonZero, out[1]);
-        loops.retain(out[0], 2 * ROWS, out[2]);
+        out[0][2] = loops.select(seed % 2 == 0 ? single : nonZero, out[0], 2 * ROWS, out[2]) ? 1 : 0;
         loops.addAll(nonZero, out[3]);
         loops.subtract(out[0], missing, nonZero, out[4], ROWS);
         loops.keep(missing, nonZero, -random.nextInt(2), -random.nextInt(2), -random.nextInt(2), out[5]);
