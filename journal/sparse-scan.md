@@ -53,8 +53,9 @@ The machine was shared, so these are shares of a profile, and good to about a po
 
 ## What it costs elsewhere
 
-The vector loops take over only after some seconds of a node's first scans, and compiling them takes a core meanwhile. Until then, and
-on a processor without AVX-512, the plain twins run. Every such loop exists twice, and tests must hold the two together.
+The vector loops take over only once they are compiled. In one run on a single core, the first main job ran at 630 million cells/s, and
+full speed (2,230) came after 19 s of scanning. With the plain twins alone, as on a processor without AVX-512, it was 1,470 after 7 s.
+Every such loop exists twice, and tests must hold the two together.
 
 ## What is left
 
