@@ -23,9 +23,7 @@ import org.trixel.mesh.Microdegrees;
 /** The loops of {@link SweepSearch}, with the Vector API. They work on whole vectors, so arrays need a word of cells to spare. */
 final class SweepLoops {
     /** How many queries are searched for together. */
-    int lanes() {
-        return INTS.length();
-    }
+    static final int LANES = INTS.length();
 
     /** Writes a bit for each position, whether it is in a box. Bits past the count are undefined. */
     void select(int[] latitudes, int[] longitudes, int count, Box box, long[] inside) {

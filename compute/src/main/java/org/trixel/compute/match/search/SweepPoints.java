@@ -72,7 +72,7 @@ final class SweepPoints {
 
     /** Fills the last vector with one value of {@link #along}, and finds the bounds. */
     void finish(float padding, SweepLoops loops) {
-        for (int i = count; i % loops.lanes() != 0; i++) {
+        for (int i = count; i % SweepLoops.LANES != 0; i++) {
             along[i] = padding;
             across[i] = across[count - 1];
         }

@@ -76,12 +76,12 @@ public final class SweepSearch {
             return null;
         }
         int doubts = 0;
-        for (int from = 0; from < queries.count; from += loops.lanes()) {
+        for (int from = 0; from < queries.count; from += SweepLoops.LANES) {
             int count = loops.listAround(queries, from, partners.points, limit * SLACK * SLACK + 2 * doubt, listed);
             loops.compare(queries, from, partners.points, listed, count, window, found, seconds);
             long doubtful = loops.decide(found, seconds, from, doubt, limit, beyond);
             doubts += Long.bitCount(doubtful);
-            if (count > MOST_LISTED || doubts > 2 * loops.lanes() + queries.count / FEWEST_QUERIES_A_DOUBT) {
+            if (count > MOST_LISTED || doubts > 2 * SweepLoops.LANES + queries.count / FEWEST_QUERIES_A_DOUBT) {
                 return null;
             }
             for (; doubtful != 0; doubtful &= doubtful - 1) {
