@@ -21,7 +21,7 @@ import numpy as np
 from scipy.spatial import cKDTree
 
 ROOT = Path(__file__).resolve().parents[2]
-WARM_UP_RUNS = 10
+WARM_UP_RUNS = 60
 EARTH_KM = 6371.0088
 ORBIT_SECONDS = 5933
 SCANS_PER_ORBIT = 4000

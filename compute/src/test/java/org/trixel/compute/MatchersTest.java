@@ -62,6 +62,13 @@ class MatchersTest {
         check(new RandomJoins(random).drawNearTies(MOST_CHECKED), random);
     }
 
+    /** The distance is that of one pair, to the millimetre. */
+    @Property(tries = 100)
+    void radiusByAHair(@ForAll Random random) {
+        RandomJoins.Case drawn = new RandomJoins(random).drawNearTies(MOST_CHECKED);
+        check(new RandomJoins.Case(drawn.job().replace("nearest", "radius, reduce: sum"), drawn.archives()), random);
+    }
+
     /** The same cut each time, so that matches are found kept unless their key tells the questions apart. */
     @Property(tries = 15)
     void keptMatchesServeOnlyTheirOwnQuestion(@ForAll Random random) {

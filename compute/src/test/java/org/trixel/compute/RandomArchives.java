@@ -71,7 +71,8 @@ final class RandomArchives {
 
     /** Curved scan lines over the regional grids and the antimeridian, or up to a pole; some cells lie on edges. */
     Archive scanLines(String name, int pixels, int lines) {
-        List<DoubleSupplier> kinds = List.of(values(), values());
+        DoubleSupplier counts = () -> random.nextInt(-3, 4) * random.nextInt(1 << 20) / 64f;
+        List<DoubleSupplier> kinds = List.of(random.nextBoolean() ? counts : values(), values());
         List<Archive.Field> granules = new ArrayList<>();
         for (int granule = 0; granule < 3; granule++) {
             int south = (granule == 2 ? 78 : 17) * DEGREE + random.nextInt(DEGREE);

@@ -56,13 +56,14 @@ final class SwathMaps {
         PointBuffer points = new PointBuffer();
         for (Patch patch : input.driving()) {
             PointPatch driver = (PointPatch) patch;
-            List<PointPatch> near = maps.patchesNear(driver);
+            List<PointPatch> near = maps.patches().of(driver);
             if (near != null) {
                 driver.locate(points);
                 SwathMaps comparison = new SwathMaps(job, driver, near, plain);
                 Optional.ofNullable(maps.mapOf(driver, points, near)).ifPresent(comparison::check);
                 if (!near.isEmpty()) {
-                    Optional.ofNullable(sweep.search(driver, points, near, maps.eligible(driver)))
+                    Optional.ofNullable(sweep.search(
+                                    driver, points, near, maps.patches().eligible(driver)))
                             .ifPresent(comparison::check);
                 }
             }

@@ -5,17 +5,18 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.trixel.compute.TileInput;
-import org.trixel.compute.match.Matcher;
-import org.trixel.compute.match.Matchers;
+import org.trixel.compute.match.swath.JoinMap;
+import org.trixel.compute.match.swath.NearestMaps;
 import org.trixel.job.Job;
 import org.trixel.job.JobSpec;
+import org.trixel.job.join.Join;
 import org.trixel.mesh.Distance;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
@@ -26,6 +27,7 @@ import org.trixel.storage.cut.Cutter;
 import org.trixel.storage.piece.Patch;
 import org.trixel.storage.piece.Piece;
 import org.trixel.storage.piece.PieceBytes;
+import org.trixel.storage.piece.PointBuffer;
 import org.trixel.storage.piece.PointPatch;
 
 /** Trixel's side of {@code bench/nearest/compare.py}: joins two swaths tile by tile, as a node does, on one thread. */
@@ -33,24 +35,22 @@ public final class NearestBenchmark {
     private static final String JOB = """
             from: drivers
             time: [1970-01-01, 1970-01-05]
-            join: {partners: {match: nearest, km: %s, within: 4d}}
+            join: {partners: {match: nearest, km: %s, within: %ds}}
             compute: {found: sum(partners.index)}
             """;
 
     private final Dataset drivers = new Dataset("drivers", PointFile.SCHEMA, Halo.NONE, Map.of());
     private final Dataset partners;
-    private final Job job;
+    private final String kilometres;
     private final Map<Tile, List<byte[]>> driverPieces;
     private final Map<Tile, List<byte[]>> partnerPieces;
     private final int[] found;
+    private final PointBuffer points = new PointBuffer();
 
     private NearestBenchmark(Path folder, String kilometres) throws IOException {
         Halo halo = new Halo(Distance.ofKilometres(Double.parseDouble(kilometres)), 0);
         partners = new Dataset("partners", PointFile.SCHEMA, halo, Map.of());
-        job = Job.bind(
-                JobSpec.parse(JOB.formatted(kilometres)),
-                "",
-                name -> Optional.of(name.equals("drivers") ? drivers : partners));
+        this.kilometres = kilometres;
         PointFile driving = PointFile.read(folder.resolve("drivers"));
         driverPieces = cut(drivers, driving);
         partnerPieces = cut(partners, PointFile.read(folder.resolve("partners")));
@@ -64,7 +64,8 @@ public final class NearestBenchmark {
         List<Double> seconds = new ArrayList<>();
         for (int run = Integer.parseInt(arguments[2]); run > 0; run--) {
             long start = cpuNanos();
-            benchmark.driverPieces.keySet().forEach(benchmark::join);
+            Job job = benchmark.jobOf(run);
+            benchmark.driverPieces.keySet().forEach(tile -> benchmark.join(job, tile));
             seconds.add((cpuNanos() - start) / 1e9);
         }
         ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES * benchmark.found.length);
@@ -78,22 +79,42 @@ public final class NearestBenchmark {
         return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
     }
 
-    private void join(Tile tile) {
-        List<Patch> driving =
-                open(drivers, driverPieces.get(tile)).filter(Patch::isOwned).toList();
-        List<Patch> near =
+    /** Every partner is eligible, but each run has a join of its own, so that it finds no join map kept. */
+    private Job jobOf(int run) {
+        return Job.bind(
+                JobSpec.parse(JOB.formatted(kilometres, 86_400 + run)),
+                "",
+                name -> Optional.of(name.equals("drivers") ? drivers : partners));
+    }
+
+    private void join(Job job, Tile tile) {
+        List<Patch> all =
                 open(partners, partnerPieces.getOrDefault(tile, List.of())).toList();
-        TileInput input = new TileInput(tile, driving, Map.of("partners", near), Map.of());
-        Matcher matcher = Matchers.of(job, job.joins().getFirst(), input);
-        int[] cells = IntStream.range(0, Patch.MAX_CELLS).toArray();
-        double[][] values = new double[1][Patch.MAX_CELLS];
-        for (Patch patch : driving) {
-            matcher.partnersOf(patch).gather(0, cells, patch.cellCount(), values);
-            for (int cell = 0; cell < patch.cellCount(); cell++) {
-                found[(int) ((PointPatch) patch).indexInFile(cell)] =
-                        Double.isNaN(values[0][cell]) ? -1 : (int) values[0][cell];
+        Join join = job.joins().getFirst();
+        NearestMaps maps = new NearestMaps(join, join.reach().millimetres(), all);
+        Map<PointPatch, double[]> decoded = new HashMap<>();
+        open(drivers, driverPieces.get(tile)).filter(Patch::isOwned).forEach(patch -> {
+            PointPatch driver = (PointPatch) patch;
+            driver.locate(points);
+            List<PointPatch> near = Objects.requireNonNull(maps.patches().of(driver), "Too many patches are near");
+            JoinMap map = Objects.requireNonNull(maps.mapOf(driver, points, near), "Partners lie in too many patches");
+            double[][] pages = new double[1 + map.patchCount()][];
+            pages[0] = new double[] {-1};
+            for (int page = 1; page < pages.length; page++) {
+                pages[page] = decoded.computeIfAbsent(near.get(map.patch(page)), NearestBenchmark::decode);
             }
-        }
+            for (int cell = 0, run = 0; cell < driver.cellCount(); cell++) {
+                run += (int) (map.starts()[cell / Long.SIZE] >>> cell) & 1;
+                int link = map.partners()[run];
+                found[(int) driver.indexInFile(cell)] = (int) pages[link / Patch.MAX_CELLS][link % Patch.MAX_CELLS];
+            }
+        });
+    }
+
+    private static double[] decode(PointPatch patch) {
+        double[] values = new double[patch.cellCount()];
+        patch.layer(0).decode(0, values);
+        return values;
     }
 
     private static Stream<Patch> open(Dataset dataset, List<byte[]> pieces) {

@@ -32,7 +32,7 @@ public final class SwathBenchmark {
                 .forEach(product -> benchmark.ingest(product, times));
         System.out.printf("The imager's pieces have %,d bytes%n", benchmark.storedBytes(archive.imager()));
         Map<String, List<Double>> costs = new LinkedHashMap<>();
-        for (int round = 0; round < Integer.getInteger("rounds", 4); round++) {
+        for (int round = 0; round < Integer.getInteger("rounds", 30); round++) {
             jobs(archive, times, round).forEach((name, job) -> {
                 if (arguments.length == 0 || name.matches(arguments[0])) {
                     costs.computeIfAbsent(name, _ -> new ArrayList<>())
@@ -61,8 +61,9 @@ public final class SwathBenchmark {
         return jobs;
     }
 
+    /** The first half of the rounds is left to the compiler. */
     private static void report(String name, List<Double> costs) {
-        List<Double> warm = costs.stream().skip(1).sorted().toList();
+        List<Double> warm = costs.stream().skip(costs.size() / 2).sorted().toList();
         System.out.printf(
                 "%-8s %.1f ns a cell (%.1f-%.1f), first run %.1f%n",
                 name, warm.get(warm.size() / 2), warm.getFirst(), warm.getLast(), costs.getFirst());

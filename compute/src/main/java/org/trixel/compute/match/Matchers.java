@@ -5,6 +5,7 @@ import org.trixel.compute.TileInput;
 import org.trixel.compute.cell.CellMatcher;
 import org.trixel.compute.match.grid.GridMatcher;
 import org.trixel.compute.match.swath.SwathNearest;
+import org.trixel.compute.match.swath.SwathRadius;
 import org.trixel.compute.match.swath.SwathReducer;
 import org.trixel.job.Job;
 import org.trixel.job.join.Eligibility;
@@ -37,7 +38,10 @@ public final class Matchers {
         }
         return switch (join.match()) {
             case Match.Nearest(long millimetres) -> new SwathNearest(join, millimetres, partners);
-            case Match.Radius radius -> SwathReducer.ofRadius(join, radius, partners);
+            case Match.Radius radius ->
+                job.driver().schema().geometry() instanceof Geometry.Swath
+                        ? new SwathRadius(join, radius, partners)
+                        : SwathReducer.ofRadius(join, radius, partners);
             case Match.InTrixel trixel -> SwathReducer.ofTrixel(join, trixel, reach, partners);
             case Match.Cell _, Match.Window _, Match.Offset _ ->
                 throw new IllegalArgumentException("Join '" + join + "' needs a rectilinear grid");

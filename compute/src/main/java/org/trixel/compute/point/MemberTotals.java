@@ -1,10 +1,15 @@
 package org.trixel.compute.point;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.Members;
 import org.trixel.compute.scan.Router;
+import org.trixel.compute.state.GroupState;
 import org.trixel.compute.state.Moments;
+import org.trixel.storage.codec.Bits;
+import org.trixel.storage.piece.Layer;
 import org.trixel.storage.piece.Patch;
 
 /**
@@ -28,8 +33,13 @@ final class MemberTotals {
     private final int[] members = new int[Patch.MAX_CELLS];
     private final List<int[]> eachItself =
             List.of(IntStream.range(0, Patch.MAX_CELLS).toArray());
-    private final int[] otherCells = new int[Patch.MAX_CELLS];
+    private final int[] otherCells = new int[Patch.MAX_CELLS + Long.SIZE];
     private final double[] otherValues = new double[Patch.MAX_CELLS];
+    private final float[] floats = new float[Patch.MAX_CELLS + Long.SIZE];
+    private final int[] units = new int[Patch.MAX_CELLS + Long.SIZE];
+    private final long[] chosen = CellBitmaps.empty();
+    private final long[] chosenRanks = new long[Layer.WORDS + 1];
+    private final double[] bounds = new double[2];
 
     MemberTotals(Router router) {
         this.router = router;
@@ -38,10 +48,7 @@ final class MemberTotals {
     /** Adds the feed's values, whose element {@code i} is of {@code cells[i]}. */
     void add(Router.Feed feed, Members placed, int period, int[] cells, int count) {
         double unit = unitFor(feed.values(), count);
-        if (!(feed.state() instanceof Moments state && !state.needsExtremes() && !state.needsSquares())
-                || placed.sheets().size() != 1
-                || placed.groups().length > count
-                || unit == 0) {
+        if (unit == 0 || !takes(feed.state(), placed, count)) {
             router.enter(placed, period);
             router.add(cells, count, List.of(feed));
             return;
@@ -49,8 +56,66 @@ final class MemberTotals {
         int others = addUp(placed.sheets().getFirst(), cells, feed.values(), count, unit);
         if (others > 0) {
             router.enter(placed, period);
-            router.add(otherCells, others, List.of(new Router.Feed(state, otherValues)));
+            router.add(otherCells, others, List.of(new Router.Feed(feed.state(), otherValues)));
         }
+        flush((Moments) feed.state(), placed, period, unit);
+    }
+
+    /**
+     * Adds some cells of a stored layer straight from its floats, if those are whole numbers of one unit in 31 bits, as an
+     * instrument's mostly are. Otherwise it returns false, and adds nothing.
+     */
+    boolean addStored(GroupState state, Members placed, int period, Layer layer, int step, long[] cells, int count) {
+        if (!takes(state, placed, count)) {
+            return false;
+        }
+        double unit = layer.floatQuantum(step);
+        layer.bound(step, bounds);
+        long[] nonZero = layer.nonZero(step);
+        int nonZeros = RowBitmaps.intersect(cells, nonZero, chosen);
+        if (!(unit >= 0x1p-100 && unit <= 0x1p100 && Math.max(-bounds[0], bounds[1]) < 0x1p31 * unit)) {
+            return false;
+        }
+        int[] sheet = placed.sheets().getFirst();
+        // It is read by whole words of cells.
+        sheet = sheet.length < Patch.MAX_CELLS ? Arrays.copyOf(sheet, Patch.MAX_CELLS) : sheet;
+        PointLoops loops = PointLoops.best();
+        layer.floats(step, floats, 0);
+        Arrays.fill(chosenRanks, 0);
+        Bits.extract(chosen, nonZero, chosenRanks);
+        loops.pickUnits(floats, chosenRanks, (float) (1 / unit), units);
+        loops.pick(sheet, chosen, otherCells);
+        addUnits(otherCells, units, nonZeros);
+        if (nonZeros < count) {
+            countZeros(sheet, cells, layer.missing(step), loops);
+        }
+        flush((Moments) state, placed, period, unit);
+        return true;
+    }
+
+    private void addUnits(int[] memberOfValue, int[] values, int count) {
+        for (int i = 0; i < count; i++) {
+            totals[memberOfValue[i]] += values[i] + (1L << COUNT_SHIFT);
+        }
+    }
+
+    private void countZeros(int[] sheet, long[] cells, long[] missing, PointLoops loops) {
+        Arrays.setAll(chosen, word -> cells[word] & ~chosen[word] & ~missing[word]);
+        loops.pick(sheet, chosen, otherCells);
+        int zeros = RowBitmaps.count(chosen);
+        Arrays.fill(units, 0, zeros, 0);
+        addUnits(otherCells, units, zeros);
+    }
+
+    private static boolean takes(GroupState state, Members placed, int count) {
+        return state instanceof Moments moments
+                && !moments.needsExtremes()
+                && !moments.needsSquares()
+                && placed.sheets().size() == 1
+                && placed.groups().length <= count;
+    }
+
+    private void flush(Moments state, Members placed, int period, double unit) {
         int found = collect(placed.groups().length, unit);
         router.enter(new Members(eachItself, placed.groups()), period);
         router.withSlots(members, found, slots -> {

@@ -31,7 +31,7 @@ final class NearestLinker implements Linker {
 
     @Override
     public @Nullable Linked link(PointPatch driver, PointBuffer points, int[] links) {
-        near = maps.patchesNear(driver);
+        near = maps.patches().of(driver);
         map = near == null ? null : maps.mapOf(driver, points, near);
         if (map == null) {
             return null;

@@ -47,6 +47,24 @@ class PointLoops {
         }
     }
 
+    /** Lists the values at the bits that are set. It may overwrite 16 more. */
+    void pick(int[] values, long[] chosen, int[] picked) {
+        for (int word = 0, count = 0; word < Layer.WORDS; word++) {
+            for (long bits = chosen[word]; bits != 0; bits &= bits - 1) {
+                picked[count++] = values[word * Long.SIZE + Long.numberOfTrailingZeros(bits)];
+            }
+        }
+    }
+
+    /** Likewise, times a factor that makes ints of them. */
+    void pickUnits(float[] values, long[] chosen, float factor, int[] picked) {
+        for (int word = 0, count = 0; word < Layer.WORDS; word++) {
+            for (long bits = chosen[word]; bits != 0; bits &= bits - 1) {
+                picked[count++] = (int) (values[word * Long.SIZE + Long.numberOfTrailingZeros(bits)] * factor);
+            }
+        }
+    }
+
     /** Gives each cell the link of its run, as a {@link JoinMap} has them. */
     void expand(long[] starts, char[] runs, int count, int[] links) {
         for (int i = 0, run = 0; i < count; i++) {
@@ -92,6 +110,7 @@ class PointLoops {
         int[] columns = new int[Patch.MAX_CELLS];
         int[] scratch = new int[Long.SIZE];
         long[] starts = CellBitmaps.fill(CellBitmaps.empty(), 100);
+        float[] floats = new float[Patch.MAX_CELLS];
         char[] runs = new char[Patch.MAX_CELLS];
         Divider divider = Divider.of(new Ruler(0, 1, 0), 1, 0);
         Box box = new Box(1, 2, 2, 1);
@@ -102,6 +121,8 @@ class PointLoops {
                 toBoxes(columns, links, 300, 1);
                 toLinks(columns, links, 300, 1);
                 keepInside(links, columns, 300, run % 2 == 0 ? Box.WORLD : box, cells);
+                pickUnits(floats, CellBitmaps.fill(cells, 300), 1, columns);
+                pick(links, cells, columns);
                 expand(starts, runs, 300, links);
                 outcomes[0] = -(run & 1);
                 lookUp(links, outcomes, CellBitmaps.fill(cells, 300), scratch);

@@ -16,6 +16,7 @@ import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.scan.Scope;
 import org.trixel.compute.scan.TileScanner;
 import org.trixel.job.Job;
+import org.trixel.job.expression.Expression;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.storage.piece.Patch;
@@ -120,12 +121,24 @@ public final class PointScanner implements TileScanner {
         }
         filter.narrow(at, kept);
         int count = RowBitmaps.count(kept);
-        if (count > 0) {
-            RowBitmaps.listPlaces(kept, listed, 0);
-            at.evaluate(arguments, listed, count);
-            for (Router.Feed feed : feeds) {
-                totals.add(feed, members, slice.period(), listed, count);
+        boolean isEvaluated = false;
+        for (int target = 0; count > 0 && target < feeds.size(); target++) {
+            if (addStored(state.targets().get(target), slice, members, count)) {
+                continue;
             }
+            if (!isEvaluated) {
+                RowBitmaps.listPlaces(kept, listed, 0);
+                at.evaluate(arguments, listed, count);
+                isEvaluated = true;
+            }
+            totals.add(feeds.get(target), members, slice.period(), listed, count);
         }
+    }
+
+    private boolean addStored(ScanState.Target target, Slice slice, Members members, int count) {
+        return target.argument() instanceof Expression.Value value
+                && value.join() == Expression.Value.DRIVER
+                && totals.addStored(
+                        target.state(), members, slice.period(), at.layer(value.layer()), slice.step(), kept, count);
     }
 }

@@ -105,7 +105,8 @@ final class PointStep {
         }
     }
 
-    private Layer layer(int layer) {
+    /** Of the driver. */
+    Layer layer(int layer) {
         if (buffers[layer] == null) {
             buffers[layer] = new BlockBuffer();
         }

@@ -2,16 +2,20 @@ package org.trixel.compute.point;
 
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
+import static jdk.incubator.vector.VectorOperators.F2I;
 import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.S2I;
 import static jdk.incubator.vector.VectorOperators.UGE;
+import static org.trixel.storage.simd.Species.FLOATS;
 import static org.trixel.storage.simd.Species.INTS;
 
+import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 import org.trixel.mesh.Box;
@@ -78,6 +82,35 @@ final class VectorPointLoops extends PointLoops {
             cells[i / Long.SIZE] &=
                     ~(north.compare(UGE, height).or(east.compare(GE, width)).toLong() << i);
         }
+    }
+
+    @Override
+    void pick(int[] values, long[] chosen, int[] picked) {
+        for (int i = 0, end = endOf(chosen), count = 0; i < end; i += LANES) {
+            VectorMask<Integer> mask = VectorMask.fromLong(INTS, chosen[i / Long.SIZE] >>> i);
+            IntVector.fromArray(INTS, values, i).compress(mask).intoArray(picked, count);
+            count += mask.trueCount();
+        }
+    }
+
+    @Override
+    void pickUnits(float[] values, long[] chosen, float factor, int[] picked) {
+        for (int i = 0, end = endOf(chosen), count = 0; i < end; i += LANES) {
+            VectorMask<Integer> mask = VectorMask.fromLong(INTS, chosen[i / Long.SIZE] >>> i);
+            IntVector units = (IntVector)
+                    FloatVector.fromArray(FLOATS, values, i).mul(factor).convert(F2I, 0);
+            units.compress(mask).intoArray(picked, count);
+            count += mask.trueCount();
+        }
+    }
+
+    /** Of the last word that has a bit. */
+    private static int endOf(long[] bitmap) {
+        int words = Layer.WORDS;
+        while (words > 0 && bitmap[words - 1] == 0) {
+            words--;
+        }
+        return words * Long.SIZE;
     }
 
     @Override

@@ -1,12 +1,16 @@
 package org.trixel.storage.codec;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Which bits of a frame's bitmaps are cells. They are numbered word by word, from the lowest bit up. */
 public final class Cells {
     public static final int MOST = Bits.WORDS * Long.SIZE;
 
     private static final Cells ALL = new Cells(lowest(MOST));
+
+    /** By count. */
+    private static final @Nullable Cells[] FIRST = new Cells[MOST + 1];
 
     private final long[] words;
     private final int count;
@@ -31,7 +35,13 @@ public final class Cells {
 
     /** With no gaps, so that a cell's number is that of its bit. */
     public static Cells first(int count) {
-        return count == MOST ? ALL : new Cells(lowest(count));
+        // A race only makes one twice: its fields are final.
+        Cells cells = FIRST[count];
+        if (cells == null) {
+            cells = count == MOST ? ALL : new Cells(lowest(count));
+            FIRST[count] = cells;
+        }
+        return cells;
     }
 
     private static long[] lowest(int count) {

@@ -20,7 +20,7 @@ import jdk.incubator.vector.VectorMask;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Microdegrees;
 
-/** The loops of {@link SweepSearch}, with the Vector API. They work on whole vectors, so arrays need a word of cells to spare. */
+/** The loops of a {@link Sweep}, with the Vector API. They work on whole vectors, so arrays need a word of cells to spare. */
 final class SweepLoops {
     /** How many queries are searched for together. */
     static final int LANES = INTS.length();
@@ -223,7 +223,7 @@ final class SweepLoops {
             FloatVector z = down.sub(partners.down[partner]);
             IntVector key = x.fma(x, y.fma(y, z.mul(z)))
                     .reinterpretAsInts()
-                    .and(-SweepSearch.MOST_PARTNERS)
+                    .and(-Sweep.MOST_PARTNERS)
                     .or(partner);
             key = nothing.blend(
                     key,
@@ -238,6 +238,40 @@ final class SweepLoops {
     }
 
     /**
+     * Writes for each listed partner a bit for each query for which it is eligible and not beyond the outer chord; and,
+     * 16 bits higher, one for each for which it is not within the inner chord either.
+     */
+    void findWithin(
+            SweepPoints queries,
+            int from,
+            SweepPoints partners,
+            int[] listed,
+            int count,
+            int window,
+            float inner,
+            float outer,
+            int[] found) {
+        FloatVector along = FloatVector.fromArray(FLOATS, queries.along, from);
+        FloatVector across = FloatVector.fromArray(FLOATS, queries.across, from);
+        FloatVector down = FloatVector.fromArray(FLOATS, queries.down, from);
+        IntVector earliest = IntVector.fromArray(INTS, queries.times, from);
+        for (int i = 0; i < count; i++) {
+            int partner = listed[i];
+            FloatVector x = along.sub(partners.along[partner]);
+            FloatVector y = across.sub(partners.across[partner]);
+            FloatVector z = down.sub(partners.down[partner]);
+            FloatVector square = x.fma(x, y.fma(y, z.mul(z)));
+            long possible = square.compare(LE, outer * outer).toLong()
+                    & IntVector.broadcast(INTS, partners.times[partner])
+                            .sub(earliest)
+                            .compare(ULE, window)
+                            .toLong();
+            found[i] = (int)
+                    (possible | (possible & square.compare(GE, inner * inner).toLong()) << Short.SIZE);
+        }
+    }
+
+    /**
      * Replaces each query's first key by the number of its partner, by {@code beyond} if all are surely past the limit,
      * or else by {@link SweepSearch#DOUBTFUL}. Returns a bit for each of the last kind.
      */
@@ -246,14 +280,12 @@ final class SweepLoops {
         FloatVector first = key.reinterpretAsFloats().sqrt();
         FloatVector second =
                 IntVector.fromArray(INTS, seconds, from).reinterpretAsFloats().sqrt();
-        FloatVector farthest = first.mul(SweepSearch.SLACK).add(doubt);
+        FloatVector farthest = first.mul(Sweep.SLACK).add(doubt);
         IntVector found = IntVector.broadcast(INTS, SweepSearch.DOUBTFUL)
                 .blend(
-                        key.and(SweepSearch.MOST_PARTNERS - 1),
+                        key.and(Sweep.MOST_PARTNERS - 1),
                         farthest.lt(second).and(farthest.lt(limit)).cast(INTS))
-                .blend(
-                        beyond,
-                        first.compare(GT, limit * SweepSearch.SLACK + doubt).cast(INTS));
+                .blend(beyond, first.compare(GT, limit * Sweep.SLACK + doubt).cast(INTS));
         found.intoArray(firsts, from);
         return found.eq(SweepSearch.DOUBTFUL).toLong();
     }

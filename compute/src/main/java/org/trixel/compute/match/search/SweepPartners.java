@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.trixel.compute.cell.RecentValues;
 import org.trixel.mesh.Box;
+import org.trixel.mesh.Distance;
 import org.trixel.model.time.TimeRange;
 import org.trixel.storage.piece.Layer;
 import org.trixel.storage.piece.Patch;
@@ -12,13 +13,13 @@ import org.trixel.storage.piece.PointPatch;
 
 /** The cells of a swath that lie in a box around one driving patch, numbered from 0. Its arrays serve one patch after another. */
 final class SweepPartners {
-    final SweepPoints points = new SweepPoints(SweepSearch.MOST_PARTNERS);
+    final SweepPoints points = new SweepPoints(Sweep.MOST_PARTNERS);
 
-    private final int[] latitudes = new int[SweepSearch.MOST_PARTNERS];
-    private final int[] longitudes = new int[SweepSearch.MOST_PARTNERS];
+    private final int[] latitudes = new int[Sweep.MOST_PARTNERS];
+    private final int[] longitudes = new int[Sweep.MOST_PARTNERS];
 
     /** For each, its patch times {@link Patch#MAX_CELLS} plus its cell there. */
-    private final int[] origins = new int[SweepSearch.MOST_PARTNERS];
+    private final int[] origins = new int[Sweep.MOST_PARTNERS];
 
     private final long[] inside = new long[Layer.WORDS];
     private final PointBuffer buffer = new PointBuffer();
@@ -52,7 +53,7 @@ final class SweepPartners {
         int count = points.count;
         for (int first = 0; first < patch.cellCount(); first += Long.SIZE) {
             long bits = inside[first / Long.SIZE] & -1L >>> Math.max(0, first + Long.SIZE - patch.cellCount());
-            if (count + Long.bitCount(bits) > SweepSearch.MOST_PARTNERS) {
+            if (count + Long.bitCount(bits) > Sweep.MOST_PARTNERS) {
                 return false;
             }
             for (; bits != 0; bits &= bits - 1) {
@@ -84,6 +85,10 @@ final class SweepPartners {
 
     int[] origins() {
         return origins;
+    }
+
+    long millimetresFrom(int partner, int latitude, int longitude) {
+        return Distance.millimetres(latitude, longitude, latitudes[partner], longitudes[partner]);
     }
 
     Candidate candidate(int partner) {

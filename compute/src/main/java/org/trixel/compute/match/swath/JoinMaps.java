@@ -2,6 +2,7 @@ package org.trixel.compute.match.swath;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheStats;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,12 +17,13 @@ import org.trixel.storage.piece.PointPatch;
  * {@link JoinMap}s, kept from job to job in a small part of the heap. A key has all that decides the matches, so no
  * snapshot, replacement, compaction or split can make an entry wrong. No value of any variable is kept.
  */
-final class JoinMaps {
+public final class JoinMaps {
     private static final long BYTES = Runtime.getRuntime().maxMemory() / 16;
     private static final int ENTRY_BYTES = 250;
 
     private static final Cache<Key, JoinMap> MAPS = CacheBuilder.newBuilder()
             .softValues()
+            .recordStats()
             .maximumWeight(BYTES)
             .<Key, JoinMap>weigher((key, map) -> ENTRY_BYTES + key.bytes() + map.bytes())
             .build();
@@ -50,6 +52,11 @@ final class JoinMaps {
     JoinMaps(Eligibility.Within within, long millimetres) {
         this.within = within;
         this.millimetres = millimetres;
+    }
+
+    /** Since the process started. */
+    public static CacheStats stats() {
+        return MAPS.stats();
     }
 
     /** @param search for all the cells of a swath's patch, among the near patches in their order */

@@ -1,9 +1,7 @@
 package org.trixel.compute.match.swath;
 
 import com.google.common.base.Suppliers;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +9,6 @@ import org.trixel.compute.match.search.SweepSearch;
 import org.trixel.compute.match.search.VicinitySearch;
 import org.trixel.job.join.Eligibility;
 import org.trixel.job.join.Join;
-import org.trixel.mesh.Box;
-import org.trixel.mesh.Cover;
-import org.trixel.model.time.TimeRange;
 import org.trixel.storage.piece.Patch;
 import org.trixel.storage.piece.PointBuffer;
 import org.trixel.storage.piece.PointPatch;
@@ -23,55 +18,21 @@ import org.trixel.storage.piece.PointPatch;
  * patch's cells, whatever the job's time and region, so that other jobs can use it.
  */
 public final class NearestMaps {
-    private static final int MOST_NEAR = 256;
-
-    private final Eligibility.Within within;
-    private final long millimetres;
-
-    /** By their first time, which is in {@link #starts}. */
-    private final List<PointPatch> patches;
-
-    private final long[] starts;
-
-    /** For each patch, the latest end of it and those before it. */
-    private final long[] ends;
-
+    private final NearPatches patches;
     private final JoinMaps kept;
     private final Supplier<SweepSearch> sweep;
     private final Supplier<SwathNearest> general;
 
     public NearestMaps(Join join, long millimetres, List<Patch> partners) {
-        this.within = (Eligibility.Within) join.eligibility();
-        this.millimetres = millimetres;
-        patches = partners.stream()
-                .map(PointPatch.class::cast)
-                .sorted(Comparator.comparingLong(patch -> patch.times().start()))
-                .toList();
-        starts = patches.stream().mapToLong(patch -> patch.times().start()).toArray();
-        ends = new long[starts.length];
-        Arrays.setAll(ends, i -> Math.max(patches.get(i).times().end(), i == 0 ? Long.MIN_VALUE : ends[i - 1]));
+        Eligibility.Within within = (Eligibility.Within) join.eligibility();
+        patches = new NearPatches(within, millimetres, partners);
         kept = new JoinMaps(within, millimetres);
         sweep = Suppliers.memoize(() -> new SweepSearch(within, millimetres));
         general = Suppliers.memoize(() -> new SwathNearest(join, millimetres, partners));
     }
 
-    /** All that may hold a partner of one of its cells, or null if there are too many. Reads no cell. */
-    public @Nullable List<PointPatch> patchesNear(PointPatch driver) {
-        TimeRange eligible = eligible(driver);
-        int from = firstAbove(ends, eligible.start());
-        int to = firstAbove(starts, eligible.end() - 1);
-        if (to - from > MOST_NEAR + driver.cellCount()) {
-            return null;
-        }
-        Box reached = Cover.around(driver.extent(), millimetres);
-        List<PointPatch> near = new ArrayList<>();
-        for (int i = from; i < to; i++) {
-            PointPatch patch = patches.get(i);
-            if (patch.extent().overlaps(reached) && patch.times().overlaps(eligible)) {
-                near.add(patch);
-            }
-        }
-        return near.size() > MOST_NEAR ? null : near;
+    public NearPatches patches() {
+        return patches;
     }
 
     /** Null if the partners lie in too many of the patches. */
@@ -85,9 +46,9 @@ public final class NearestMaps {
             Arrays.fill(none, VicinitySearch.NONE);
             return none;
         }
-        int[] found = sweep.get().search(driver, points, near, eligible(driver));
+        int[] found = sweep.get().search(driver, points, near, patches.eligible(driver));
         if (found == null) {
-            found = general.get().searchVicinity(driver, near, eligible(driver));
+            found = general.get().searchVicinity(driver, near, patches.eligible(driver));
         }
         int signs = 0;
         for (int cell = 0, count = driver.cellCount(); cell < count; cell++) {
@@ -97,25 +58,5 @@ public final class NearestMaps {
             general.get().settle(driver, near, found);
         }
         return found;
-    }
-
-    /** Holds the time of every partner. */
-    public TimeRange eligible(PointPatch driver) {
-        return new TimeRange(
-                within.earliest(driver.times().start()),
-                within.latest(driver.times().end() - 1) + 1);
-    }
-
-    private static int firstAbove(long[] rising, long limit) {
-        int low = 0;
-        for (int high = rising.length; low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (rising[middle] > limit) {
-                high = middle;
-            } else {
-                low = middle + 1;
-            }
-        }
-        return low;
     }
 }
