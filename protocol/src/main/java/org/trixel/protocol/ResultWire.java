@@ -1,14 +1,10 @@
 package org.trixel.protocol;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,8 +19,6 @@ import org.trixel.protocol.v1.LayoutProto;
 public final class ResultWire {
     /** Small enough for flow control to bound what a slow client holds up, large enough to cost little. */
     private static final int BLOCK_BYTES = 512 << 10;
-
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private ResultWire() {}
 
@@ -68,7 +62,9 @@ public final class ResultWire {
     public static ResultBlock decode(BlockProto message) {
         double[][] values = new double[message.getValuesCount()][];
         for (int entry = 0; entry < values.length; entry++) {
-            values[entry] = unpack(message.getValues(entry), message.getGroups());
+            ByteBuffer bytes = message.getValues(entry).asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+            values[entry] = new double[bytes.remaining() / Double.BYTES];
+            bytes.asDoubleBuffer().get(values[entry]);
         }
         return message.getTrixelsCount() == 0
                 ? new ResultBlock.Dense(message.getFirstGroup(), values)
@@ -87,44 +83,11 @@ public final class ResultWire {
             }
         }
         for (double[] values : block.values()) {
-            message.addValues(pack(values, from, to));
+            ByteBuffer bytes = ByteBuffer.allocate((to - from) * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+            bytes.asDoubleBuffer().put(values, from, to - from);
+            message.addValues(UnsafeByteOperations.unsafeWrap(bytes.array()));
         }
-        return message.setGroups(to - from).build();
-    }
-
-    /** Counts, and extremes of float32 values, have short mantissas. */
-    private static ByteString pack(double[] values, int from, int to) {
-        long used = 0;
-        for (int i = from; i < to; i++) {
-            used |= Double.doubleToRawLongBits(values[i]);
-        }
-        int dropped = Math.min(Double.BYTES - 1, Long.numberOfTrailingZeros(used) / Byte.SIZE);
-        int width = Double.BYTES - dropped;
-        byte[] bytes = new byte[width * (to - from) + dropped];
-        for (int i = 0; i < to - from; i++) {
-            LONGS.set(bytes, width * i, Double.doubleToRawLongBits(values[from + i]) >>> Byte.SIZE * dropped);
-        }
-        return UnsafeByteOperations.unsafeWrap(bytes, 0, width * (to - from));
-    }
-
-    private static double[] unpack(ByteString packed, int groups) {
-        int width = groups > 0 ? packed.size() / groups : 0;
-        checkArgument(width >= 1 && width <= Double.BYTES && width * groups == packed.size(), "A block is malformed");
-        double[] values = new double[groups];
-        if (width == Double.BYTES) {
-            packed.asReadOnlyByteBuffer()
-                    .order(ByteOrder.LITTLE_ENDIAN)
-                    .asDoubleBuffer()
-                    .get(values);
-            return values;
-        }
-        byte[] padded = new byte[packed.size() + Double.BYTES];
-        packed.copyTo(padded, 0);
-        for (int i = 0; i < groups; i++) {
-            values[i] =
-                    Double.longBitsToDouble((long) LONGS.get(padded, width * i) << Byte.SIZE * (Double.BYTES - width));
-        }
-        return values;
+        return message.build();
     }
 
     private static void encode(Axis axis, LayoutProto.Axis.Builder message) {
