@@ -134,6 +134,16 @@ moved for 10 s. And the leader names in the log the seats that lack what was com
 `fully_replicated` false. The acknowledged indices on the entries would not do: they are a round trip old, and in an idle
 federation no later entry corrects them. So a lag shows only after 5 s, and only once there is an entry to lack.
 
+## A site that never caught up
+
+On real machines under the mix, the leader's site was made deaf, and later another. Afterwards all five voters of the first
+were restarted by the `Watchdog` every 13 s for ten minutes, through a restart of every node, and their nodes' writes stalled for
+up to 3.5 s. They held some 60 entries that had never been committed. Ratis backs up from a mismatch by one entry at a time, and
+sent the 2,370 later ones with each try, so a step took 0.5 s. Each restart began that walk anew.
+
+`Backtrack` changes the hint in the voter's reply to its last committed entry. With it the same five disks had caught up within
+25 s of their nodes' start. A more patient watchdog would have left the walk as slow.
+
 ## Limits
 
 - A rollback is seen only if a peer that answers remembers more. One that loses just the last moments before a stop, or

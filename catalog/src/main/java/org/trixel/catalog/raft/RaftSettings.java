@@ -62,6 +62,7 @@ public record RaftSettings(
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
                 (server, _) -> server.intercept(new PreVoteMemory(feeder::division))
+                        .intercept(new Backtrack(feeder::log))
                         .intercept(new Turnstile(feeder::log))
                         .intercept(new AddresseeGuard(seat)));
         return parameters;
