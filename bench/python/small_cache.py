@@ -1,8 +1,8 @@
 """Holds each node's share of the page cache to a part of its data: small_cache.py PART PID:FOLDER...
 
-A node's segments are dropped from the cache at the start, and again whenever it has read that part of their size from the
-disk. That is harsher than a limit on memory, under which the pages used most would stay. It takes Linux, and root, to
-page out what a node has mapped. Ends when its standard input does.
+A node's segments are dropped from the cache at the start, and again whenever it has read that part of their size from
+the disk. That is harsher than a limit on memory, under which the pages used most would stay. It takes Linux, and root,
+to page out what a node has mapped. Ends when its standard input does.
 """
 
 import contextlib

@@ -12,7 +12,7 @@ import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.rpc.Waits;
 
 /**
- * A semaphore that is fair to users: next is the one who holds least, and of equals the one who asked first. Nothing
+ * A semaphore that is fair to users: next is the one who holds least, and of equals the one who has waited longest since their last turn. Nothing
  * passes the next in line, so a large request is not starved by small ones. Thread-safe.
  */
 final class FairQueue {
@@ -79,8 +79,17 @@ final class FairQueue {
     private synchronized void leave(Ticket ticket) {
         if (!waiting.remove(ticket)) {
             held.remove(ticket.user, ticket.units);
+            sendToBack(ticket.user);
         }
         admit();
+    }
+
+    /** Or a user with many waiting would always have the oldest, and so the next place that is free. */
+    private void sendToBack(String user) {
+        List<Ticket> theirs =
+                waiting.stream().filter(ticket -> ticket.user.equals(user)).toList();
+        waiting.removeIf(ticket -> ticket.user.equals(user));
+        waiting.addAll(theirs);
     }
 
     /** A place in the line, and then the units. Closing gives up either. */

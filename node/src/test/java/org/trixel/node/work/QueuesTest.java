@@ -77,6 +77,16 @@ class QueuesTest {
     }
 
     @Test
+    void aUserWithManyWaitingTakesTurnsWithThoseWhoCameLater() {
+        Thread first = take("ann", LARGE, 100);
+        take("ann", LARGE, 100);
+        take("bob", LARGE, 100);
+        Threads.cancel(first);
+        Threads.until(() -> begun.size() == 2);
+        assertThat(begun).containsExactly("ann", "bob");
+    }
+
+    @Test
     void cancellingFreesMemoryForTheUserWhoHasLeast() {
         Thread first = take("ann", LARGE, 50);
         take("ann", LARGE, 50);
