@@ -37,6 +37,11 @@ final class Mapping implements AutoCloseable {
         }
     }
 
+    /** See {@link PageRequests}. */
+    void request(long offset, long length) {
+        PageRequests.request(bytes, offset, length);
+    }
+
     /** Fills the start of an array, or returns false. */
     boolean copy(long offset, int length, byte[] into) {
         try {

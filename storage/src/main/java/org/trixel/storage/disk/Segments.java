@@ -38,6 +38,9 @@ final class Segments implements AutoCloseable {
     /** The JDK keeps a native buffer for each thread, as large as its largest read. */
     private static final int MAX_READ_BYTES = 256 << 10;
 
+    /** Where reads go that are only to fill the page cache. Nothing looks at it. */
+    private static final ByteBuffer WASTE = ByteBuffer.allocateDirect(1 << 20);
+
     private final Path folder;
     private final NavigableMap<Integer, Long> lengths = new ConcurrentSkipListMap<>();
     private final LoadingCache<Integer, AsynchronousFileChannel> channels;
@@ -111,15 +114,43 @@ final class Segments implements AutoCloseable {
         return !lengths.containsKey(segment);
     }
 
-    /** A mapping through which some bytes can be read without waiting for the disk, if there is one. */
+    /** Waits until some bytes are in the page cache, and returns a mapping through which to read them, if there is one. */
     @Nullable
-    Mapping inMemory(int segment, long offset, long length) {
+    Mapping fetch(int segment, long offset, long length) {
         long known = lengths.getOrDefault(segment, 0L);
         Mapping mapping = mappings.find(segment, known);
         if (mapping == null && known > 0) {
             mapping = mappings.open(segment, known, path(segment));
         }
-        return mapping != null && mapping.isInMemory(offset, length) ? mapping : null;
+        if (mapping == null || mapping.isInMemory(offset, length)) {
+            return mapping;
+        }
+        DiskWaits.await(() -> cache(segment, offset, length));
+        return mapping.isInMemory(offset, length) ? mapping : null;
+    }
+
+    /** Only for a segment that is being scanned, since it takes a mapping. */
+    private void request(int segment, long offset, long length) {
+        Mapping mapping = mappings.find(segment, 0);
+        if (mapping != null) {
+            mapping.request(offset, length);
+        }
+    }
+
+    private void cache(int segment, long offset, long length) {
+        request(segment, offset, length);
+        try {
+            for (long done = 0; done < length; ) {
+                int count = readSome(
+                        segment, WASTE.slice(0, (int) Math.min(length - done, WASTE.capacity())), offset + done);
+                if (count <= 0) {
+                    return;
+                }
+                done += count;
+            }
+        } catch (IOException _) {
+            // Whoever needs those bytes reads them next, and learns what is the matter.
+        }
     }
 
     byte[] read(int segment, long offset, int length) throws IOException {
@@ -128,6 +159,7 @@ final class Segments implements AutoCloseable {
 
     /** Fills the start of an array, and returns that array. */
     byte[] read(int segment, long offset, int length, byte[] bytes) throws IOException {
+        request(segment, offset, length);
         for (int done = 0; done < length; ) {
             ByteBuffer slice = ByteBuffer.wrap(bytes, done, Math.min(length - done, MAX_READ_BYTES));
             int count = readSome(segment, slice, offset + done);

@@ -17,12 +17,14 @@ import org.trixel.storage.piece.PieceBytes;
  * follow it.
  *
  * <p>A scan reads many small blocks, and a system call for each would cost more than its bytes. So after the first few
- * reads, those parts of the piece that are in the page cache are copied from a {@link Mapping}.
+ * reads, whole parts of the piece are brought into the page cache, and copied from a {@link Mapping}.
  */
 final class StoredBytes implements PieceBytes {
     private static final int READS_BEFORE_MAPPING = 4;
     /** A piece is asked about in up to 64 parts, of at least 2 to this power of bytes. */
     private static final int LEAST_PART_BITS = 19;
+    /** A scan may pause for long, and its pages be evicted meanwhile. */
+    private static final long TRUSTED_NANOS = 50_000_000;
 
     /** Which parts of the piece, at one place in a segment, were asked about, and which of them were in memory. */
     private record Parts(
@@ -37,6 +39,8 @@ final class StoredBytes implements PieceBytes {
     private volatile Parts parts;
     /** Counts may be lost between threads, which does no harm. */
     private int reads;
+
+    private volatile long askedAt = System.nanoTime();
 
     private StoredBytes(Segments segments, Inventory inventory, RecordHeader record) {
         this.segments = segments;
@@ -86,6 +90,11 @@ final class StoredBytes implements PieceBytes {
         int partBits = Math.max(LEAST_PART_BITS, Integer.SIZE - 6 - Integer.numberOfLeadingZeros(length()));
         long wanted = (2L << (offset + length - 1 >> partBits)) - (1L << (offset >> partBits));
         Parts known = parts;
+        long now = System.nanoTime();
+        if (now - askedAt > TRUSTED_NANOS) {
+            known = new Parts(known.location(), 0, 0, null);
+            askedAt = now;
+        }
         if ((wanted & ~known.asked()) != 0) {
             known = ask(known, wanted, partBits);
             parts = known;
@@ -99,7 +108,7 @@ final class StoredBytes implements PieceBytes {
         long fresh = wanted & ~known.asked();
         long start = (long) Long.numberOfTrailingZeros(fresh) << partBits;
         long end = Math.min(location.length(), (long) (Long.SIZE - Long.numberOfLeadingZeros(fresh)) << partBits);
-        Mapping mapping = segments.inMemory(location.segment(), location.pieceOffset() + start, end - start);
+        Mapping mapping = segments.fetch(location.segment(), location.pieceOffset() + start, end - start);
         if (mapping == null) {
             return new Parts(location, known.asked() | fresh, known.inMemory(), known.mapping());
         }
