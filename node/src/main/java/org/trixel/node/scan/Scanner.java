@@ -60,6 +60,7 @@ public final class Scanner {
     private final ScanLoad load;
     private final MemoryBudget memory;
     private final Lanes lanes;
+    private final FreshReads freshReads = new FreshReads();
 
     public Scanner(
             Network network,
@@ -116,7 +117,7 @@ public final class Scanner {
             out = meter.replyingTo(caller, replies);
             tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
             isByTrixel = ChunkScan.reusesLayouts(plan.job());
-            queue = isByTrixel ? TileQueue.byTrixel(tiles) : TileQueue.inOrder(tiles.size());
+            queue = isByTrixel ? TileQueue.byTrixel(tiles, freshReads) : TileQueue.inOrder(tiles.size());
         }
 
         /** Waits for memory first. An ordinary small job seldom fills its partial or its caches, so it counts for less. */
@@ -156,7 +157,11 @@ public final class Scanner {
                 if (scan == null) {
                     scan = new ChunkScan(plan.job(), chunk, question, mayShareValues);
                 }
+                int diskWaits = share.diskWaits();
                 load.measure(input.tile(), () -> scan.add(input));
+                if (!share.isSmall() && share.diskWaits() != diskWaits) {
+                    freshReads.note(input.tile().trixel());
+                }
                 boolean isFull = scan.bytesHeld() >= PARTIAL_BYTES;
                 Optional<Partial> partial = isFull || isDue() ? Optional.of(scan.drain()) : Optional.empty();
                 // A drain keeps the state's room.

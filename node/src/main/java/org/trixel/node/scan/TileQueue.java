@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.stream.IntStream;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Cover;
@@ -20,35 +21,41 @@ import org.trixel.model.tile.Tile;
  * the next, and at last helps with the longest that is left. Thread-safe.
  */
 final class TileQueue {
-    private final Queue<Queue<Integer>> fresh;
+    private final SequencedMap<Trixel, Queue<Integer>> fresh;
+    private final FreshReads reads;
     private final List<Queue<Integer>> begun = new ArrayList<>();
     private int left;
 
-    private TileQueue(List<Queue<Integer>> runs) {
-        fresh = new ArrayDeque<>(runs);
-        left = runs.stream().mapToInt(Queue::size).sum();
+    private TileQueue(SequencedMap<Trixel, Queue<Integer>> runs, FreshReads reads) {
+        this.reads = reads;
+        fresh = runs;
+        left = runs.values().stream().mapToInt(Queue::size).sum();
     }
 
     static TileQueue inOrder(int count) {
-        return new TileQueue(
-                List.of(new ArrayDeque<>(IntStream.range(0, count).boxed().toList())));
+        TileQueue queue = new TileQueue(new LinkedHashMap<>(), new FreshReads());
+        queue.begun.add(new ArrayDeque<>(IntStream.range(0, count).boxed().toList()));
+        queue.left = count;
+        return queue;
     }
 
     /**
      * For a grid of latitudes and longitudes. A lane works out where a trixel's cells lie once for all its periods. And
      * the trixels near the poles, which have several times the cells of others, go first, so the lanes end together.
+     * But a trixel that has just come from the disk goes before all.
      */
-    static TileQueue byTrixel(List<Tile> tiles) {
+    static TileQueue byTrixel(List<Tile> tiles, FreshReads reads) {
         Map<Trixel, Queue<Integer>> runs = new LinkedHashMap<>();
         for (int item = 0; item < tiles.size(); item++) {
             runs.computeIfAbsent(tiles.get(item).trixel(), _ -> new ArrayDeque<>())
                     .add(item);
         }
-        return new TileQueue(runs.keySet().stream()
+        SequencedMap<Trixel, Queue<Integer>> largestFirst = new LinkedHashMap<>();
+        runs.keySet().stream()
                 .map(trixel -> Map.entry(trixel, areaOnGrid(trixel)))
                 .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-                .map(sized -> runs.get(sized.getKey()))
-                .toList());
+                .forEachOrdered(sized -> largestFirst.put(sized.getKey(), runs.get(sized.getKey())));
+        return new TileQueue(largestFirst, reads);
     }
 
     private static long areaOnGrid(Trixel trixel) {
@@ -92,7 +99,8 @@ final class TileQueue {
             if (fresh.isEmpty()) {
                 return Collections.max(begun, Comparator.comparingInt(Queue::size));
             }
-            begun.add(fresh.remove());
+            begun.add(fresh.remove(
+                    reads.newest(fresh::containsKey).orElse(fresh.firstEntry().getKey())));
             return begun.getLast();
         }
     }
