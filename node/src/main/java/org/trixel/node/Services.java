@@ -210,7 +210,8 @@ public final class Services implements AutoCloseable {
         routes.unary(ClientsGrpc.getSubmitMethod(), coordinator::submit);
         routes.stream(ClientsGrpc.getFetchMethod(), (_, request, replies) -> coordinator.fetch(request, replies));
         routes.stream(
-                PeersGrpc.getMergeMethod(), new Merger(network, catalog.view(), plans, kept, cpu, heapShare())::merge);
+                PeersGrpc.getMergeMethod(),
+                new Merger(network, catalog.view(), plans, kept, limits, cpu, heapShare())::merge);
         routes.stream(
                 PeersGrpc.getScanMethod(),
                 new Scanner(network, catalog.view(), plans, pieces, rims, summaries, cpu, load, heapShare())::scan);

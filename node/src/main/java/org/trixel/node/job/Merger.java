@@ -20,10 +20,13 @@ import org.trixel.catalog.CatalogView;
 import org.trixel.compute.ChunkMerge;
 import org.trixel.compute.TooManyGroups;
 import org.trixel.job.group.Chunk;
+import org.trixel.job.join.Join;
 import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.federation.Member;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.tile.Tile;
+import org.trixel.node.net.Backlogs;
 import org.trixel.node.net.Meter;
 import org.trixel.node.net.Network;
 import org.trixel.node.net.Pace;
@@ -70,14 +73,27 @@ public final class Merger {
     private final CatalogView catalog;
     private final Plans plans;
     private final KeptChunks kept;
+    private final Limits limits;
     private final Cpu cpu;
     private final MemoryBudget memory;
+    /** Apart, since small jobs do not wait behind large ones. */
+    private final Backlogs smallBacklogs = new Backlogs();
 
-    public Merger(Network network, CatalogView catalog, Plans plans, KeptChunks kept, Cpu cpu, MemoryBudget memory) {
+    private final Backlogs largeBacklogs = new Backlogs();
+
+    public Merger(
+            Network network,
+            CatalogView catalog,
+            Plans plans,
+            KeptChunks kept,
+            Limits limits,
+            Cpu cpu,
+            MemoryBudget memory) {
         this.network = network;
         this.catalog = catalog;
         this.plans = plans;
         this.kept = kept;
+        this.limits = limits;
         this.cpu = cpu;
         this.memory = memory;
     }
@@ -180,6 +196,22 @@ public final class Merger {
             }));
         }
 
+        private boolean isWorthSpreading() {
+            int siteCores = cpu.cores()
+                    * Math.max(
+                            1,
+                            catalog.federation()
+                                    .membersAt(network.self().site())
+                                    .size());
+            return share.isSmall()
+                    && Spread.pays(
+                            plan.estimate(),
+                            plan.job().driver().schema().geometry() instanceof RectilinearGrid,
+                            Lists.transform(plan.job().joins(), Join::match),
+                            siteCores,
+                            limits);
+        }
+
         /** Waiting for a turn on a core would take longer than light work does. */
         private <T> T onCoreIf(boolean isHeavy, Supplier<T> work) {
             return isHeavy ? cpu.compute(share, work::get) : work.get();
@@ -226,6 +258,8 @@ public final class Merger {
                         .hedgedAt(new Pace(
                                 Duration.ofMillis(plan.estimate().cells() / SLOWEST_CELLS_A_MILLISECOND),
                                 cpu::isSwamped))
+                        .beside(share.isSmall() ? smallBacklogs : largeBacklogs, Tile::hashCode)
+                        .spreadIf(merge.needsOnePass() && isWorthSpreading())
                         .dividedBy(this::leavesOf)
                         .run(tiles);
                 if (!lacking.isEmpty()) {

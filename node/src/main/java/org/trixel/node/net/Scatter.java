@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +64,9 @@ public final class Scatter<T> {
     private final Set<Attempt> running = new LinkedHashSet<>();
     private final List<Item> stranded = new ArrayList<>();
     private @Nullable Pace pace;
+    private ToIntFunction<T> keyOf = _ -> 0;
+    private boolean isSpread;
+    private Backlogs backlogs = new Backlogs();
     private Function<T, List<T>> partsOf = List::of;
     /** Why using an answer failed. That ends everything: asking again for it could count a part of it twice. */
     private volatile @Nullable Throwable halfUsed;
@@ -80,6 +83,23 @@ public final class Scatter<T> {
     /** Has a second node race each one that falls behind. The loser's task is interrupted. */
     public Scatter<T> hedgedAt(Pace pace) {
         this.pace = pace;
+        return this;
+    }
+
+    /** Lets the first try for an item go to a holder at any site. */
+    public Scatter<T> spreadIf(boolean isSpread) {
+        this.isSpread = isSpread;
+        return this;
+    }
+
+    /**
+     * Chooses among holders by what they owe to other work as well.
+     *
+     * @param keyOf the same at every node, so that an item has one favourite holder
+     */
+    public Scatter<T> beside(Backlogs backlogs, ToIntFunction<T> keyOf) {
+        this.keyOf = keyOf;
+        this.backlogs = backlogs;
         return this;
     }
 
@@ -189,9 +209,10 @@ public final class Scatter<T> {
     private void assign(List<Item> items, Predicate<Member> allowed, Crew crew) {
         Map<Member, List<Item>> shares = new LinkedHashMap<>();
         for (Item item : items) {
-            replicas.best(item.value, network, allowed.and(node -> !item.tried.contains(node))).stream()
-                    .min(Comparator.comparingInt(
-                            node -> shares.getOrDefault(node, List.of()).size()))
+            backlogs.choose(
+                            keyOf.applyAsInt(item.value),
+                            candidates(item, allowed),
+                            node -> shares.getOrDefault(node, List.of()).size())
                     .ifPresent(node ->
                             shares.computeIfAbsent(node, _ -> new ArrayList<>()).add(item));
         }
@@ -203,6 +224,18 @@ public final class Scatter<T> {
             }
             crew.start(attempt::run);
         });
+    }
+
+    private List<Member> candidates(Item item, Predicate<Member> allowed) {
+        if (isSpread && item.tried.isEmpty()) {
+            List<Member> live = replicas.holders(item.value).stream()
+                    .filter(allowed.and(node -> !network.isSuspect(node)))
+                    .toList();
+            if (!live.isEmpty()) {
+                return live;
+            }
+        }
+        return replicas.best(item.value, network, allowed.and(node -> !item.tried.contains(node)));
     }
 
     private final class Item {
@@ -245,6 +278,7 @@ public final class Scatter<T> {
 
         void run() {
             Stopwatch whole = new Stopwatch();
+            backlogs.asked(node, items.size());
             try {
                 task.ask(node, items.stream().map(item -> item.value).toList(), this::accept);
                 if (pace != null && accepted == items.size()) {
@@ -253,6 +287,7 @@ public final class Scatter<T> {
             } catch (RuntimeException | Error e) {
                 failure = e;
             }
+            backlogs.settled(node, items.size() - accepted);
             endings.add(this);
         }
 
@@ -284,6 +319,7 @@ public final class Scatter<T> {
                     throw e;
                 }
                 accepted += covered.size();
+                backlogs.settled(node, covered.size());
                 covered.forEach(item -> item.answered = true);
             }
             patience.progressed();

@@ -34,6 +34,7 @@ class ScatterTest {
     private final FakeNetwork network = new FakeNetwork();
     private final List<Integer> used = new CopyOnWriteArrayList<>();
     private final Set<Member> asked = ConcurrentHashMap.newKeySet();
+    private boolean isSpread;
 
     private List<Integer> run(Duration patience, Scatter.Task<Integer> task) {
         return run(patience, List::of, task);
@@ -57,6 +58,7 @@ class ScatterTest {
         };
         return new Scatter<>(network, replicas, recorded, new Patience(patience), () -> {})
                 .hedgedAt(new Pace(Duration.ofMinutes(1)))
+                .spreadIf(isSpread)
                 .dividedBy(partsOf)
                 .run(ITEMS);
     }
@@ -70,6 +72,20 @@ class ScatterTest {
 
     private static TrixelException death() {
         return new TrixelException(ErrorCode.NODE_UNREACHABLE, "gone");
+    }
+
+    @Test
+    void whatIsSpreadComesHomeWhenTheOtherSiteFails() {
+        isSpread = true;
+        List<Integer> left = run(Duration.ZERO, (node, items, answers) -> {
+            answer(items, node.equals(B1) ? 3 : items.size(), answers);
+            if (node.equals(B1)) {
+                throw death();
+            }
+        });
+        assertThat(left).isEmpty();
+        assertThat(used).containsExactlyInAnyOrderElementsOf(ITEMS);
+        assertThat(asked).containsExactlyInAnyOrder(A1, A2, B1);
     }
 
     @Test
