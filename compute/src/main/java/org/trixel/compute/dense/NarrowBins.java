@@ -118,7 +118,7 @@ final class NarrowBins {
             if (slots[i] != Moments.NO_SLOT) {
                 state.addExtremes(
                         slots[i],
-                        window.valueOf(greatest(COMPLEMENT, runs[i]) ^ RankLoops.MANTISSA),
+                        window.valueOf(greatest(COMPLEMENT, runs[i]) ^ NarrowStep.MANTISSA),
                         window.valueOf(greatest(GREATEST, runs[i])));
             }
         }
@@ -130,8 +130,8 @@ final class NarrowBins {
         double[] lows = new double[found];
         double unit = window.quantum() * window.quantum();
         for (int i = 0; i < found; i++) {
-            long squares = (sum(HIGHS, runs[i]) << 2 * RankLoops.LOW_BITS)
-                    + (sum(MIXED, runs[i]) << RankLoops.LOW_BITS + 1)
+            long squares = (sum(HIGHS, runs[i]) << 2 * NarrowStep.LOW_BITS)
+                    + (sum(MIXED, runs[i]) << NarrowStep.LOW_BITS + 1)
                     + sum(LOWS, runs[i]);
             long factor = 2 * sum(SUM, runs[i]) + runCounts[i] * window.first();
             long product = window.first() * factor;

@@ -57,20 +57,21 @@ public final class NarrowTotals {
         } else {
             Bits.extract(kept, cells, step.kept);
         }
-        layer.addBits(at, step.kept, step.scale, step.addend, step.numbers, totals[NarrowBins.SUM]);
-        if (state.needsSquares() || state.needsExtremes()) {
+        boolean needsTerms = state.needsSquares() || state.needsExtremes();
+        if (needsTerms || !layer.addBits(at, step.kept, step.scale, step.addend, totals[NarrowBins.SUM])) {
             layer.floats(at, step.numbers, 0);
-            addOtherParts(RankLoops.KERNELS.best());
+            addTerms();
         }
         return true;
     }
 
-    private void addOtherParts(RankLoops loops) {
+    private void addTerms() {
+        RankLoops.KERNELS.best().addTerms(step, totals[NarrowBins.SUM]);
         if (state.needsSquares()) {
-            loops.addSquares(step, totals[NarrowBins.HIGHS], totals[NarrowBins.MIXED], totals[NarrowBins.LOWS]);
+            step.addSquares(totals[NarrowBins.HIGHS], totals[NarrowBins.MIXED], totals[NarrowBins.LOWS]);
         }
         if (state.needsExtremes()) {
-            loops.addExtremes(step, totals[NarrowBins.GREATEST], totals[NarrowBins.COMPLEMENT]);
+            step.addExtremes(totals[NarrowBins.GREATEST], totals[NarrowBins.COMPLEMENT]);
         }
     }
 

@@ -5,17 +5,14 @@ import org.trixel.storage.piece.GridPatch;
 import org.trixel.storage.simd.Kernels;
 
 /**
- * Loops over arrays with an element for each non-zero cell of a step, by its <i>rank</i> among them, and 64 to spare. A
- * cell's <i>mantissa</i> is that of {@code number * scale + addend}. This is the plain way, and {@link VectorRankLoops} is
- * its twin.
+ * Loops over arrays with an element for each non-zero cell of a step, by its <i>rank</i> among them, and 64 to spare. This
+ * is the plain way, and {@link VectorRankLoops} is its twin.
  */
 class RankLoops {
     static final Kernels<RankLoops> KERNELS =
             new Kernels<>(new RankLoops(), () -> new VectorRankLoops(), RankLoops::rehearsal);
 
     static final int LENGTH = GridPatch.MAX_CELLS + Long.SIZE;
-    static final int MANTISSA = (1 << 23) - 1;
-    static final int LOW_BITS = 12;
     static final int SUM_BITS = 27;
     /** Nine times this is one, modulo 32. */
     static final int TO_COUNT = 25;
@@ -29,28 +26,20 @@ class RankLoops {
         }
     }
 
-    /** Splits each kept mantissa into a high and a low part, and adds their three products. */
-    void addSquares(NarrowStep step, int[] highs, int[] mixed, int[] lows) {
-        for (int word = 0; word < step.words(); word++) {
-            for (long bits = step.kept[word]; bits != 0; bits &= bits - 1) {
-                int rank = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-                int high = step.mantissa(rank) >>> LOW_BITS;
-                int low = step.mantissa(rank) & (1 << LOW_BITS) - 1;
-                highs[rank] += high * high;
-                mixed[rank] += high * low;
-                lows[rank] += low * low;
+    /** Works out the step's terms from its numbers, and adds each to its total. */
+    void addTerms(NarrowStep step, int[] totals) {
+        float[] numbers = step.numbers;
+        int[] terms = step.terms;
+        for (int rank = 0, count = step.count; rank < count; rank++) {
+            terms[rank] = Float.floatToRawIntBits(numbers[rank] * step.scale + step.addend);
+        }
+        for (int first = 0; first < step.count; first += Long.SIZE) {
+            for (long dropped = ~step.kept[first >> 6]; dropped != 0; dropped &= dropped - 1) {
+                terms[first + Long.numberOfTrailingZeros(dropped)] = 0;
             }
         }
-    }
-
-    /** Keeps the greatest of the kept mantissas, and of their complements. */
-    void addExtremes(NarrowStep step, int[] greatest, int[] complements) {
-        for (int word = 0; word < step.words(); word++) {
-            for (long bits = step.kept[word]; bits != 0; bits &= bits - 1) {
-                int rank = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-                greatest[rank] = Math.max(greatest[rank], step.mantissa(rank));
-                complements[rank] = Math.max(complements[rank], step.mantissa(rank) ^ MANTISSA);
-            }
+        for (int rank = 0, count = step.count; rank < count; rank++) {
+            totals[rank] += terms[rank];
         }
     }
 
@@ -91,8 +80,7 @@ class RankLoops {
         int[] ints = new int[LENGTH];
         return () -> {
             loops.spread(numbers, 0, step.kept, LENGTH);
-            loops.addSquares(step, ints, ints, ints);
-            loops.addExtremes(step, ints, ints);
+            loops.addTerms(step, ints);
             loops.foldCounted(ints, step.kept, bands, ints, ints);
             loops.foldSums(ints, step.kept, bands, ints);
             loops.foldGreatest(ints, step.kept, bands, ints);

@@ -1,7 +1,6 @@
 package org.trixel.compute.dense;
 
 import static jdk.incubator.vector.VectorOperators.LSHR;
-import static jdk.incubator.vector.VectorOperators.XOR;
 import static org.trixel.storage.simd.Species.FLOATS;
 import static org.trixel.storage.simd.Species.INTS;
 
@@ -25,8 +24,9 @@ final class VectorRankLoops extends RankLoops {
     }
 
     @Override
-    void addSquares(NarrowStep step, int[] highs, int[] mixed, int[] lows) {
+    void addTerms(NarrowStep step, int[] totals) {
         float[] numbers = step.numbers;
+        int[] terms = step.terms;
         long[] kept = step.kept;
         FloatVector scale =
                 IntVector.broadcast(INTS, Float.floatToRawIntBits(step.scale)).reinterpretAsFloats();
@@ -36,37 +36,9 @@ final class VectorRankLoops extends RankLoops {
             IntVector bits = FloatVector.fromArray(FLOATS, numbers, rank)
                     .fma(scale, addend)
                     .reinterpretAsInts();
-            IntVector mantissa =
-                    IntVector.zero(INTS).blend(bits.and(MANTISSA), VectorMask.fromLong(INTS, kept[rank >> 6] >>> rank));
-            IntVector high = mantissa.lanewise(LSHR, LOW_BITS);
-            IntVector low = mantissa.and((1 << LOW_BITS) - 1);
-            IntVector.fromArray(INTS, highs, rank).add(high.mul(high)).intoArray(highs, rank);
-            IntVector.fromArray(INTS, mixed, rank).add(high.mul(low)).intoArray(mixed, rank);
-            IntVector.fromArray(INTS, lows, rank).add(low.mul(low)).intoArray(lows, rank);
-        }
-    }
-
-    @Override
-    void addExtremes(NarrowStep step, int[] greatest, int[] complements) {
-        float[] numbers = step.numbers;
-        long[] kept = step.kept;
-        FloatVector scale =
-                IntVector.broadcast(INTS, Float.floatToRawIntBits(step.scale)).reinterpretAsFloats();
-        FloatVector addend =
-                IntVector.broadcast(INTS, Float.floatToRawIntBits(step.addend)).reinterpretAsFloats();
-        IntVector zero = IntVector.zero(INTS);
-        for (int rank = 0, count = step.count; rank < count; rank += LANES) {
-            IntVector mantissa = FloatVector.fromArray(FLOATS, numbers, rank)
-                    .fma(scale, addend)
-                    .reinterpretAsInts()
-                    .and(MANTISSA);
-            VectorMask<Integer> mask = VectorMask.fromLong(INTS, kept[rank >> 6] >>> rank);
-            IntVector.fromArray(INTS, greatest, rank)
-                    .max(zero.blend(mantissa, mask))
-                    .intoArray(greatest, rank);
-            IntVector.fromArray(INTS, complements, rank)
-                    .max(zero.blend(mantissa.lanewise(XOR, MANTISSA), mask))
-                    .intoArray(complements, rank);
+            IntVector term = IntVector.zero(INTS).blend(bits, VectorMask.fromLong(INTS, kept[rank >> 6] >>> rank));
+            term.intoArray(terms, rank);
+            IntVector.fromArray(INTS, totals, rank).add(term).intoArray(totals, rank);
         }
     }
 

@@ -186,10 +186,13 @@ public final class Frames {
         return nonZeros;
     }
 
-    /** Adds the bits of each kept one of the {@link #floats}, times a scale and plus an addend, to a total of its own. */
-    public void addBits(long[] kept, float scale, float addend, float[] scratch, int[] totals) {
-        checkState(givesFloats(), "These values cannot be had as floats");
-        Unpacker.KERNELS.best().addBits(coding(), codes, nonZeros, kept, scale, addend, scratch, totals);
+    /** Adds the bits of each kept float, times a scale and plus an addend, to a total of its own; or returns false. */
+    public boolean addBits(long[] kept, float scale, float addend, int[] totals) {
+        boolean canAdd = coding() == Coding.FLOAT32 && Unpacker.canAdd(codes(), nonZeros);
+        if (canAdd) {
+            Unpacker.KERNELS.best().addBits(codes, nonZeros, kept, scale, addend, totals);
+        }
+        return canAdd;
     }
 
     /** Writes every cell's value, with NaN for missing. */

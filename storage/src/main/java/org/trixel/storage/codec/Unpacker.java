@@ -8,6 +8,10 @@ class Unpacker {
     static final Kernels<Unpacker> KERNELS =
             new Kernels<>(new Unpacker(), () -> new VectorUnpacker(), Unpacker::rehearsal);
 
+    /** An offset that may start at any bit of a byte lies within four bytes only up to this width. */
+    static final int WIDEST_NARROW = 25;
+
+    private static final int WIDEST_VECTOR_BYTES = 64;
     private static final long BOTH = 0x100000001L;
 
     /** The coding must {@link Coding#givesFloats give floats}. Up to 16 numbers after the last may be overwritten. */
@@ -23,20 +27,26 @@ class Unpacker {
         unpackEach(coding, codes, 2 * pairs, count, numbers, at);
     }
 
+    /** Whether codes of {@link Coding#FLOAT32} are narrow, all have their base's sign, and have a vector's room after them. */
+    static boolean canAdd(PackedCodes codes, int count) {
+        return codes.shift() > 0
+                && codes.width() <= WIDEST_NARROW
+                && codes.width() + codes.shift() <= Integer.SIZE
+                && codes.start() + count * codes.width() / Byte.SIZE + WIDEST_VECTOR_BYTES < codes.bytes().length;
+    }
+
     /** For each code whose bit is set in a stream, adds the bits of {@code number * scale + addend} to its total. */
-    void addBits(
-            Coding coding,
-            PackedCodes codes,
-            int count,
-            long[] kept,
-            float scale,
-            float addend,
-            float[] scratch,
-            int[] totals) {
+    void addBits(PackedCodes codes, int count, long[] kept, float scale, float addend, int[] totals) {
+        byte[] bytes = codes.bytes();
+        int width = codes.width();
+        int mask = (int) codes.mask();
+        int shift = codes.shift() - 1;
+        int base = Integer.rotateRight((int) codes.base(), 1);
         for (int first = 0; first < count; first += Long.SIZE) {
             for (long bits = kept[first >> 6]; bits != 0; bits &= bits - 1) {
                 int i = first + Long.numberOfTrailingZeros(bits);
-                totals[i] += Float.floatToRawIntBits((float) coding.numberOf(codes.get(i)) * scale + addend);
+                int offset = Bytes.intAt(bytes, codes.start() + (i * width >>> 3)) >>> (i * width & 7) & mask;
+                totals[i] += Float.floatToRawIntBits(Float.intBitsToFloat(base + (offset << shift)) * scale + addend);
             }
         }
     }
@@ -59,7 +69,9 @@ class Unpacker {
             for (PackedCodes codes : frames) {
                 for (Coding coding : codings) {
                     unpacker.unpack(coding, codes, 297 - codes.width() * coding.ordinal(), numbers, 0);
-                    unpacker.addBits(coding, codes, 290 - codes.width() * 3, kept, 1, 1, numbers, totals);
+                }
+                if (canAdd(codes, 290)) {
+                    unpacker.addBits(codes, 290 - codes.width() * 3, kept, 1, 1, totals);
                 }
             }
         };

@@ -25,9 +25,6 @@ import jdk.incubator.vector.VectorMask;
 final class VectorUnpacker extends Unpacker {
     private static final int LANES = INTS.length();
 
-    /** An offset that may start at any bit of a byte lies within four bytes only up to this width. */
-    private static final int WIDEST_NARROW = 25;
-
     @Override
     void unpack(Coding coding, PackedCodes codes, int count, float[] numbers, int at) {
         int stride = codes.width() * LANES / Byte.SIZE;
@@ -55,34 +52,16 @@ final class VectorUnpacker extends Unpacker {
     }
 
     @Override
-    void addBits(
-            Coding coding,
-            PackedCodes codes,
-            int count,
-            long[] kept,
-            float scale,
-            float addend,
-            float[] scratch,
-            int[] totals) {
+    void addBits(PackedCodes codes, int count, long[] kept, float scale, float addend, int[] totals) {
         int words = (count + Long.SIZE - 1) / Long.SIZE;
-        boolean isUsual = coding == Coding.FLOAT32
-                & codes.shift() > 0
-                & codes.width() <= WIDEST_NARROW
-                & codes.width() + codes.shift() <= Integer.SIZE
-                & codes.start() + words * Long.BYTES * codes.width() + BYTES.length() <= codes.bytes().length;
-        if (isUsual) {
-            addCodes(
-                    codes,
-                    firstKept(kept, words),
-                    endOfKept(kept, words),
-                    kept,
-                    Float.floatToRawIntBits(scale),
-                    Float.floatToRawIntBits(addend),
-                    totals);
-        } else {
-            unpack(coding, codes, count, scratch, 0);
-            addNumbers(scratch, count, kept, Float.floatToRawIntBits(scale), Float.floatToRawIntBits(addend), totals);
-        }
+        addCodes(
+                codes,
+                firstKept(kept, words),
+                endOfKept(kept, words),
+                kept,
+                Float.floatToRawIntBits(scale),
+                Float.floatToRawIntBits(addend),
+                totals);
     }
 
     /** Rounded down to a vector's first. */
@@ -102,10 +81,7 @@ final class VectorUnpacker extends Unpacker {
         return end * Long.SIZE - (end == 0 ? 0 : Long.numberOfLeadingZeros(kept[end - 1]));
     }
 
-    /**
-     * For floats of one sign, which is then the base's. The JIT would broadcast a
-     * float again at each use, so two come as bits.
-     */
+    /** The JIT would broadcast a float again at each use, so two come as bits. */
     private static void addCodes(
             PackedCodes codes, int from, int to, long[] kept, int scale, int addend, int[] totals) {
         IntVector firstBits = IntVector.zero(INTS).addIndex(1).mul(codes.width());
@@ -127,19 +103,6 @@ final class VectorUnpacker extends Unpacker {
                     .and(mask)
                     .add(base)
                     .reinterpretAsFloats()
-                    .fma(scales, addends)
-                    .reinterpretAsInts();
-            IntVector.fromArray(INTS, totals, i)
-                    .add(terms, VectorMask.fromLong(INTS, kept[i >> 6] >>> i))
-                    .intoArray(totals, i);
-        }
-    }
-
-    private static void addNumbers(float[] numbers, int count, long[] kept, int scale, int addend, int[] totals) {
-        FloatVector scales = IntVector.broadcast(INTS, scale).reinterpretAsFloats();
-        FloatVector addends = IntVector.broadcast(INTS, addend).reinterpretAsFloats();
-        for (int i = 0; i < count; i += LANES) {
-            IntVector terms = FloatVector.fromArray(FLOATS, numbers, i)
                     .fma(scales, addends)
                     .reinterpretAsInts();
             IntVector.fromArray(INTS, totals, i)

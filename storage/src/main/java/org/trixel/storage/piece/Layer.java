@@ -94,7 +94,8 @@ public interface Layer {
 
     /**
      * Adds the bits of {@code number * scale + addend}, for each of the {@link #floats} that has its bit set in {@code
-     * kept}, to the total with its index. Neither operation may round. Both arrays need 64 elements to spare.
+     * kept}, to the total with its index. Neither operation may round. The totals need 64 to spare. Returns false, and does
+     * nothing, unless they are plain floats of one sign that can be added straight from their codes.
      */
-    void addBits(int step, long[] kept, float scale, float addend, float[] scratch, int[] totals);
+    boolean addBits(int step, long[] kept, float scale, float addend, int[] totals);
 }

@@ -111,8 +111,8 @@ final class StoredLayer implements Layer {
     }
 
     @Override
-    public void addBits(int step, long[] kept, float scale, float addend, float[] scratch, int[] totals) {
-        at(step).addBits(kept, scale, addend, scratch, totals);
+    public boolean addBits(int step, long[] kept, float scale, float addend, int[] totals) {
+        return at(step).addBits(kept, scale, addend, totals);
     }
 
     private Frames at(int step) {

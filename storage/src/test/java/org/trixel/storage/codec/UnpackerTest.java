@@ -35,7 +35,7 @@ class UnpackerTest {
     private void check(Unpacker unpacker, Coding coding, int width, int shift) {
         int count = random.nextInt(200);
         int start = random.nextInt(9);
-        byte[] bytes = new byte[start + Math.ceilDiv(count * width, 8) + Block.TRAILER_BYTES + random.nextInt(300)];
+        byte[] bytes = new byte[start + Math.ceilDiv(count * width, 8) + Block.TRAILER_BYTES + random.nextInt(120)];
         random.nextBytes(bytes);
         long base = coding == Coding.FLOAT32 ? random.nextLong(1L << 32) : random.nextInt(-1 << 21, 1 << 21);
         PackedCodes codes = new PackedCodes(bytes, start, base, shift, width, 0);
@@ -49,11 +49,13 @@ class UnpackerTest {
             assertThat(Arrays.mismatch(Arrays.copyOf(found, 3 + count), expected))
                     .as("%s, width %s, shift %s", coding, width, shift)
                     .isEqualTo(-1);
-            checkAddBits(unpacker, coding, codes, Arrays.copyOfRange(expected, 3, 3 + count));
+            if (coding == Coding.FLOAT32 && Unpacker.canAdd(codes, count)) {
+                checkAddBits(unpacker, codes, Arrays.copyOfRange(expected, 3, 3 + count));
+            }
         }
     }
 
-    private void checkAddBits(Unpacker unpacker, Coding coding, PackedCodes codes, float[] numbers) {
+    private void checkAddBits(Unpacker unpacker, PackedCodes codes, float[] numbers) {
         long[] kept = new long[Bits.WORDS];
         int[] totals = random.ints(numbers.length + 64).toArray();
         int[] expected = totals.clone();
@@ -65,7 +67,7 @@ class UnpackerTest {
                 expected[i] += Float.floatToRawIntBits(numbers[i] * 2 + 0.5f);
             }
         }
-        unpacker.addBits(coding, codes, numbers.length, kept, 2, 0.5f, new float[totals.length], totals);
+        unpacker.addBits(codes, numbers.length, kept, 2, 0.5f, totals);
         assertThat(totals).isEqualTo(expected);
     }
 }
