@@ -125,7 +125,9 @@ the others at `1f0f68e`. Each `corrupt` fault is followed by a wipe.
 
 **Planted bugs**, one run each. `unpinned-jobs` broke `kept` 8 times. `unproven-switch` left tiles without a copy and broke
 `goes-on` 7 times; that run was stopped before its audit. `stale-snapshot`, `unlisted-loans` and the halo tests'
-`narrow-in-space` no longer applied, and were written again, but have not been run since.
+`narrow-in-space` no longer applied, and were written again. Each has since been run once and caught: by `fresh-snapshot` 8 times, by `saved` 6 times,
+and by one test. So were `narrow-in-time`, and `double-count` and `dropped-halo`, which had to be written again too. The last had
+still applied, roughly and in the wrong method, so the scripts now refuse a patch that does not fit exactly.
 
 **The fixes.** Each write to the catalog's state now adds one to a tally and records the count so far. A state whose two numbers differ
 has lost a table, and is set aside and copied again (`WriteCount`; `ReplicaTest` cuts a manifest at each tenth, and fails without it).

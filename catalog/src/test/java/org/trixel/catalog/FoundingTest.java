@@ -58,6 +58,11 @@ class FoundingTest {
             nodes.awaitSeated("a1");
             assertThat(nodes.catalog("a1").view().dataset("rain")).isPresent();
             assertThat(nodes.permit("a1").file()).doesNotExist();
+
+            nodes.stop("a1");
+            nodes.permit("a1").issue();
+            nodes.start("a1");
+            assertThat(nodes.permit("a1").file()).doesNotExist();
         }
     }
 }

@@ -54,7 +54,10 @@ public final class Membership implements AutoCloseable {
         this.keeper = new VoterKeeper(node, settings, logFolder, makeRoom);
         this.seating = new Seating(node, peers, settings.longestSilence());
         this.watchdog = new Watchdog(node.replica());
-        node.identity().founding().ifPresent(founder::checkFederation);
+        node.identity().founding().ifPresent(founding -> {
+            founder.checkFederation(founding);
+            permit.withdraw();
+        });
     }
 
     /**

@@ -28,7 +28,7 @@ public final class Replay {
                     segmentsIn(folder.resolve(founding.getId()).resolve("current"));
             // What a log has before a committed entry is committed too. Without that entry, it may be a deposed
             // leader's.
-            if (holds(segments, place.get())) {
+            if (beginBy(segments, replica.index() + 1) && holds(segments, place.get())) {
                 LogFiles.read(segments, place.get().getIndex(), entry -> feed(replica, entry, place.get()));
             }
         } catch (IOException _) {
@@ -43,6 +43,13 @@ public final class Replay {
                     .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
                     .toList();
         }
+    }
+
+    /** By the files' names alone, since this is asked again and again while a peer's copy is on its way. */
+    private static boolean beginBy(List<LogSegmentPath> segments, long index) {
+        return segments.stream()
+                .map(segment -> segment.getPath().getFileName().toString().replaceFirst("\\D+(\\d+).*", "$1"))
+                .anyMatch(first -> Long.parseLong(first) <= index);
     }
 
     private static boolean holds(List<LogSegmentPath> segments, TermIndex place) throws IOException {
