@@ -2,8 +2,11 @@ package org.trixel.storage.codec;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.zip.CRC32C;
 
 /**
  * What is read and checked at once: some content, compressed only if that pays, and a trailer with the content's length
@@ -38,7 +41,7 @@ public final class Block {
     static byte[] seal(ByteWriter content, double share, boolean maySample) {
         int length = content.size();
         checkArgument(length + TRAILER_BYTES <= MAX_BYTES, "A block cannot hold %s bytes", length);
-        if (length >= SHORTEST_COMPRESSED && !(maySample && Entropy.exceeds(content, share + ESTIMATE_SLACK))) {
+        if (length >= SHORTEST_COMPRESSED && !(maySample && isNoise(content.array(), length, share))) {
             Optional<byte[]> packed = Compression.compress(content.array(), length, (int) (length * share));
             if (packed.isPresent()) {
                 return withTrailer(packed.get(), packed.get().length, length);
@@ -51,6 +54,30 @@ public final class Block {
     public static byte[] sealUncompressed(ByteWriter content) {
         checkArgument(content.size() + TRAILER_BYTES <= MAX_BYTES, "A block cannot hold %s bytes", content.size());
         return withTrailer(content.array(), content.size(), 0);
+    }
+
+    /** As {@link #sealUncompressed} of a content that is the head and then the rest, which it does not copy. */
+    static BlockParts sealUncompressed(byte[] head, List<byte[]> rest) {
+        byte[] trailer = new byte[TRAILER_BYTES];
+        List<byte[]> parts = new ArrayList<>(rest.size() + 2);
+        parts.add(head);
+        parts.addAll(rest);
+        CRC32C checksum = new CRC32C();
+        int length = TRAILER_BYTES;
+        for (byte[] part : parts) {
+            checksum.update(part);
+            length += part.length;
+        }
+        checkArgument(length <= MAX_BYTES, "A block cannot have %s bytes", length);
+        checksum.update(trailer, 0, Integer.BYTES);
+        Bytes.putInt(trailer, Integer.BYTES, (int) checksum.getValue());
+        parts.add(trailer);
+        return new BlockParts(parts, length);
+    }
+
+    /** Whether compressing such bytes is unlikely to leave only a share of them. */
+    static boolean isNoise(byte[] bytes, int length, double share) {
+        return Entropy.exceeds(bytes, length, share + ESTIMATE_SLACK);
     }
 
     /** Checks the checksum alone. */

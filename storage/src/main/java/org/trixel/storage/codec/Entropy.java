@@ -16,14 +16,13 @@ final class Entropy {
 
     private Entropy() {}
 
-    /** Whether any code for single bytes would leave more than a share of the content's middle. The same everywhere. */
-    static boolean exceeds(ByteWriter content, double share) {
-        int length = Math.min(content.size(), LONGEST_SAMPLE);
+    /** Whether any code for single bytes would leave more than a share of their middle. The same everywhere. */
+    static boolean exceeds(byte[] bytes, int size, double share) {
+        int length = Math.min(size, LONGEST_SAMPLE);
         if (length < SHORTEST_SAMPLE) {
             return false;
         }
-        byte[] bytes = content.array();
-        int start = (content.size() - length) / 2;
+        int start = (size - length) / 2;
         int[] counts = new int[1 << Byte.SIZE];
         for (int i = start; i < start + length; i++) {
             counts[bytes[i] & 0xFF]++;

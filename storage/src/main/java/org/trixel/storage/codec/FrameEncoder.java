@@ -31,6 +31,9 @@ public final class FrameEncoder {
 
     private static final int SHORTEST_REPEAT = 256;
 
+    /** Shorter frames cost more to keep track of than to copy. */
+    private static final int SHORTEST_PART = 2 << 10;
+
     /** Blocks are put together in these, which stay in the processor's cache. There is one for each thread that seals. */
     private static final Queue<ByteWriter> CONTENTS = new ConcurrentLinkedQueue<>();
 
@@ -79,26 +82,47 @@ public final class FrameEncoder {
 
     /** Joins the frames of successive steps into a {@link Block}, which {@link Frames} reads. */
     public static byte[] seal(List<byte[]> frames) {
+        return sealInParts(frames).join();
+    }
+
+    /** Likewise, but long frames that would not compress become parts of the block as they are. */
+    public static BlockParts sealInParts(List<byte[]> frames) {
         ByteWriter content = Objects.requireNonNullElseGet(CONTENTS.poll(), () -> new ByteWriter(256));
         content.clear();
-        int inPlanes = 0;
-        for (byte[] frame : frames) {
-            content.writeVarint(frame.length);
-            inPlanes += FrameBitmaps.planesIn(frame[0] & 0xFF) > 0 ? frame.length : 0;
+        frames.forEach(frame -> content.writeVarint(frame.length));
+        double share = worthwhileShare(frames, content.size());
+        boolean maySample = !hasRepeats(frames);
+        byte[] middle = frames.get(frames.size() / 2);
+        BlockParts block;
+        if (middle.length >= SHORTEST_PART && maySample && Block.isNoise(middle, middle.length, share)) {
+            block = Block.sealUncompressed(content.toByteArray(), frames);
+        } else {
+            frames.forEach(content::write);
+            block = BlockParts.of(share > 0 ? Block.seal(content, share, maySample) : Block.sealUncompressed(content));
         }
-        // A sample would not show that whole frames repeat.
-        boolean hasRepeats = false;
-        byte[] previous = {};
-        for (byte[] frame : frames) {
-            content.write(frame);
-            hasRepeats |= frame.length >= SHORTEST_REPEAT && Arrays.equals(frame, previous);
-            previous = frame;
-        }
-        double share = 2 * inPlanes > content.size() ? WORTHWHILE_SHARE_OF_PLANES : Block.WORTHWHILE_SHARE;
-        share = Math.min(share, 1 - (double) LEAST_SAVING * frames.size() / content.size());
-        byte[] block = share > 0 ? Block.seal(content, share, !hasRepeats) : Block.sealUncompressed(content);
         CONTENTS.add(content);
         return block;
+    }
+
+    private static double worthwhileShare(List<byte[]> frames, int headBytes) {
+        int size = headBytes;
+        int inPlanes = 0;
+        for (byte[] frame : frames) {
+            size += frame.length;
+            inPlanes += FrameBitmaps.planesIn(frame[0] & 0xFF) > 0 ? frame.length : 0;
+        }
+        double share = 2 * inPlanes > size ? WORTHWHILE_SHARE_OF_PLANES : Block.WORTHWHILE_SHARE;
+        return Math.min(share, 1 - (double) LEAST_SAVING * frames.size() / size);
+    }
+
+    /** A sample would not show that whole frames repeat. */
+    private static boolean hasRepeats(List<byte[]> frames) {
+        for (int step = 1; step < frames.size(); step++) {
+            if (frames.get(step).length >= SHORTEST_REPEAT && Arrays.equals(frames.get(step), frames.get(step - 1))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void gather(Values values, int[] indexes, int count) {

@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.Values;
+import org.trixel.storage.codec.BlockParts;
 import org.trixel.storage.codec.FrameEncoder;
 import org.trixel.storage.piece.Patch;
 
@@ -58,9 +59,9 @@ final class BandFrames {
     }
 
     /** Makes a block of each layer of a selection, from successive steps. */
-    static List<byte[]> seal(List<BandFrames> steps, int selection) {
+    static List<BlockParts> seal(List<BandFrames> steps, int selection) {
         return IntStream.range(0, steps.getFirst().layers)
-                .mapToObj(layer -> FrameEncoder.seal(
+                .mapToObj(layer -> FrameEncoder.sealInParts(
                         steps.stream().map(step -> step.frame(selection, layer)).toList()))
                 .toList();
     }

@@ -2,6 +2,7 @@ package org.trixel.storage.cut;
 
 import java.util.List;
 import org.trixel.mesh.Trixel;
+import org.trixel.storage.codec.BlockParts;
 import org.trixel.storage.piece.EncodedPatch;
 import org.trixel.storage.piece.GridPatch;
 import org.trixel.storage.piece.GridShape;
@@ -25,7 +26,7 @@ sealed interface Selection {
     void gather(float[] values, int topRow, float[] cells);
 
     /** Puts the blocks of the layers together with whatever else the patch needs. */
-    EncodedPatch toPatch(boolean isOwned, Steps steps, List<byte[]> layers);
+    EncodedPatch toPatch(boolean isOwned, Steps steps, List<BlockParts> layers);
 
     /** Roughly the memory that it takes. */
     int weight();
@@ -44,7 +45,7 @@ sealed interface Selection {
         }
 
         @Override
-        public EncodedPatch toPatch(boolean isOwned, Steps steps, List<byte[]> layers) {
+        public EncodedPatch toPatch(boolean isOwned, Steps steps, List<BlockParts> layers) {
             return new EncodedPatch(isOwned, shape, steps, layers);
         }
 
@@ -74,8 +75,9 @@ sealed interface Selection {
         }
 
         @Override
-        public EncodedPatch toPatch(boolean isOwned, Steps steps, List<byte[]> layers) {
-            return points.toPatch(isOwned, steps, layers);
+        public EncodedPatch toPatch(boolean isOwned, Steps steps, List<BlockParts> layers) {
+            return points.toPatch(
+                    isOwned, steps, layers.stream().map(BlockParts::join).toList());
         }
 
         @Override

@@ -42,7 +42,7 @@ record PatchEntry(boolean isOwned, Shape shape, int steps, int[] blockStarts) {
             case PointShape points -> points.write(out);
         }
         out.writeVarint(patch.blocks().size());
-        patch.blocks().forEach(block -> out.writeVarint(block.length));
+        patch.blocks().forEach(block -> out.writeVarint(block.length()));
     }
 
     /** Reads the entry of a patch whose blocks begin at {@code start}. */

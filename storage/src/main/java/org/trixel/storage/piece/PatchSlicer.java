@@ -50,7 +50,7 @@ public final class PatchSlicer {
                 boolean isWhole = block < shape.leadingBlocks() || steps.length == patch.steps.frameCount();
                 sliced.add(isWhole ? verified(block) : someSteps(block, steps));
             }
-            return new EncodedPatch(isOwned, shape, units(steps), sliced);
+            return EncodedPatch.of(isOwned, shape, units(steps), sliced);
         }
         Cells remaining = shape instanceof GridShape ? Cells.of(cells) : Cells.first(count);
         for (int block = shape.leadingBlocks(); block < blocks.length; block++) {
@@ -58,7 +58,7 @@ public final class PatchSlicer {
         }
         if (shape instanceof GridShape grid) {
             GridShape part = new GridShape(grid.firstRow(), grid.firstColumn(), cells.clone());
-            return new EncodedPatch(isOwned, part, units(steps), sliced);
+            return EncodedPatch.of(isOwned, part, units(steps), sliced);
         }
         return somePoints(cells).toPatch(isOwned, units(steps), sliced);
     }

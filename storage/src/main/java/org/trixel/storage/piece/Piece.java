@@ -87,7 +87,7 @@ public final class Piece {
             List<byte[]> blocks = IntStream.range(0, entry.blockCount())
                     .mapToObj(block -> entry.readBlock(bytes, block))
                     .toList();
-            writer.add(new EncodedPatch(entry.isOwned(), entry.shape(), stepsOf(entry), blocks));
+            writer.add(EncodedPatch.of(entry.isOwned(), entry.shape(), stepsOf(entry), blocks));
         }
     }
 

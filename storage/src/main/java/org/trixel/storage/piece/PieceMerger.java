@@ -64,7 +64,7 @@ public final class PieceMerger {
         List<byte[]> blocks =
                 IntStream.range(0, patch.blockCount()).mapToObj(source::block).toList();
         blocks.forEach(Block::verify);
-        return new EncodedPatch(patch.isOwned(), patch.shape(), steps, blocks);
+        return EncodedPatch.of(patch.isOwned(), patch.shape(), steps, blocks);
     }
 
     private static Cells cellsOf(StepStack.Source source) {

@@ -28,7 +28,7 @@ public final class PieceWriter {
             });
         }
         PatchEntry.write(patch, lastStepsNumber, entries);
-        blocks.addAll(patch.blocks());
+        patch.blocks().forEach(block -> blocks.addAll(block.parts()));
         blockBytes += patch.size();
     }
 

@@ -17,7 +17,7 @@ public final class Points {
         public EncodedPatch toPatch(boolean isOwned, Steps steps, List<byte[]> layers) {
             List<byte[]> blocks =
                     Stream.concat(Stream.of(block), layers.stream()).toList();
-            return new EncodedPatch(isOwned, shape, steps, blocks);
+            return EncodedPatch.of(isOwned, shape, steps, blocks);
         }
     }
 

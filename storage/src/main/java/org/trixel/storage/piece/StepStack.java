@@ -69,7 +69,7 @@ final class StepStack {
         for (int block = 0; block < like.blockCount(); block++) {
             blocks.add(block < like.shape().leadingBlocks() ? verified(first.block(block)) : layer(run, block));
         }
-        return new EncodedPatch(
+        return EncodedPatch.of(
                 like.isOwned(),
                 like.shape(),
                 new Steps(run.stream().map(Step::entry).toList()),

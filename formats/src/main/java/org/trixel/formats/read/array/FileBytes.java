@@ -8,8 +8,8 @@ import java.nio.file.Path;
 
 /** Reads parts of a file, and refuses any that lies past its end: it is never padded with zeros. */
 public final class FileBytes implements Closeable {
-    /** The JDK reads through a native buffer as large as the request, and keeps it. */
-    private static final int SLICE_BYTES = 1 << 20;
+    /** The JDK reads through a native buffer as large as the request, which should stay in the processor's cache. */
+    private static final int SLICE_BYTES = 128 << 10;
 
     private final FileChannel channel;
     private final long size;
