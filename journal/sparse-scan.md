@@ -23,6 +23,8 @@ TABLE
   done for all steps of a patch at once, since setting the loop up cost as much as running it for one.
 - **Unpacking all of a frame's floats** is cheaper on vectors than finding the third that are wanted. Eight cells at a time are then
   expanded to their columns and added under the mask, as plain doubles. Groups are looked up once a period, not for each value.
+- **The vector loops are not inlined** (`scripts/jvm.options`). Side by side, once each, that gave 2,360 against 2,200. Keeping the
+  plain twins and their callers apart too gave no more.
 - **Less for each rectangle.** What depends on its rows alone, or its columns, is shared, and so is the numbering of its groups.
 
 ## Masks
