@@ -80,6 +80,11 @@ public final class Block {
         return Entropy.exceeds(bytes, length, share + ESTIMATE_SLACK);
     }
 
+    static boolean isCompressed(BlockParts block) {
+        byte[] last = block.parts().getLast();
+        return Bytes.intAt(last, last.length - TRAILER_BYTES) != 0;
+    }
+
     /** Checks the checksum alone. */
     public static void verify(byte[] block) {
         verify(block, block.length);

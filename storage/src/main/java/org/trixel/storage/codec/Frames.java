@@ -72,6 +72,15 @@ public final class Frames {
         return Arrays.copyOfRange(in.array(), starts[current], starts[current + 1]);
     }
 
+    boolean hasPlanes() {
+        return bitmaps.planes() != null;
+    }
+
+    /** How many of those bytes come before the header of its {@link #codes}. It must not have planes. */
+    int lengthBeforeCodes() {
+        return valuesStart - starts[current] + (packing() == null ? 0 : 2 * Double.BYTES);
+    }
+
     Coding coding() {
         return bitmaps.planes() != null
                 ? Coding.INTEGER

@@ -36,6 +36,15 @@ record PackedCodes(byte[] bytes, int start, long base, int shift, int width, lon
         }
     }
 
+    /** Writes these codes again, with each offset in as many whole bytes as it needs. */
+    void writeInWholeBytes(int count, ByteWriter out) {
+        int length = Math.ceilDiv(width, Byte.SIZE);
+        writeHeader(length * Byte.SIZE, shift, largest, base, out);
+        for (int i = 0; i < count; i++) {
+            out.writeLowBytes(get(i) - base >>> shift, length);
+        }
+    }
+
     private static void writeHeader(int width, int shift, long largest, long base, ByteWriter out) {
         out.writeByte(width);
         out.writeByte(shift);

@@ -8,7 +8,9 @@ import java.util.stream.IntStream;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.Values;
 import org.trixel.storage.codec.BlockParts;
+import org.trixel.storage.codec.Cells;
 import org.trixel.storage.codec.FrameEncoder;
+import org.trixel.storage.codec.WholeBytes;
 import org.trixel.storage.piece.Patch;
 
 /** One unit's values in one band, encoded: a frame for each selection and layer. */
@@ -59,10 +61,10 @@ final class BandFrames {
     }
 
     /** Makes a block of each layer of a selection, from successive steps. */
-    static List<BlockParts> seal(List<BandFrames> steps, int selection) {
+    static List<BlockParts> seal(List<BandFrames> steps, int selection, Cells cells) {
         return IntStream.range(0, steps.getFirst().layers)
-                .mapToObj(layer -> FrameEncoder.sealInParts(
-                        steps.stream().map(step -> step.frame(selection, layer)).toList()))
+                .mapToObj(layer -> WholeBytes.seal(
+                        steps.stream().map(step -> step.frame(selection, layer)).toList(), cells))
                 .toList();
     }
 

@@ -77,7 +77,9 @@ final class StagedBand {
                 .mapToObj(index -> {
                     Selection selection = selections.get(index);
                     return selection.toPatch(
-                            to.isHome() && selection.isInside(), units, BandFrames.seal(frames, index));
+                            to.isHome() && selection.isInside(),
+                            units,
+                            BandFrames.seal(frames, index, selection.shape().cells()));
                 })
                 .toList();
         for (int index = 0; index < patches.size(); index++) {

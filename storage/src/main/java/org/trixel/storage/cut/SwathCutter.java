@@ -43,7 +43,13 @@ record SwathCutter(PointMap map, Tiling tiling, Budget budget, BatchBuilder batc
         List<EncodedPatch> patches = Parallel.range(placements.size(), positions.latitudes().length)
                 .mapToObj(index -> selections
                         .get(index)
-                        .toPatch(placements.get(index).isOwned(), granule, BandFrames.seal(frames, index)))
+                        .toPatch(
+                                placements.get(index).isOwned(),
+                                granule,
+                                BandFrames.seal(
+                                        frames,
+                                        index,
+                                        selections.get(index).shape().cells())))
                 .toList();
         long cells = 0;
         for (int index = 0; index < patches.size(); index++) {

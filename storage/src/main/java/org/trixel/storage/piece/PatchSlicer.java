@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.Positions;
 import org.trixel.storage.codec.Block;
 import org.trixel.storage.codec.Cells;
-import org.trixel.storage.codec.FrameEncoder;
 import org.trixel.storage.codec.FrameSlicer;
 import org.trixel.storage.codec.Frames;
+import org.trixel.storage.codec.WholeBytes;
 
 /**
  * Makes smaller patches of one that is stored. It reads and verifies each block once, when it is first needed, and keeps
@@ -72,15 +72,21 @@ public final class PatchSlicer {
     }
 
     private byte[] someSteps(int block, int[] steps) {
-        return FrameEncoder.seal(Arrays.stream(steps)
-                .mapToObj(step -> frame(block, step).toBytes())
-                .toList());
+        return WholeBytes.seal(
+                        Arrays.stream(steps)
+                                .mapToObj(step -> WholeBytes.narrowed(frame(block, step)))
+                                .toList(),
+                        patch.entry.shape().cells())
+                .join();
     }
 
     private byte[] someCells(int block, int[] steps, long[] cells, Cells remaining) {
-        return FrameEncoder.seal(Arrays.stream(steps)
-                .mapToObj(step -> slicer.slice(frame(block, step), cells, remaining))
-                .toList());
+        return WholeBytes.seal(
+                        Arrays.stream(steps)
+                                .mapToObj(step -> slicer.slice(frame(block, step), cells, remaining))
+                                .toList(),
+                        remaining)
+                .join();
     }
 
     private Steps units(int[] steps) {

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import org.trixel.model.cells.Unit;
 import org.trixel.storage.codec.Block;
-import org.trixel.storage.codec.FrameEncoder;
 import org.trixel.storage.codec.Frames;
+import org.trixel.storage.codec.WholeBytes;
 
 /** The steps that stored patches have of the very same cells, to be joined into as few patches as possible. */
 final class StepStack {
@@ -78,11 +78,13 @@ final class StepStack {
 
     private static byte[] layer(List<Step> run, int block) {
         Map<Source, Frames> opened = new IdentityHashMap<>();
-        return FrameEncoder.seal(run.stream()
+        List<byte[]> frames = run.stream()
                 .map(step -> opened.computeIfAbsent(step.source(), source -> source.frames(block))
-                        .at(step.frame())
-                        .toBytes())
-                .toList());
+                        .at(step.frame()))
+                .map(WholeBytes::narrowed)
+                .toList();
+        return WholeBytes.seal(frames, run.getFirst().source().patch().shape().cells())
+                .join();
     }
 
     private static byte[] verified(byte[] block) {
