@@ -39,6 +39,7 @@ import org.trixel.protocol.v1.Answer;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.ScanRequest;
+import org.trixel.storage.disk.DiskWaits;
 import org.trixel.storage.piece.Patch;
 
 /** Scans the tiles that a merger asks for, and answers with partial states that each name the tiles they cover. */
@@ -157,9 +158,8 @@ public final class Scanner {
                 if (scan == null) {
                     scan = new ChunkScan(plan.job(), chunk, question, mayShareValues);
                 }
-                int diskWaits = share.diskWaits();
-                load.measure(input.tile(), () -> scan.add(input));
-                if (!share.isSmall() && share.diskWaits() != diskWaits) {
+                boolean wasCold = DiskWaits.happenDuring(() -> load.measure(input.tile(), () -> scan.add(input)));
+                if (wasCold && !share.isSmall()) {
                     freshReads.note(input.tile().trixel());
                 }
                 boolean isFull = scan.bytesHeld() >= PARTIAL_BYTES;

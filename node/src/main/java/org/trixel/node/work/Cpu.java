@@ -19,7 +19,6 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;
-import org.trixel.storage.disk.DiskWaits;
 
 /**
  * Shares the cores among jobs, in the order of the {@link Ledger}. All heavy computing goes through here, on no more
@@ -27,7 +26,7 @@ import org.trixel.storage.disk.DiskWaits;
  * queue behind it.
  *
  * <p>Work comes in slices. One that offers a {@link Pause} gives up its core there when it is another's turn, and keeps
- * its thread until its own comes again. A large job also lends its core while it {@linkplain DiskWaits waits for the disk}.
+ * its thread until its own comes again.
  */
 public final class Cpu implements AutoCloseable {
     private static final Duration SLICE = Duration.ofMillis(10);
@@ -40,14 +39,10 @@ public final class Cpu implements AutoCloseable {
     /** If nothing has moved for this long, those that run may be waiting for something that a paused slice holds. */
     private static final Duration STANDSTILL = Duration.ofSeconds(2);
 
-    /** Enough to keep a disk busy, and few enough that a small job's read does not queue for long. */
-    private static final int READS_A_CORE = 4;
-
     private static final Comparator<Slice> NEXT = Comparator.comparing(slice -> slice.claim, Ledger.NEXT);
 
     private final int cores;
     private final LongSupplier nanoClock;
-    private final Semaphore reads;
     private final Share upkeep = new Share("", Kind.UPKEEP);
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("cpu-", 0).daemon().factory());
@@ -63,7 +58,6 @@ public final class Cpu implements AutoCloseable {
     Cpu(int cores, LongSupplier nanoClock) {
         this.cores = cores;
         this.nanoClock = nanoClock;
-        reads = new Semaphore(READS_A_CORE * cores, /* fair= */ true);
     }
 
     public int cores() {
@@ -161,7 +155,7 @@ public final class Cpu implements AutoCloseable {
 
     private void work(Slice first) {
         for (Slice slice = first; slice != null; slice = finish(slice)) {
-            slice.run();
+            Pause.during(slice.work, slice::pauseIfDue);
             // A cancellation is for that slice alone.
             Thread.interrupted();
         }
@@ -183,57 +177,12 @@ public final class Cpu implements AutoCloseable {
         final Semaphore resumed = new Semaphore(0);
         boolean hasStarted;
         boolean hasCore;
-        boolean isBackFromDisk;
         long turnBegan;
         long settledAt;
 
         Slice(Ledger.Claim claim, Runnable work) {
             this.claim = claim;
             this.work = work;
-        }
-
-        void run() {
-            Pause.during(() -> DiskWaits.during(work, this::awaitDisk), this::pauseIfDue);
-        }
-
-        /** A small job keeps its core, which holds back the reads of large ones too. */
-        private void awaitDisk(Runnable read) {
-            claim.share.diskWaits.incrementAndGet();
-            if (claim.share.kind != Kind.LARGE || !lendCore()) {
-                read.run();
-                return;
-            }
-            try {
-                Waits.acquire(reads, 1);
-                try {
-                    read.run();
-                } finally {
-                    reads.release();
-                }
-            } finally {
-                reclaimCore();
-            }
-        }
-
-        private boolean lendCore() {
-            synchronized (Cpu.this) {
-                if (!hasCore) {
-                    return false;
-                }
-                settle();
-                leaveCore();
-                fillCore();
-                return true;
-            }
-        }
-
-        /** Without waiting, since it may hold what others need. So one too many may run, until this one next pauses. */
-        private void reclaimCore() {
-            synchronized (Cpu.this) {
-                running++;
-                hasCore = isBackFromDisk = true;
-                settledAt = nanoClock.getAsLong();
-            }
         }
 
         void takeCore() {
@@ -274,9 +223,12 @@ public final class Cpu implements AutoCloseable {
                     throw TrixelException.interrupted();
                 }
                 settle();
-                boolean isOneTooMany = isBackFromDisk && running > cores;
-                isBackFromDisk = false;
-                if (!isOneTooMany && !isAnothersTurn()) {
+                Slice next = waiting.isEmpty() ? this : Collections.min(waiting, NEXT);
+                if (NEXT.compare(next, this) >= 0) {
+                    claim.hasTurn();
+                    return false;
+                }
+                if (settledAt - turnBegan < graceFor(next)) {
                     return false;
                 }
                 leaveCore();
@@ -284,15 +236,6 @@ public final class Cpu implements AutoCloseable {
                 fillCore();
                 return true;
             }
-        }
-
-        private boolean isAnothersTurn() {
-            Slice next = waiting.isEmpty() ? this : Collections.min(waiting, NEXT);
-            if (NEXT.compare(next, this) >= 0) {
-                claim.hasTurn();
-                return false;
-            }
-            return settledAt - turnBegan >= graceFor(next);
         }
 
         private long graceFor(Slice next) {

@@ -1,14 +1,11 @@
 package org.trixel.node.work;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 /** One job's claim on this node's cores and memory. */
 public final class Share {
     private static final long SMALL_JOB_CELLS = 120_000_000;
 
     final Kind kind;
     final Account account = new Account();
-    final AtomicInteger diskWaits = new AtomicInteger();
     private final String user;
 
     public Share(String user, long jobCells) {
@@ -22,11 +19,6 @@ public final class Share {
 
     public String user() {
         return user;
-    }
-
-    /** How often its work on a core has had to wait for the disk. */
-    public int diskWaits() {
-        return diskWaits.get();
     }
 
     public boolean isSmall() {

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.trixel.compute.scan.Scope;
-import org.trixel.storage.disk.DiskWaits;
 
 /** One core, and a clock that only the scans move: a millisecond a patch. So every order here is exact. */
 @Timeout(120)
@@ -82,38 +81,6 @@ class TurnsTest {
         runAll();
         assertThat(amongFirst(52, "small")).isEqualTo(50);
         assertThat(patches).hasSize(3050);
-    }
-
-    @Test
-    void aLargeJobLendsItsCoreWhileItWaitsForTheDisk() {
-        CountDownLatch otherIsDone = new CountDownLatch(1);
-        holdCore(new Share("ann", LARGE), () -> {
-            DiskWaits.await(() -> Threads.await(otherIsDone));
-            scan("ann", 10);
-        });
-        queue(new Share("bob", LARGE), () -> {
-            scan("bob", 10);
-            otherIsDone.countDown();
-        });
-        runAll();
-        assertThat(amongFirst(10, "bob")).isEqualTo(10);
-        assertThat(patches).hasSize(20);
-    }
-
-    @Test
-    void aLargeJobThatIsBackFromTheDiskGivesWayAtItsNextPause() {
-        CountDownLatch otherRuns = new CountDownLatch(1);
-        holdCore(new Share("ann", LARGE), () -> {
-            DiskWaits.await(() -> Threads.await(otherRuns));
-            scan("ann", 10);
-        });
-        queue(new Share("bob", SMALL), () -> {
-            otherRuns.countDown();
-            Threads.until(() -> cpu.slicesWaiting() == 1);
-            scan("bob", 10);
-        });
-        runAll();
-        assertThat(amongFirst(11, "bob")).isEqualTo(10);
     }
 
     @Test

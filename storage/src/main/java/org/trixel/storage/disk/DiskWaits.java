@@ -1,19 +1,23 @@
 package org.trixel.storage.disk;
 
-import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Tells whoever runs a scan when it is about to wait for the disk, so that other work can have its core meanwhile. */
+/** Tells whoever runs a scan whether its pieces had to come from the disk. */
 public final class DiskWaits {
-    private static final ScopedValue<Executor> WAITER = ScopedValue.newInstance();
+    private static final ScopedValue<AtomicBoolean> HAS_WAITED = ScopedValue.newInstance();
 
     private DiskWaits() {}
 
-    /** Does the work on this thread. Each long read is handed to {@code waiter}, which must run it on this thread too. */
-    public static void during(Runnable work, Executor waiter) {
-        ScopedValue.where(WAITER, waiter).run(work);
+    /** Does the work on this thread. A few small reads do not count. */
+    public static boolean happenDuring(Runnable work) {
+        AtomicBoolean hasWaited = new AtomicBoolean();
+        ScopedValue.where(HAS_WAITED, hasWaited).run(work);
+        return hasWaited.get();
     }
 
-    public static void await(Runnable read) {
-        WAITER.orElse(Runnable::run).execute(read);
+    static void note() {
+        if (HAS_WAITED.isBound()) {
+            HAS_WAITED.get().set(true);
+        }
     }
 }

@@ -125,7 +125,8 @@ final class Segments implements AutoCloseable {
         if (mapping == null || mapping.isInMemory(offset, length)) {
             return mapping;
         }
-        DiskWaits.await(() -> cache(segment, offset, length));
+        DiskWaits.note();
+        cache(segment, offset, length);
         return mapping.isInMemory(offset, length) ? mapping : null;
     }
 
