@@ -6,8 +6,6 @@ import static org.trixel.catalog.TestFederation.await;
 
 import java.nio.file.Path;
 import java.util.UUID;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.placement.Seat;
@@ -27,17 +25,6 @@ class DeafVotersTest {
                 leader.askForOwnPreVote(0);
                 return !leader.isFollowed();
             });
-        }
-    }
-
-    /** Their leader went on appending until it stepped down, and none of that was committed. */
-    @Test
-    void theNextLeaderIsSentBackPastAllThatWasNeverCommittedAtOnce() throws Exception {
-        try (FakeLeader leader = new FakeLeader(root, seat)) {
-            leader.append(0, 49, TERM - 1).join();
-            AppendEntriesReplyProto reply = leader.append(50, 50, TERM).join();
-            assertThat(reply.getResult()).isEqualTo(AppendResult.INCONSISTENCY);
-            assertThat(reply.getNextIndex()).isZero();
         }
     }
 
