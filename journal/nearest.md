@@ -39,6 +39,9 @@ JVM, which shares its core with the compiler, takes about 1,000, and so is slowe
 Trixel took **225**, against 644 for the best cKDTree and 761 for its defaults: **2.86 times as fast**, with the same
 partner for every cell. The first run in a fresh JVM took 940. The larger radii were not run again.
 
+**With [the sweep](swath-speed.md)** (bd3fa58, 10 km, two runs on an overloaded machine, no join map found kept) Trixel took **135** both times, against
+617 and 616 for the best cKDTree: **4.6 times as fast**, with the same partner for every cell. The first run in a fresh JVM took 1,330.
+
 ## Exactness
 
 Squared chords decide whenever they differ by more than 1.01 mm; only closer calls get the haversine and the rule for

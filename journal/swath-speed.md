@@ -2,69 +2,104 @@
 
 ## The problem
 
-The slowest 1% of the mix's small jobs were all [swath jobs](real-machines.md): about 140 ns a cell when joined to a grid
-by `cell`, and 360 by `nearest`, against 2 for grids. `SwathBenchmark` times those two jobs on one thread, from pieces in
-memory to finished blocks:
+The slowest 1% of the mix's small jobs were all [swath jobs](real-machines.md). At first they cost about 140 ns a cell when
+joined to a grid by `cell`, and 360 by `nearest`, against 1 or 2 for grids. `SwathBenchmark` times those two jobs on one thread,
+from pieces in memory to finished blocks:
 
 ```
-java -Xmx2g -cp "$(ls -t .build/*/trixel.jar | head -1)" org.trixel.bench.scan.SwathBenchmark
+java -Xmx2g @scripts/jvm.options -Dhours=24 -cp "$(ls -t .build/*/trixel.jar | head -1)" org.trixel.bench.scan.SwathBenchmark
 ```
 
-All figures are CPU time on a machine that was overloaded about tenfold. These are from three alternating pairs of runs,
-with fresh seeds and 8 hours of data; each is the median of three warm rounds.
+All figures are the thread's CPU time, on a machine with two to four times as much work as cores. The last two columns are
+three alternating pairs of runs, with fresh seeds and a day of data; each figure is the median of the warm rounds.
 
-| ns a driving cell | before (9d7f12b) | after (7844419) | times as fast |
+| ns a driving cell | at first (9d7f12b) | second design (25f8967) | now (bd3fa58) |
 |---|---|---|---|
-| `cell` | 132, 130, 144 | **46, 50, 45** | 2.8 |
-| `nearest`, a join never asked before | 243, 237, 278 | **103, 108, 101** | 2.4 |
-| `nearest`, its join maps kept | | **60, 61, 56** | 4.1 |
-| The first run in a fresh JVM: `cell`; `nearest` | 202; 293 | 107; 178 | 1.9; 1.6 |
-| The imager's pieces, MB | 19.4 | 16.9 | |
+| `cell` | 132, 130, 144 | 41, 47, 44 | **8.7, 8.9, 9.4** |
+| `nearest`, a join never asked before | 243, 237, 278 | 89, 93, 100 | **32, 43, 34** |
+| `nearest`, its join maps kept | | 53, 57, 56 | **11.0, 11.3, 11.4** |
+| The first run in a fresh JVM: `cell` | 202 | 104, 72, 97 | 57, 62, 56 |
+| The same: `nearest` | 293 | 163, 157, 174 | 158, 161, 163 |
+| The imager's pieces, MB a day | | 46.5 | 48.9 |
 
-## What changed
+The aims were 5 to 8 for `cell` and for kept maps, which are **missed**, and under 50 for a first `nearest`. The last column includes
+the quicker decoding and tests of layers that grids gained on the same day. Without vectors the three take 15, 82 and 17.
 
-The first three came together (5c77aa3), so their gains are not known apart.
+## The scan
 
-- **Positions are stored in runs** along scan lines, with their second differences packed in bits. Before, four columns
-  of varints were decoded for every cell. Indexes in the file are no longer expanded, since only ties need them. We
-  expected to pay in bytes, and saved an eighth. Real geolocation is noisier than the generator's, and was not measured.
-- **Groups, periods and grid cells** are found without dividing: one period for a patch that lies in one, one look-up for
-  each box of degrees under it, and a multiplication for the row and column. The old guess at a grid's row took the outer
-  edges as typical, so on a grid with centres on the poles it often fell back on a binary search.
-- **`nearest` looks first in the patch's vicinity**: the few hundred partners around one driving patch, in buckets by
-  latitude and longitude. That needs one cosine a cell and no vector, and a query reads one run of entries.
-  The distance is an estimate with a bound on its error; closer calls get the haversine and the rules for ties. Crowds,
-  far partners and the poles are left to [the general search](nearest.md), which is now about a fifth of the join.
-- **Loops over whole columns** for placing cells, and `and` and `or` without branches (6b7df12), took `cell` from 57 to 48
-  in one pair of runs, and did nothing for `nearest`.
+The plain scan lists cells, gathers each one's partner as a double, and evaluates `where` for all of them; its profile was
+flat, and it made new arrays for every patch. `point/PointScanner` (a978c73) takes a patch through a few loops on reused arrays.
 
-`MatchersTest` compares it all with brute force, now also on cells placed within a microdegree of a tie. It fails if
-either margin of the estimate is removed.
+- **A cell has a link**: a page and an offset there. A page is a block of a grid or a patch of a swath. A condition on the
+  partner is tested once on each page, as it is stored, and a driving cell looks up two bits: passed, and present in the tile.
+  So an incomplete halo is still an error. No partner's value is decoded unless a formula needs it.
+- **The header settles what it can.** A patch in one period and one partner step has no time decoded, and one inside the
+  region has no cell tested. Rows, columns and boxes of degrees come from a multiplication in 32 bits.
+- **Sums go by box, as integers**, with the count in the high bits of the same long. A group's exact state is visited once a patch.
+- A patch that spans more than eight periods or steps, or whose partners lie all over, is left to the plain scan.
+
+That took `cell` to 16. We had expected the compiler to make good vector code of the simple loops; writing them with the Vector API,
+and positions too (c42002c), gave 10, and summing straight from the stored floats (bd3fa58) 9. The profile is flat again:
+positions a quarter, sums a quarter, conditions a sixth, links an eighth.
+
+## Positions
+
+They were first four columns of varints, and then runs along scan lines with packed second differences, which saved an eighth of
+the bytes. But a run has only 23 cells on average, so its header and the end of its loop cost as much as its cells: 11 ns a
+cell in all. Now a column is **one stream of third differences**, with a *break* wherever a line starts. It is decoded by three running
+sums without a branch, in about 2 ns for both coordinates. Times and indexes are parts of their own.
+
+The price is 5% more bytes for the generator's swaths, and 6% for a real ASCAT file, whose noise a third difference doubles. What a
+misfit is taken to cost hardly matters: 16, 24, 32 and 50 bits gave 49.9, 49.0, 49.0 and 50.7 MB. A real curvilinear grid
+grew by 18% while no positions were compressed, so those of grids are again; that was not measured anew.
+
+## `nearest` and `radius` by brute force
+
+The second design put the few hundred partners around a driving patch in buckets (`VicinitySearch`). That costs 40 ns a query, and
+leaves a further 15 to 25 to [the general search](nearest.md). A **sweep** has no index. Sixteen cells that follow each other lie on a line; in a
+frame along that line, a thin rectangle holds about 22 of the patch's 260 partners, and each is compared with all sixteen at once.
+
+Positions are points in float32 measured from the patch's middle, so poles and the antimeridian are no special case, and a chord errs
+by a few metres at most. One query in a thousand is a closer call than that, and gets the haversine and the rules for ties.
+Testing every partner against every rectangle took a first `nearest` to 42; skipping whole vectors of partners by their bounds, to 34.
+
+The buckets remain as the twin. They serve until the vector loops are compiled, on narrow processors, for crowds and ties, and
+for grid drivers. The same sweep gives `radius` between swaths: 25 km took 606 before, and 127 in the best round after.
 
 ## Keeping join maps
 
-A node keeps what the vicinity search found for each whole driving patch, in two bytes a cell and at most 1/32 of its heap.
-The key is a SHA-256 of the stored positions and times of the patch and of every partner patch near it, those partners'
-granule names, and the join's distance and time. So nothing needs invalidating: a replacement, a snapshot or a split that
-could change a match changes the key. No values are kept, so thresholds and variables may differ between jobs.
+A node keeps each whole driving patch's partners, once for each run of cells that share one: under two bytes a cell with the key, in at
+most 1/16 of its heap. The key has the digests of the patch and of every partner patch near it, those partners' granule names, and the
+join's distance and time. So nothing needs invalidating: a replacement, a snapshot or a split that could change a match changes
+the key. No values are kept, and thresholds, variables, regions and periods may all differ between jobs. A digest is now in the
+piece's header, and nodes check it at the ingest, so a hit reads no partner's positions and hashes nothing.
 
-The trial (38627ef, with its driver `SwathTraffic`) ran the mix's own `nearest` jobs, one after another, over two days of
-swaths. Each job went to one of some copies of the tiles at random, and each copy had its own maps. One run each:
+`SwathTraffic` runs 400 of the mix's own swath jobs on one thread, as a node that held every tile would. One run each:
 
-| CPU s | all jobs | their second half | the slowest in that half |
+| `nearest`, by quarter of the run | maps found | ns a cell | the slowest job, s |
 |---|---|---|---|
-| 60 jobs, no maps | 48.0 | 21.9 | 2.45 |
-| 60 jobs, one copy | 31.7 | 13.7 | 1.53 |
-| 60 jobs, six copies | 38.6 | 16.6 | 2.57 |
-| 160 jobs, no maps | 134.9 | 63.7 | 3.04 |
-| 160 jobs, six copies | 92.6 | 39.8 | **1.56** |
+| 4 days, 3 GiB of heap: all maps fit | 92, 100, 100, 100% | 18, 10, 13, 11 | 5.2, 0.5, 0.7, 0.5 |
+| 8 days, 2 GiB: they do not | 64, 50, 62, 42% | 27, 22, 20, 25 | 2.6, 2.4, 2.0, 3.8 |
 
-We first took the short run to say that the tail gains nothing, since its slowest job is a miss. But the mix runs
-over a thousand such jobs in 20 minutes, so we kept the maps. The trial had room for all of them; a node with more than
-50 million hot driving cells for each 3 GiB of heap will gain less. A miss costs about 5 ns a cell more (98 against 103,
-in separate runs, so within the noise). `MatchersTest` fails if the key loses the distance, the partners or their names.
+`cell` took 9 to 10 after the first quarter of both. A job of 1e8 cells is larger than 2 GiB's share, and evicts its own maps; a node
+of a site of five holds two fifths of the tiles. Maps are neither kept on disk nor built ahead: a miss costs only three hits now, and
+we would have to guess the join. `cell` has no maps, since finding the grid cell takes under a nanosecond.
 
-`cell` has no maps: finding the grid cell is only a few nanoseconds now.
+## A fresh JVM on one core
+
+Vector loops take over only once they are compiled (`simd/Kernels`), and on one core that was costly. These are the process's CPU seconds,
+compiler included, for rounds of all three jobs over a day; one run each, and such runs differ by a fifth.
+
+| | the first round | twelve rounds |
+|---|---|---|
+| No vectors at all | 9 | 30 |
+| Vectors | 25 | 48 |
+| Rehearsals take turns, and rest (f73619d) | 14 | 45 |
+| And the scan's steps are not inlined into each other (a02f0d3; tried with four more methods) | 13 | 31 |
+
+Seven rehearsing threads had burnt 20 s while they waited for the compiler that they were starving. And the compiler had inlined a whole scan into three
+methods, each compiled up to seven times; `scripts/jvm.options` now forbids that. **Vectors still only break even after 500 million
+cells** on such a node, and its first `nearest` is no quicker than it was. A swath job in the launcher's rehearsal was not tried.
 
 ## Piles
 
@@ -76,8 +111,6 @@ The price is a longer build, during which the scan cannot be paused.
 
 ## Not done
 
-- Testing `where` on the driver before the join. `unmatched` needs the search for every cell anyway, and the mix's
-  `nearest` has its condition on the partner.
-- The profile of `cell` is now flat. Positions are the largest part, at about a fifth; their times could be left undecoded
-  for a patch that lies in one period and one step.
-- `radius` and `trixel` joins gain only the quicker positions and groups.
+- Testing `where` on the driver before the join. `unmatched` needs every cell's link anyway.
+- A grid driver with a swath partner, and `trixel` joins, use the plain scan and the general indexes. A quarter-degree grid
+  joined to the imager costs 120 ns a cell by `nearest`, 270 by `radius` and 180 by `trixel`; the imager joined to the sounder by `trixel`, 370.

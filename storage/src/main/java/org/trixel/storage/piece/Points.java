@@ -43,7 +43,8 @@ public final class Points {
             column[i] = indexInFile.applyAsLong(cells[i]);
         }
         writePart(out, column);
-        byte[] block = Block.sealUncompressed(out);
+        // A grid's rows often repeat each other, and its positions are read once for many steps.
+        byte[] block = positions.times().length > 0 ? Block.sealUncompressed(out) : Block.seal(out);
         return new Encoded(
                 new PointShape(cells.length, extent, times, Digest.of(cells.length, extent, times, block)), block);
     }
