@@ -30,7 +30,8 @@ import org.trixel.job.group.SpaceGroups;
 import org.trixel.model.result.ResultBlock;
 
 /**
- * Merges the partials of one chunk, in any order, and finishes its groups. Used by one thread at a time:
+ * Merges the partials of one chunk, in any order, and finishes its groups. Used by one thread at a time, unless a method
+ * says otherwise:
  *
  * <pre>{@code
  * do {
@@ -45,7 +46,6 @@ import org.trixel.model.result.ResultBlock;
 public final class ChunkMerge {
     private static final int TABLE_BYTES_PER_GROUP = 48;
     private static final long SPARE_PROGRAM_BYTES = 4 << 20;
-
     private static final int MOST_BANDS = 16;
 
     private final Job job;

@@ -47,7 +47,7 @@ import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Progress;
 import org.trixel.protocol.v1.ScanRequest;
 
-/** Computes one chunk of a result. It releases a block only when the accepted partials cover its tiles exactly once. */
+/** Computes one chunk of a result. It releases a block only when partials have covered each tile that touches it, once. */
 public final class Merger {
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
 
