@@ -42,6 +42,19 @@ def test_parts_load_an_archive_on_which_the_mix_is_right(cluster, tmp_path):
     assert kinds >= {"regional_map", "series", "swath_cell", "swath_nearest", "ingest"}
 
 
+def test_the_tail_checks_the_answers_of_a_phase_and_logs_its_waits(cluster, tmp_path):
+    cluster.call("bench", "load", seed=4, output=tmp_path, **TINY).succeeded()
+    options = {"seed": 4, "cores": 180, "warm_up": "0s", "duration": "2s", "checks": 2, "output": tmp_path, **TINY}
+
+    figures = cluster.json("bench", "tail", phases="idle", **options)
+
+    (idle,) = figures["phases"]
+    assert idle["small"]["count"] > 10 and idle["catalog_writes"]["count"] > 0
+    assert figures["failures"] == [] and figures["check"]["groups_compared"] > 0 and figures["check"]["wrong"] == []
+    assert "catalog_write" in (tmp_path / "tail.csv").read_text()
+    assert "local nodes" in cluster.call("bench", "tail", phases="kill", **options).failed()
+
+
 def test_an_archive_that_is_not_loaded_is_refused(cluster, tmp_path):
     assert "bench7_rain" in cluster.call("bench", "main", seed=7, output=tmp_path, **TINY).failed()
 
