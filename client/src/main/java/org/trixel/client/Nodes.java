@@ -136,7 +136,7 @@ final class Nodes implements AutoCloseable {
                 if (!mayDifferElsewhere(e.code())) {
                     throw e;
                 }
-                mostTelling = mostTelling == null || e.code() != ErrorCode.NODE_UNREACHABLE ? e : mostTelling;
+                mostTelling = mostTelling == null || saysMore(e, mostTelling, tried.elapsed()) ? e : mostTelling;
                 if (node >= 0
                         && e.code() == ErrorCode.NODE_UNREACHABLE
                         && tried.elapsed().compareTo(WASTED) > 0) {
@@ -149,6 +149,12 @@ final class Nodes implements AutoCloseable {
                 Waits.sleep(PAUSE);
             }
         }
+    }
+
+    /** The last try may leave the catalog only a moment to answer in. That must not hide that the queues were full. */
+    private static boolean saysMore(TrixelException latest, TrixelException earlier, Duration tried) {
+        boolean wasHurried = latest.code() == ErrorCode.CATALOG_UNAVAILABLE && tried.compareTo(WASTED) < 0;
+        return latest.code() != ErrorCode.NODE_UNREACHABLE && !(wasHurried && earlier.code() == ErrorCode.OVERLOADED);
     }
 
     private static boolean mayDifferElsewhere(ErrorCode code) {

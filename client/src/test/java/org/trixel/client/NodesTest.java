@@ -96,6 +96,21 @@ class NodesTest {
     }
 
     @Test
+    void overloadIsNotBlamedOnACatalogThatTheLastTryLeftNoTime() {
+        Dialer dialer =
+                (_, _) -> new ScriptedLine(_ -> Pong.newBuilder().setReady(true).build());
+        AtomicInteger tries = new AtomicInteger();
+        try (Nodes nodes = new Nodes(List.of("a:1"), dialer)) {
+            assertThatThrownBy(() -> nodes.withFailover(new Patience(Duration.ofMillis(700)), _ -> {
+                        throw tries.getAndIncrement() == 0
+                                ? new TrixelException(ErrorCode.OVERLOADED, "Too busy")
+                                : new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "No answer");
+                    }))
+                    .hasMessage("Too busy");
+        }
+    }
+
+    @Test
     void aRequestEndsThoughEveryNodeAnswersPingsAndDropsCalls() {
         Dialer dialer =
                 (_, _) -> new ScriptedLine(_ -> Pong.newBuilder().setReady(true).build());
