@@ -44,8 +44,8 @@ file's own type, as Zarr would store them, without metadata. The synthetic field
 | AMSR2 rain, packed int8 | 0.25 | 0.25 | 1.23 | 1.21 | **4.85** |
 
 The last three miss the aim. Our reading, not tested: they repeat a few distinct values, and zstd cannot see repeats in
-codes that straddle bytes. AMSR2's dry cells also unpack to -4e-7, so none counts as zero. A dictionary for each frame is
-the next thing to try.
+codes that straddle bytes. AMSR2's dry cells also unpack to -4e-7, so none counts as zero. [A later trial](dense-scan.md#codecs-chosen-for-each-block)
+bore that out for the first two.
 
 ## Speed
 

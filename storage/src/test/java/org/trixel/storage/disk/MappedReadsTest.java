@@ -37,17 +37,33 @@ class MappedReadsTest {
     }
 
     @Test
-    void aFileThatIsCutShortUnderACompiledReaderGivesAnErrorAtThatVeryRead() throws IOException {
+    void aFileThatIsCutShortUnderAReaderGivesAnError() throws IOException {
         try (PieceStore store = DiskPieceStore.open(folder)) {
             store.put(Map.of(key(0), piece));
             PieceBytes stored = store.open(key(0)).orElseThrow();
-            readAtRandom(stored, 300_000);
+            readAtRandom(stored, 1000);
             try (FileChannel file = FileChannel.open(segmentsIn(folder).getFirst(), StandardOpenOption.WRITE)) {
                 file.truncate(1 << 20);
             }
-            for (int i = 0; i < 20_000; i++) {
+            for (int i = 0; i < 200; i++) {
                 int length = 1 + random.nextInt(random.nextBoolean() ? 64 : block.length);
                 assertFails(ErrorCode.CORRUPT_DATA, () -> stored.read(2 << 20, length, block));
+            }
+        }
+    }
+
+    /** Compiled code would go on after a fault, and be told of it only later. */
+    @Test
+    void noFaultOfACompiledCopyGoesUnnoticed() throws IOException {
+        Path path = Files.write(folder.resolve("file"), piece);
+        try (Mapping mapping = new Mapping(path, piece.length);
+                FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+            file.truncate(1 << 20);
+            for (int i = 0; i < 6_000_000; i++) {
+                boolean isLost = i > 1_000_000 && i % 500 == 0;
+                if (mapping.copy(isLost ? 2 << 20 : 0, 1 + random.nextInt(300), block) == isLost) {
+                    throw new AssertionError("Copy " + i + " reported wrongly");
+                }
             }
         }
     }
