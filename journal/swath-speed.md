@@ -23,7 +23,8 @@ three alternating pairs of runs, with fresh seeds and a day of data; each figure
 | The imager's pieces, MB a day | | 46.5 | 48.9 |
 
 The aims were 5 to 8 for `cell` and for kept maps, which are **missed**, and under 50 for a first `nearest`. The last column includes
-the quicker decoding and tests of layers that grids gained on the same day. Without vectors the three take 15, 82 and 17.
+the quicker decoding and tests of layers that grids gained on the same day. Without vectors the three take 15, 82 and 17, and
+with vectors of 256 bits the first two take 13.5 and 49.
 
 ## The scan
 
@@ -47,7 +48,8 @@ positions a quarter, sums a quarter, conditions a sixth, links an eighth.
 They were first four columns of varints, and then runs along scan lines with packed second differences, which saved an eighth of
 the bytes. But a run has only 23 cells on average, so its header and the end of its loop cost as much as its cells: 11 ns a
 cell in all. Now a column is **one stream of third differences**, with a *break* wherever a line starts. It is decoded by three running
-sums without a branch, in about 2 ns for both coordinates. Times and indexes are parts of their own.
+sums without a branch, in about 2 ns for both coordinates. Times and indexes are parts of their own. Taking the shuffle
+out of the sums' chain of dependencies gained nothing (13.3 against 13.5, at 256 bits), and was not kept.
 
 The price is 5% more bytes for the generator's swaths, and 6% for a real ASCAT file, whose noise a third difference doubles. What a
 misfit is taken to cost hardly matters: 16, 24, 32 and 50 bits gave 49.9, 49.0, 49.0 and 50.7 MB. A real curvilinear grid
@@ -62,6 +64,9 @@ frame along that line, a thin rectangle holds about 22 of the patch's 260 partne
 Positions are points in float32 measured from the patch's middle, so poles and the antimeridian are no special case, and a chord errs
 by a few metres at most. One query in a thousand is a closer call than that, and gets the haversine and the rules for ties.
 Testing every partner against every rectangle took a first `nearest` to 42; skipping whole vectors of partners by their bounds, to 34.
+
+`MatchersTest` compares it with brute force, and fails without the slack for the keys' lost bits. It passed with the bound on the points'
+error set to zero, so `SweepPointsTest` now checks that bound itself.
 
 The buckets remain as the twin. They serve until the vector loops are compiled, on narrow processors, for crowds and ties, and
 for grid drivers. The same sweep gives `radius` between swaths: 25 km took 606 before, and 127 in the best round after.
