@@ -93,6 +93,16 @@ a tiny job's; all in ms.
 
 So a node is still getting faster after ten seconds, and the peers' benchmark now warms everyone up for that long, not two.
 
+Compiling sooner helps only a node's first few hundred jobs, and its cost to short commands and to nodes with one core was not measured,
+so no option was changed.
+
+## What is left
+
+Processor ms of the node at `bf56e3a`, one run on an overloaded machine: the main job 410 to 460, 5 degrees hourly 486, half a degree 780,
+and **1 degree hourly 2,850**, which is over six times the main job. That result has 6.2 million groups and 100 MB, in 24 chunks. Each chunk
+lays its patches out anew, and reads blocks of 24 steps for 4 of them. Larger chunks would mend both, for more memory a merge; that was not tried.
+Nor was the main job timed again on three sites of five nodes.
+
 ## The first round
 
 At `5c5f993` the dense field's `std` took 12 times the main job with 2 of 8 cores busy, and half-degree groups kept 3.6
