@@ -5,7 +5,7 @@ import org.trixel.storage.piece.GridPatch;
 /**
  * The driving cells of a segment, in some rows, that all look into one block or are all outside the partner's grid.
  *
- * @param isStretch whether the partner is no finer than the driver here, so that {@link WideLinkLoops} can serve
+ * @param isStretch whether the partner is no finer than the driver here, so that {@link VectorLinkLoops} can serve
  */
 record Link(Segment segment, PartnerRows rows, int block, int firstRow, int endRow, boolean isStretch) {
 

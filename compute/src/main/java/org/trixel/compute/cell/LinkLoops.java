@@ -5,10 +5,10 @@ import java.util.stream.LongStream;
 import org.trixel.storage.piece.GridPatch;
 import org.trixel.storage.simd.Kernels;
 
-/** Carries a partner's bitmap over to the driver's cells. This is the plain way, and {@link WideLinkLoops} is its twin. */
+/** Carries a partner's bitmap over to the driver's cells. This is the plain way, and {@link VectorLinkLoops} is its twin. */
 class LinkLoops {
     static final Kernels<LinkLoops> KERNELS =
-            Kernels.ofWide(new LinkLoops(), () -> new WideLinkLoops(), LinkLoops::rehearsal);
+            new Kernels<>(new LinkLoops(), () -> new VectorLinkLoops(), LinkLoops::rehearsal);
 
     /**
      * Gives each of a link's cells its partner's bit, at each step from one on.

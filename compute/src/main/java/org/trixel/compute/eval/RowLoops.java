@@ -3,10 +3,10 @@ package org.trixel.compute.eval;
 import org.trixel.storage.piece.GridPatch;
 import org.trixel.storage.simd.Kernels;
 
-/** The loops of {@link RowBitmaps} that every frame needs. This is the plain way, and {@link WideRowLoops} is its twin. */
+/** The loops of {@link RowBitmaps} that every frame needs. This is the plain way, and {@link VectorRowLoops} is its twin. */
 class RowLoops {
     static final Kernels<RowLoops> KERNELS =
-            Kernels.ofWide(new RowLoops(), () -> new WideRowLoops(), RowLoops::rehearsal);
+            new Kernels<>(new RowLoops(), () -> new VectorRowLoops(), RowLoops::rehearsal);
 
     boolean isEmpty(long[] cells) {
         long any = 0;

@@ -1,5 +1,6 @@
 package org.trixel.compute.grid;
 
+import java.util.Arrays;
 import org.trixel.compute.eval.Dependencies;
 import org.trixel.job.expression.Expression;
 import org.trixel.storage.piece.GridPatch;
@@ -34,13 +35,14 @@ final class Classes {
 
     Classes(GridPlacement placement, Grain grain) {
         bandStarts = grain == Grain.GROUP ? placement.bandStarts() : -1;
-        for (int row = 0; row < GridPatch.ROWS; row = endOfBand(row)) {
+        for (int row = 0, end; row < GridPatch.ROWS; row = end) {
+            end = endOfBand(row);
             long columns = 0;
-            for (int other = row; other < endOfBand(row); other++) {
+            for (int other = row; other < end; other++) {
                 columns |= placement.inChunk()[other];
-                firstPlaces[other] = row * GridPatch.COLUMNS;
             }
-            tallestBand = Math.max(tallestBand, endOfBand(row) - row);
+            Arrays.fill(firstPlaces, row, end, row * GridPatch.COLUMNS);
+            tallestBand = Math.max(tallestBand, end - row);
             long changes = grain == Grain.CELL ? -1 : changes(placement, row);
             classStarts[row] = columns & (changes | ~(columns << 1));
         }

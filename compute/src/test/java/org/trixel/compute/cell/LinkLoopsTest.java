@@ -23,7 +23,7 @@ class LinkLoopsTest {
     @Test
     void soDoesTheWideOne() {
         assumeTrue(VectorModule.isUsable(), "The Vector API is not at hand");
-        check(new WideLinkLoops());
+        check(new VectorLinkLoops());
     }
 
     private void check(LinkLoops loops) {

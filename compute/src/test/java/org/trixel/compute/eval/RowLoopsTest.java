@@ -35,7 +35,7 @@ class RowLoopsTest {
     void theWideLoopsDoAsThePlainOnes() {
         assumeTrue(VectorModule.isUsable(), "The Vector API is not at hand");
         for (int seed = 0; seed < 200; seed++) {
-            assertThat(useAll(new WideRowLoops(), seed)).isDeepEqualTo(useAll(new RowLoops(), seed));
+            assertThat(useAll(new VectorRowLoops(), seed)).isDeepEqualTo(useAll(new RowLoops(), seed));
         }
     }
 

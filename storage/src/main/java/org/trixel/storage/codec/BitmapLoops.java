@@ -3,10 +3,10 @@ package org.trixel.storage.codec;
 import java.util.Arrays;
 import org.trixel.storage.simd.Kernels;
 
-/** The loops that read a frame's bitmaps. This is the plain way, and {@link WideBitmapLoops} is its twin. */
+/** The loops that read a frame's bitmaps. This is the plain way, and {@link VectorBitmapLoops} is its twin. */
 class BitmapLoops {
     static final Kernels<BitmapLoops> KERNELS =
-            Kernels.ofWide(new BitmapLoops(), () -> new WideBitmapLoops(), BitmapLoops::rehearsal);
+            new Kernels<>(new BitmapLoops(), () -> new VectorBitmapLoops(), BitmapLoops::rehearsal);
 
     /**
      * Decodes {@link Edges} from the bytes after their marks, and returns the number of bytes of edges. Damage may make

@@ -24,7 +24,7 @@ class WideLoopsTest {
     @Test
     void bitmapsAreTheSame() {
         for (int seed = 0; seed < TRIALS; seed++) {
-            assertThat(read(new WideBitmapLoops(), seed))
+            assertThat(read(new VectorBitmapLoops(), seed))
                     .as("seed %d", seed)
                     .isDeepEqualTo(read(new BitmapLoops(), seed));
         }

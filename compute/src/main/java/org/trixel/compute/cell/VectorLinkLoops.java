@@ -5,13 +5,13 @@ import static jdk.incubator.vector.VectorOperators.ROL;
 
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorSpecies;
+import static org.trixel.storage.simd.Species.LONGS;
+import static org.trixel.storage.simd.Species.BYTES;
 import org.trixel.storage.piece.GridPatch;
 
-/** Takes eight driving rows at a time: one shuffle finds their partners' rows, and {@link Segment#moves} widen those. */
-final class WideLinkLoops extends LinkLoops {
-    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_512;
-    private static final int LANES = 8;
+/** Takes a vector of driving rows at a time: one shuffle finds their partners' rows, and {@link Segment#moves} widen those. */
+final class VectorLinkLoops extends LinkLoops {
+    private static final int LANES = LONGS.length();
 
     @Override
     void carry(Link link, long[][] partners, int from, long[] bitmaps) {
@@ -24,7 +24,7 @@ final class WideLinkLoops extends LinkLoops {
         }
     }
 
-    /** Takes the link's rows from the first up to the next multiple of eight. */
+    /** Takes the link's rows from the first up to the end of its vector. */
     private static void stretch(Link link, int first, long[][] partners, int from, long[] bitmaps) {
         Segment segment = link.segment();
         long[] moves = segment.moves();

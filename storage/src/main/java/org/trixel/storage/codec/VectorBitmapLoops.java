@@ -9,20 +9,22 @@ import static jdk.incubator.vector.VectorOperators.XOR;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorSpecies;
+import static org.trixel.storage.simd.Species.LONGS;
+import static org.trixel.storage.simd.Species.BYTES;
 
-/** Takes eight words at a time, with no branch that depends on the data. */
-final class WideBitmapLoops extends BitmapLoops {
-    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_512;
-    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_512;
-    private static final int LANES = 8;
+/** Takes four or eight words at a time, with no branch that depends on the data. */
+final class VectorBitmapLoops extends BitmapLoops {
+    private static final int LANES = LONGS.length();
+
+    /** Narrower processors have no instruction for it. */
+    private static final boolean EXPANDS_BYTES = LANES == Byte.SIZE;
 
     /** A byte and eight of edges for each word. */
     private static final int MOST_BYTES_READ = 9 * Bits.WORDS;
 
     @Override
     int decodeEdges(byte[] bytes, int start, int full, int mixed, long[] cells, long[] bitmap) {
-        return start + MOST_BYTES_READ > bytes.length
+        return !EXPANDS_BYTES || start + MOST_BYTES_READ > bytes.length
                 ? super.decodeEdges(bytes, start, full, mixed, cells, bitmap)
                 : decode(bytes, start, full, mixed, cells, bitmap);
     }
@@ -74,11 +76,10 @@ final class WideBitmapLoops extends BitmapLoops {
 
     @Override
     int count(long[] bitmap) {
-        return (int) LongVector.fromArray(LONGS, bitmap, 0)
-                .lanewise(BIT_COUNT)
-                .add(LongVector.fromArray(LONGS, bitmap, LANES).lanewise(BIT_COUNT))
-                .add(LongVector.fromArray(LONGS, bitmap, 2 * LANES).lanewise(BIT_COUNT))
-                .add(LongVector.fromArray(LONGS, bitmap, 3 * LANES).lanewise(BIT_COUNT))
-                .reduceLanes(ADD);
+        LongVector counts = LongVector.zero(LONGS);
+        for (int word = 0; word < Bits.WORDS; word += LANES) {
+            counts = counts.add(LongVector.fromArray(LONGS, bitmap, word).lanewise(BIT_COUNT));
+        }
+        return (int) counts.reduceLanes(ADD);
     }
 }

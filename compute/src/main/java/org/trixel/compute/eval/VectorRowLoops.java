@@ -8,21 +8,20 @@ import static jdk.incubator.vector.VectorOperators.XOR;
 import static org.trixel.storage.piece.GridPatch.ROWS;
 
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorSpecies;
+import static org.trixel.storage.simd.Species.LONGS;
+import static org.trixel.storage.simd.Species.BYTES;
 
-/** Takes eight rows at a time. */
-final class WideRowLoops extends RowLoops {
-    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_512;
-    private static final int LANES = 8;
+/** Takes four or eight rows at a time. */
+final class VectorRowLoops extends RowLoops {
+    private static final int LANES = LONGS.length();
 
     @Override
     boolean isEmpty(long[] cells) {
-        return !LongVector.fromArray(LONGS, cells, 0)
-                .or(LongVector.fromArray(LONGS, cells, LANES))
-                .or(LongVector.fromArray(LONGS, cells, 2 * LANES))
-                .or(LongVector.fromArray(LONGS, cells, 3 * LANES))
-                .compare(NE, 0)
-                .anyTrue();
+        LongVector any = LongVector.zero(LONGS);
+        for (int row = 0; row < ROWS; row += LANES) {
+            any = any.or(LongVector.fromArray(LONGS, cells, row));
+        }
+        return !any.compare(NE, 0).anyTrue();
     }
 
     @Override
