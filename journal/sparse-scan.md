@@ -50,13 +50,15 @@ The machine was shared, so these are shares of a profile, and good to about a po
   and forbidding the compiler to spill into vector registers to 7.6, but neither showed in the total. Java cannot align an array on the
   heap, so neither was kept.
 - Rain's dry blocks were being compressed too, for ten bytes a frame, at 3% of the scan. A block must now save 24 bytes a frame.
+- **We wrote the loops for 512 bits only**, and then the first quiet machine that we timed on had 256. They now take either. With this
+  processor held to AVX2, in single pairs of runs, the bitmap loops gave 1,464 against 1,401, and then the value loops 1,699 against 1,571.
 - We expected storing whole words in place of edges to win. By counting instructions, it would save about what it would add in reading
   memory, so it was not built.
 
 ## What it costs elsewhere
 
 The vector loops take over only once they are compiled. In one run on a single core, the first main job ran at 630 million cells/s, and
-full speed (2,230) came after 19 s of scanning. With the plain twins alone, as on a processor without AVX-512, it was 1,470 after 7 s.
+full speed (2,230) came after 19 s of scanning. With the plain twins alone it was 1,470 after 7 s.
 Every such loop exists twice, and tests must hold the two together.
 
 ## What is left

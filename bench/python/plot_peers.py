@@ -23,7 +23,9 @@ def speeds(runs, job):
 def plot(picture, *paths):
     runs = [json.loads(Path(path).read_text()) for path in paths]
     figure = Figure(figsize=(11, 3.8), layout="constrained")
-    for axes, (job, title) in zip(figure.subplots(1, len(TITLES), sharex=True, sharey=True), TITLES.items(), strict=True):
+    for axes, (job, title) in zip(
+        figure.subplots(1, len(TITLES), sharex=True, sharey=True), TITLES.items(), strict=True
+    ):
         for name, values in speeds(runs, job).items():
             colour = "tab:blue" if name == "Trixel" else "0.88" if name.startswith("limit") else "0.65"
             axes.barh(name, median(values), color=colour)

@@ -2,11 +2,10 @@ package org.trixel.compute.cell;
 
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.ROL;
+import static org.trixel.storage.simd.Species.LONGS;
 
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
-import static org.trixel.storage.simd.Species.LONGS;
-import static org.trixel.storage.simd.Species.BYTES;
 import org.trixel.storage.piece.GridPatch;
 
 /** Takes a vector of driving rows at a time: one shuffle finds their partners' rows, and {@link Segment#moves} widen those. */

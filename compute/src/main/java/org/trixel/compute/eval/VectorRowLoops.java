@@ -6,10 +6,9 @@ import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.XOR;
 import static org.trixel.storage.piece.GridPatch.ROWS;
+import static org.trixel.storage.simd.Species.LONGS;
 
 import jdk.incubator.vector.LongVector;
-import static org.trixel.storage.simd.Species.LONGS;
-import static org.trixel.storage.simd.Species.BYTES;
 
 /** Takes four or eight rows at a time. */
 final class VectorRowLoops extends RowLoops {

@@ -21,7 +21,7 @@ class LinkLoopsTest {
     }
 
     @Test
-    void soDoesTheWideOne() {
+    void soDoesTheVectorOne() {
         assumeTrue(VectorModule.isUsable(), "The Vector API is not at hand");
         check(new VectorLinkLoops());
     }

@@ -32,7 +32,7 @@ class RowLoopsTest {
     }
 
     @Test
-    void theWideLoopsDoAsThePlainOnes() {
+    void theVectorLoopsDoAsThePlainOnes() {
         assumeTrue(VectorModule.isUsable(), "The Vector API is not at hand");
         for (int seed = 0; seed < 200; seed++) {
             assertThat(useAll(new VectorRowLoops(), seed)).isDeepEqualTo(useAll(new RowLoops(), seed));

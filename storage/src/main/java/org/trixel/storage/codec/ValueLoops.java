@@ -6,11 +6,11 @@ import org.trixel.storage.simd.Kernels;
 
 /**
  * The loops over some of a frame's non-zero cells. This is the plain way, which decodes each on its own, and {@link
- * WideValueLoops} is its twin.
+ * VectorValueLoops} is its twin.
  */
 class ValueLoops {
     static final Kernels<ValueLoops> KERNELS =
-            Kernels.ofWide(new ValueLoops(), () -> new WideValueLoops(), ValueLoops::rehearsal);
+            new Kernels<>(new ValueLoops(), () -> new VectorValueLoops(), ValueLoops::rehearsal);
 
     /** Lists the chosen cells' bit numbers and stored numbers from index {@code at} on. Returns the index after the last. */
     int pick(Frames frame, long[] chosen, int[] places, double[] numbers, int at) {

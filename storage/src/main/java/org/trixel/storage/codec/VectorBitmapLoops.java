@@ -5,12 +5,12 @@ import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.OR;
 import static jdk.incubator.vector.VectorOperators.XOR;
+import static org.trixel.storage.simd.Species.BYTES;
+import static org.trixel.storage.simd.Species.LONGS;
 
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
-import static org.trixel.storage.simd.Species.LONGS;
-import static org.trixel.storage.simd.Species.BYTES;
 
 /** Takes four or eight words at a time, with no branch that depends on the data. */
 final class VectorBitmapLoops extends BitmapLoops {

@@ -56,11 +56,6 @@ public final class Kernels<T> {
         best = IS_FORCED && VectorModule.isUsable() ? vectorised.get() : plain;
     }
 
-    /** For loops that are written for vectors of 512 bits, and no others. */
-    public static <T> Kernels<T> ofWide(T plain, Supplier<T> wide, Function<T, Runnable> rehearsal) {
-        return new Kernels<>(plain, () -> VectorModule.isWide() ? wide.get() : plain, rehearsal);
-    }
-
     /** To be asked again for each frame or so. The answer may change at any time, so both must keep the same state. */
     public T best() {
         if (ALTERNATES) {

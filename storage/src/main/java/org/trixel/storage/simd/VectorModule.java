@@ -19,11 +19,6 @@ public final class VectorModule {
         return IS_USABLE;
     }
 
-    /** Whether they have 512 bits, too. */
-    public static boolean isWide() {
-        return IS_USABLE && Width.BITS >= 2 * FEWEST_BITS;
-    }
-
     private static boolean load() {
         try {
             if (ModuleLayer.boot().findModule(NAME).isEmpty()) {

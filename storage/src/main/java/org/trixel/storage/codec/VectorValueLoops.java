@@ -3,6 +3,10 @@ package org.trixel.storage.codec;
 import static jdk.incubator.vector.VectorOperators.F2D;
 import static jdk.incubator.vector.VectorOperators.LT;
 import static jdk.incubator.vector.VectorOperators.NE;
+import static org.trixel.storage.simd.Species.BYTES;
+import static org.trixel.storage.simd.Species.DOUBLES;
+import static org.trixel.storage.simd.Species.FLOATS;
+import static org.trixel.storage.simd.Species.LONGS;
 
 import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
@@ -11,6 +15,7 @@ import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 
@@ -18,18 +23,20 @@ import org.jspecify.annotations.Nullable;
  * Unpacks all of a frame's floats, which on vectors costs less than finding a few. It then lists the <i>octets</i>, the
  * bytes of the bitmap, that have wanted cells, and takes each of those whole.
  */
-final class WideValueLoops extends ValueLoops {
-    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_512;
-    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_512;
-    private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_512;
-    private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_512;
+final class VectorValueLoops extends ValueLoops {
     private static final VectorSpecies<Float> EIGHT_FLOATS = FloatVector.SPECIES_256;
     private static final VectorSpecies<Integer> EIGHT_INTS = IntVector.SPECIES_256;
+    /** Otherwise an octet takes two vectors of doubles, and no instruction compresses bytes. */
+    private static final boolean IS_WIDE = DOUBLES.length() == Byte.SIZE;
+
     private static final int OCTETS = Cells.MOST / Byte.SIZE;
 
     /** Unpacking this many values costs as much as decoding an octet's on their own. */
     private static final int VALUES_AN_OCTET_PAYS_FOR = 128;
 
+    private static final long EACH_OCTET = 0x0706050403020100L;
+    private static final long EACH_WORD = 0x0808080808080808L;
+    private static final VectorShuffle<Float> UPPER_HALF = VectorShuffle.iota(EIGHT_FLOATS, 4, 1, true);
     private static final int[] PLACES = IntStream.range(0, Cells.MOST).toArray();
     private static final byte[] OCTET_NUMBERS = new byte[OCTETS];
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
@@ -108,15 +115,29 @@ final class WideValueLoops extends ValueLoops {
     /** Lists the octets in which two bitmaps share cells, and returns their number. */
     private static int listOctets(long[] first, long[] second, byte[] octets) {
         int count = 0;
-        for (int word = 0; word < Bits.WORDS; word += Long.BYTES) {
+        for (int word = 0; word < Bits.WORDS; word += LONGS.length()) {
             VectorMask<Byte> wanted = LongVector.fromArray(LONGS, first, word)
                     .and(LongVector.fromArray(LONGS, second, word))
                     .reinterpretAsBytes()
                     .compare(NE, (byte) 0);
-            ByteVector.fromArray(BYTES, OCTET_NUMBERS, word * Long.BYTES)
-                    .compress(wanted)
-                    .intoArray(octets, count);
-            count += wanted.trueCount();
+            if (IS_WIDE) {
+                ByteVector.fromArray(BYTES, OCTET_NUMBERS, word * Long.BYTES)
+                        .compress(wanted)
+                        .intoArray(octets, count);
+                count += wanted.trueCount();
+            } else {
+                count = listWords(wanted.toLong(), word, octets, count);
+            }
+        }
+        return count;
+    }
+
+    /** Takes a byte of marks for each of four words. */
+    private static int listWords(long marks, int firstWord, byte[] octets, int count) {
+        for (int word = firstWord; word < firstWord + 4; word++, marks >>>= Byte.SIZE) {
+            int some = (int) marks & 0xFF;
+            Bytes.putLong(octets, count, Long.compress(EACH_OCTET + word * EACH_WORD, Edges.BYTE_MASKS[some]));
+            count += Integer.bitCount(some);
         }
         return count;
     }
@@ -131,10 +152,12 @@ final class WideValueLoops extends ValueLoops {
             long coded = nonZero[place >> 6];
             long wanted = chosen[place >> 6] >>> place & 0xFF;
             int rank = firstRanks[place >> 6] + Long.bitCount(coded & (1L << place) - 1);
-            ((DoubleVector) FloatVector.fromArray(EIGHT_FLOATS, floats, rank)
-                            .compress(VectorMask.fromLong(EIGHT_FLOATS, Long.compress(wanted, coded >>> place)))
-                            .convertShape(F2D, DOUBLES, 0))
-                    .intoArray(numbers, at);
+            FloatVector picked = FloatVector.fromArray(EIGHT_FLOATS, floats, rank)
+                    .compress(VectorMask.fromLong(EIGHT_FLOATS, Long.compress(wanted, coded >>> place)));
+            ((DoubleVector) picked.convertShape(F2D, DOUBLES, 0)).intoArray(numbers, at);
+            if (!IS_WIDE) {
+                ((DoubleVector) picked.rearrange(UPPER_HALF).convertShape(F2D, DOUBLES, 0)).intoArray(numbers, at + 4);
+            }
             IntVector.fromArray(EIGHT_INTS, PLACES, place)
                     .compress(VectorMask.fromLong(EIGHT_INTS, wanted))
                     .intoArray(places, at);
@@ -152,12 +175,17 @@ final class WideValueLoops extends ValueLoops {
             long coded = nonZero[place >> 6];
             int rank = firstRanks[place >> 6] + Long.bitCount(coded & (1L << place) - 1);
             int at = starts[place >> 6] + (place & Long.SIZE - 1);
-            DoubleVector values = (DoubleVector) FloatVector.fromArray(EIGHT_FLOATS, floats, rank)
+            FloatVector values = FloatVector.fromArray(EIGHT_FLOATS, floats, rank)
                     .expand(VectorMask.fromLong(EIGHT_FLOATS, coded >>> place))
-                    .convertShape(F2D, DOUBLES, 0);
+                    .blend(0, VectorMask.fromLong(EIGHT_FLOATS, ~cells[place >> 6] >>> place));
             DoubleVector.fromArray(DOUBLES, sums, at)
-                    .add(values, VectorMask.fromLong(DOUBLES, cells[place >> 6] >>> place))
+                    .add(values.convertShape(F2D, DOUBLES, 0))
                     .intoArray(sums, at);
+            if (!IS_WIDE) {
+                DoubleVector.fromArray(DOUBLES, sums, at + 4)
+                        .add(values.rearrange(UPPER_HALF).convertShape(F2D, DOUBLES, 0))
+                        .intoArray(sums, at + 4);
+            }
         }
     }
 

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.trixel.storage.cut.RandomValues;
 import org.trixel.storage.simd.VectorModule;
 
-/** The loops for wide vectors against their plain twins, which the tests of layers hold to the values. */
-class WideLoopsTest {
+/** The vector loops against their plain twins, which the tests of layers hold to the values. */
+class VectorLoopsTest {
     private static final int TRIALS = 1_500;
 
     @BeforeEach
@@ -33,7 +33,7 @@ class WideLoopsTest {
     @Test
     void valuesAreTheSame() {
         for (int seed = 0; seed < TRIALS; seed++) {
-            assertThat(Arrays.deepEquals(read(new WideValueLoops(), seed), read(new ValueLoops(), seed)))
+            assertThat(Arrays.deepEquals(read(new VectorValueLoops(), seed), read(new ValueLoops(), seed)))
                     .as("seed %d", seed)
                     .isTrue();
         }
