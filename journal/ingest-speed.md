@@ -53,12 +53,78 @@ Single runs on temperature with the old code, which took 11.5 to 13.1 s with the
 | Not replaying the start-up cache's profiles, alone | 12.2 | We suspected these of the needless compiling. They were not the cause. |
 | Huge pages | 12.2 | What the program saves, the kernel spends. The same on the dense field. |
 
+## The second round
+
+On a quiet 32-core virtual machine (AMD EPYC), seed 71, `25f8967` and `16eb35c` in turn, three times each. The commits between
+hold other work too; storing masks as planes made cloud dearer to encode, and larger. Every answer was exact.
+
+```
+./trixel bench peers --only trixel --jobs main,dense,mixed --warm-up 0 --repeats 1
+./trixel bench peers --only ack,bulk --days 2
+```
+
+| | before | after | aim |
+|---|---|---|---|
+| rain, M cells/s a client core | 41.8, 34.0, 36.2 | 61.3, 62.8, 66.4 | 50: met |
+| the dense field | 22.2, 18.4, 25.0 | 41.8, 39.1, 42.8 | **missed** |
+| cloud | 7.9, 9.2, 7.8 | 18.9, 17.7, 22.4 | **missed** |
+| temperature | 5.7, 6.8, 7.1 | 17.3, 15.3, 17.2 | **missed** |
+| size over Zarr with zstd, in that order | 0.95, 1.14, 1.10, 1.18 | 0.95, 1.14, 1.27, 1.18 | 1.3: met |
+| acknowledgement at the slowest site, longest round trips | (4.3, an earlier run) | 3.2, 2.5, 3.1 | 3: **missed twice** |
+| bulk load by one client, Mbit/s of 1000: new nodes | 280, 314, 341 | 467, 465, 428 | |
+| warm nodes | 338, 433, 465 | 606, 649, 604 | |
+| the busiest warm node, ms for each stored MB | 14.8, 11.9, 10.7 | 8.2, 7.3, 8.2 | |
+
+The gains were not timed one by one there. The figures below are single runs or profiles, on three cores of a shared
+machine at loads of 7 to 190, and mean little within a fifth.
+
+| kept | evidence | price |
+|---|---|---|
+| Mapping cells to trixels by their heights over the edges (87db8df) | cloud's map, 1.3 s → 0.1 | `GridMapTest` must hold it to the rules |
+| Cells gathered in runs, and classified as ints (f03ed9e) | with the last, and no counters: rain 12.7 s → 8.4 | |
+| No branch and call counters in the quick compiler's code (522072c) | cloud 5.2 → 4.0; threads fought over them | only through the launcher |
+| A strip is encoded by the thread that read it, from a reused array; a piece is sent in parts (fc10bdb) | dense 16.3 → 13.5 | at most three threads encode a flat file |
+| A larger young generation (cc311f6) | with a like setting, dense's collections 2.1 → 1.7 | |
+| Bytes are counted before zstd is tried (986e609) | zstd had taken 1 s to fail on dense | none on six real files, which kept their sizes |
+| Long frames are sent as they are (16eb35c) | dense 14.2, 13.7 → 12.1, 13.1 | |
+
+**Wrong guess:** that loops over `floatToRawIntBits` ran on vectors. By their times they did not; the floats are now copied to ints first.
+
+| not kept | result |
+|---|---|
+| Compressing a sample to judge a block (fc10bdb) | Still 0.6 s on dense: zstd's tables cost more than the bytes. |
+| A start-up cache for ingests alone | Cloud 4.8 → 4.4, for 13 s more in every build. Replaying its profiles: 5.3. |
+| Other thresholds, less inlining, the serial collector, a small young generation, huge pages | No better. |
+
+**The small fields cannot reach 50 on this JVM.** That allows 100 M cells 2 s, and about 2.2 go whatever their number: the
+compilers 0.8, the JVM with its cache 0.4, gRPC and TLS 0.45, and 0.13 each for the launcher, the options, HDF5 and zstd's bindings.
+
+### Acknowledgement (15dbf7c)
+
+Describing the dataset, the copies and the commit followed each other. Now the client goes by its node's view and asks the
+catalog meanwhile; it needs that answer only to judge a failure, since the commit refuses a dropped dataset or a narrow halo.
+The price: without a quorum, pieces are sent before the ingest fails.
+
+What is left depends on where Raft has its leader. By the delays alone, the slowest site needs 2.0, 2.3 or 2.7 longest round
+trips, for a leader at the first, second or third site. Young JVMs and syncs add some 60 ms, or 0.5.
+
+### Bulk loads (5dda190)
+
+The entry node checks each parcel and sends it four times, at twice the cost of any other node, and cutting waited for sending.
+Now a batch is sent while the next is cut, long ingests take turns at up to six nodes of the site, and a node takes 8 MiB ahead
+on a socket. The rates above include the client's start and its first batch. Relays take turns, so they were not timed apart from
+holders: the six far nodes, which each store a third and relay a third, take 5 to 6 ms for each MB of the dataset. All nine take about 56.
+
+So 180 GB should cost some 10,000 core-seconds, a minute of 180 nodes, and the links should set the pace: at best 24 minutes
+from one site at 1 Gbit/s, and 8 from three. That is an estimate. The 45 Mbit/s once seen on real machines was **not reproduced**. The
+emulator has no slow start, so keeping each node to three relays a site, for warm connections, is reasoning and not a measurement.
+
+`./trixel bench load --days 8` made and ingested rain at 51 M cells/s a core under a profiler, with its start. The generator was left alone.
+
 ## Left to do
 
-- **Acknowledgement** at the site farthest from the catalog's leader takes [4.3 round trips](../docs/performance.md), not 3.
-  By the code, three waits follow each other: describing the dataset catches up with the leader, then come the copies,
-  then the commit. The first could run beside the second, on the node's own view. That changes which error a client gets
-  when there is no quorum or the dataset was just made anew, so it needs the fault tests; it is not built.
-- Cutting waits while a batch is sent, but for its last six parcels. Overlapping them would cost one more batch of memory.
-- The entry node's check of a parcel was not profiled. It copies each piece twice.
+- The dense field's profile is flat, and a quarter of it is gRPC and TLS, in frames of 16 KiB.
+- Passing the catalog's lead to the most central site would meet the aim for acknowledgements everywhere, and shorten jobs too.
+- An entry node does not bound the memory of the parcels that many clients send it at once.
+- A mask is first encoded as codes, and then again as planes. Packed values take the plain path.
 - The three real fields that are [too large](encodings.md#size) still are.
