@@ -10,7 +10,7 @@ from pathlib import Path
 from . import runs
 from .checker import check
 from .checker.report import report
-from .faults import AIMED_KINDS, KINDS
+from .faults import AIMED_KINDS, KINDS, MAP_KINDS
 from .reshaping import MODES
 from .workload import Federation
 
@@ -24,11 +24,12 @@ def main(arguments):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     match options.command:
         case "local":
-            if options.mode == "fixed" and set(options.kinds or ()) & set(AIMED_KINDS):
-                parser.error("--mode fixed has no reshaping to aim at")
+            if unfit := set(options.kinds or ()) - set(runs.kinds_of(options.mode)):
+                parser.error(f"--mode {options.mode} has nothing to aim {min(unfit)} at")
             folder = _new_folder(options.dir, parser)
             links = {"wan_mbit": options.wan_mbit, "wan_queue_ms": options.wan_queue_ms}
-            runs.on_a_local_cluster(folder, options.seed, options.mode, options.rounds, options.kinds, **links)
+            choices = options.seed, options.mode, options.rounds, options.kinds, options.flood
+            runs.on_a_local_cluster(folder, *choices, **links)
             return _judge(folder)
         case "workload":
             federation = _federation(options.site, parser)
@@ -47,9 +48,10 @@ def _parser():
     commands = parser.add_subparsers(dest="command", required=True)
     local = commands.add_parser("local", help="(the default) starts a cluster, loads it, harms it, and checks")
     local.add_argument("--rounds", type=int, help="how many faults (default: one of each kind)")
-    kinds = KINDS + AIMED_KINDS
+    kinds = KINDS + AIMED_KINDS + MAP_KINDS
     local.add_argument("--kinds", nargs="+", choices=kinds, metavar="KIND", help=f"in order, of: {' '.join(kinds)}")
     local.add_argument("--mode", choices=MODES, default="reshaping", help="what operators do (default: reshaping)")
+    local.add_argument("--flood", type=int, default=16, metavar="N", help="large jobs at once if crowded (default: 16)")
     local.add_argument("--wan-mbit", type=int, metavar="N", help="as for `cluster up`")
     local.add_argument("--wan-queue-ms", type=int, metavar="MS", help="as for `cluster up`")
     workload = commands.add_parser("workload", help="only loads and records the federation of TRIXEL_URL")

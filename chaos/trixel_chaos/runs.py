@@ -4,18 +4,23 @@ import time
 
 from harness.cluster import Cluster
 
-from .faults import AIMED_KINDS, KINDS, Injector, draw_schedule
+from .crowding import Crowd, Rival
+from .faults import AIMED_KINDS, KINDS, MAP_KINDS, Injector, draw_schedule
 from .history import History
-from .reshaping import Operators, cluster_options
+from .reshaping import RESHAPING_MODES, Operators, cluster_options
 from .workload import Federation, Workload
 
 
-def on_a_local_cluster(folder, seed, mode, rounds=None, kinds=None, **links):
+def kinds_of(mode):
+    return KINDS + (AIMED_KINDS if mode in RESHAPING_MODES else MAP_KINDS if mode == "crowded" else ())
+
+
+def on_a_local_cluster(folder, seed, mode, rounds=None, kinds=None, flood=None, **links):
     """`links` are options of `cluster up`."""
-    every_kind = KINDS if mode == "fixed" else KINDS + AIMED_KINDS
+    every_kind = kinds_of(mode)
     rounds = rounds or len(kinds or every_kind)
     history = History(folder)
-    with Cluster(folder / "cluster", round_trip_ms=[10, 20, 30], **links, **cluster_options(mode)) as cluster:
+    with Cluster(folder / "cluster", **links, **cluster_options(mode)) as cluster:
         sites = {site: cluster.names(site) for site in cluster.sites()}
         urls = {site: [cluster.node(name)["url"] for name in names] for site, names in sites.items()}
         federation = Federation(cluster.env()["TRIXEL_TOKEN"], [node["url"] for node in cluster.nodes()], urls)
@@ -24,7 +29,13 @@ def on_a_local_cluster(folder, seed, mode, rounds=None, kinds=None, **links):
         injector = Injector(cluster, history, workload.await_full_replication, operators.machines)
         if not (workload.load() and workload.await_full_replication()):
             return
-        with workload.running(operators.routines()):
+        routines = operators.routines()
+        if mode == "crowded":
+            crowd = Crowd(workload, flood)
+            if not (crowd.load() and workload.await_full_replication()):
+                return
+            routines += crowd.routines() + Rival(workload, cluster, operators.machines).routines()
+        with workload.running(routines):
             recovered = injector.play(draw_schedule(seed, sites, rounds, kinds, every_kind))
         if recovered:
             operators.settle()

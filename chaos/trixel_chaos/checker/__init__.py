@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from ..history import of_type, read
-from . import contents, errors, liveness, order, reshaping, retention, saved
+from . import contents, crowding, errors, liveness, order, reshaping, retention, saved
 
 
 def check(folder, faults_file=None):
@@ -19,6 +19,7 @@ def check(folder, faults_file=None):
         *liveness.violations(events),
         *reshaping.violations(events),
         *retention.violations(events),
+        *crowding.violations(folder, events),
     ]
 
 

@@ -15,6 +15,8 @@ def violations(folder, commands, timeline):
         name = f"{describe(command)} at snapshot {version_of(command)}"
         if raw := command["reply"]["bytes"]["cross_site"]["raw"]:
             yield Violation("no-raw-across-sites", f"{name} sent {raw} raw bytes")
+        if command.get("bulk"):
+            continue
         try:
             _compare(folder / command["output"], command, timeline.answer(command["job"], version_of(command)))
         except (Mismatch, OSError, Refused) as difference:

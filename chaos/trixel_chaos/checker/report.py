@@ -4,7 +4,7 @@ import math
 from collections import Counter, defaultdict
 
 from ..history import has_expired, must_succeed, of_type, of_unknown_outcome, overlap, succeeded, unclaimed_versions
-from . import reshaping, retention
+from . import crowding, reshaping, retention
 
 _AFTERMATH_SECONDS = 30
 _SHOWN_OF_EACH_CHECK = 5
@@ -17,9 +17,10 @@ def report(events, violations):
 
 
 def _changes(events, commands):
-    for event, checker in (("reshaping", reshaping), ("retention", retention)):
+    modes = {"reshaping": (reshaping, commands), "retention": (retention, commands), "crowding": (crowding, events)}
+    for event, (checker, record) in modes.items():
         if of_type(events, event):
-            yield "  " + "; ".join(f"{what}: {count}" for what, count in checker.counts(commands).items())
+            yield "  " + "; ".join(f"{what}: {count}" for what, count in checker.counts(record).items())
 
 
 def _counts(commands):

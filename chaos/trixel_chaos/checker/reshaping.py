@@ -73,6 +73,10 @@ def counts(commands):
 
 def _missing(events, commands):
     yield from (what for what, count in counts(commands).items() if not count)
+    yield from missed_moments(events)
+
+
+def missed_moments(events):
     for fault in of_type(events, "fault"):
         if "@" in fault["kind"] and fault["cue"] is None:
             yield f"moment for fault #{fault['id']} {fault['kind']}"

@@ -22,7 +22,10 @@ class Timeline:
         self._censuses = [each for each in succeeded(commands, "run") if "census" in each]
         self._suspects, self._datasets_in_doubt = {}, set()
         self.hidden = {}  # For each hidden version, the writes that it may hold, newest first.
-        self._likes = {each["dataset"]: each["like"] for each in succeeded(commands, "dataset create")}
+        self._likes = {}  # For each name, the files that its datasets were created like, in turn.
+        for each in succeeded(commands, "dataset create"):
+            if not each.get("bulk"):
+                self._likes.setdefault(each["dataset"], []).append(each["like"])
         self._dropped = []  # The version of each drop, the name, and the dataset as it was.
         for name in self._likes:
             self._create(self.archive, name)
@@ -45,7 +48,9 @@ class Timeline:
 
     def _create(self, archive, name):
         """No answer depends on a halo, and clients keep within the one that was acknowledged."""
-        archive.create(name, self.folder / self._likes[name], halo_km=20_000, halo_time="100d")
+        likes = self._likes[name]
+        like = likes.pop(0) if len(likes) > 1 else likes[0]
+        archive.create(name, self.folder / like, halo_km=20_000, halo_time="100d")
 
     def _drop(self, name, version):
         """The name's next dataset is made at once, empty. Jobs in between are `bad`, and must be refused."""
@@ -54,6 +59,8 @@ class Timeline:
             self._create(self.archive, name)
 
     def _replay(self, write, version):
+        if write.get("bulk"):
+            return
         if write["kind"] == "dataset drop":
             self._drop(write["dataset"], version)
             return

@@ -1,6 +1,8 @@
-"""Waits for a step of a reshaping, as the operators' commands show it."""
+"""Waits for a step of a reshaping or of a job, as the clients' commands show it."""
 
 import time
+from contextlib import suppress
+from functools import partial
 
 from ..history import now, succeeded
 
@@ -28,6 +30,16 @@ def _drain_pending(ended, in_flight):
     return None
 
 
+def _map_begun(folder, _ended, in_flight):
+    """The client has begun to write, and has under a third of the file."""
+    for command in (each for each in in_flight if each.get("shape") == "large_map"):
+        with suppress(FileNotFoundError):
+            for path in (folder / command["output"]).parent.glob(".trixel-partial-*/result"):
+                if path.stat().st_blocks * 512 < path.stat().st_size / 3:
+                    return command
+    return None
+
+
 def _is_fresh(command):
     return now() - command["ended"] < 0.2
 
@@ -45,13 +57,14 @@ MOMENTS = {
 
 
 def take_aim(history, moment, machines):
-    """Returns with `machines` held. Gives the id of the command that showed the moment, or None if none did."""
+    """Returns with `machines` held. Gives the command that showed the moment, or None if none did."""
+    moments = MOMENTS | {"map-begun": partial(_map_begun, history.folder)}
     start = now()
     while moment and now() < start + _LONGEST_WAIT_SECONDS:
         ended = [each for each in history.commands() if each["ended"] > start]
-        cue = MOMENTS[moment](ended, history.commands_in_flight())
+        cue = moments[moment](ended, history.commands_in_flight())
         if cue and machines.acquire(timeout=0.1):
-            return cue["id"]
+            return cue
         time.sleep(0.01)
     machines.acquire()
     return None

@@ -1,6 +1,9 @@
 """Damage to a node's files. Of their layout it knows only the folders' names."""
 
+import os
 import shutil
+import time
+from contextlib import suppress
 
 PIECES, INDEX, CATALOG = "pieces/segments", "pieces/index", "catalog"
 
@@ -18,6 +21,27 @@ def corrupt(folder, random):
     for path in chosen:
         harm(path, random)
     return [f"{harm.__name__.strip('_')} {path}" for path in chosen]
+
+
+def shrink(folders, steps=100):
+    """Cuts every file down to nothing, bit by bit, so that some cut falls in the middle of a read."""
+    sizes = {path: path.stat().st_size for folder in folders for path in _files(folder)}
+    for left in reversed(range(steps)):
+        for path, size in sizes.items():
+            with suppress(FileNotFoundError):
+                os.truncate(path, size * left // steps)
+        time.sleep(0.03)
+    return [f"shrink {path}" for path in sizes]
+
+
+def swap(folders):
+    """Overwrites each folder's largest file with the next one's: sound checksums, in the wrong place."""
+    paths = [max(_files(folder), key=lambda path: path.stat().st_size) for folder in folders]
+    contents = [path.read_bytes() for path in paths]
+    for path, content in zip(paths, contents[1:] + contents[:1], strict=True):
+        with suppress(FileNotFoundError):
+            _overwrite(path, 0, content)
+    return [f"swap {path}" for path in paths]
 
 
 def zero_all(folder):

@@ -42,7 +42,7 @@ class Injector:
     def _play(self, fault):
         cue = take_aim(self.history, fault.moment, self.machines)
         try:
-            recovered = self._harm_and_heal(self._victims.of(fault), cue)
+            recovered = self._harm_and_heal(self._victims.of(fault, cue), cue and cue["id"])
         finally:
             self.machines.release()
         if recovered:
@@ -82,6 +82,10 @@ class Injector:
                 return self._roll_back(fault.nodes, random.choice(["first", "recent", "recent"]))
             case "corrupt-pieces":
                 return self._corrupt(fault.nodes, disks.PIECES, random)
+            case "corrupt-shrink":
+                return disks.shrink([self._disk(name) / disks.PIECES for name in fault.nodes])
+            case "corrupt-swap":
+                return disks.swap([self._disk(name) / disks.PIECES for name in fault.nodes])
             case "corrupt-index":
                 return self._corrupt_and_restart(fault.nodes, disks.INDEX, random)
             case "corrupt-catalog":

@@ -17,6 +17,8 @@ KINDS = (
     "roll-back:site+2",
     "corrupt-pieces:nodes",
     "corrupt-pieces:site+2",
+    "corrupt-shrink:site+2",
+    "corrupt-swap:site+2",
     "corrupt-index:nodes",
     "corrupt-catalog:nodes",
     "partition:pair",
@@ -40,6 +42,8 @@ AIMED_KINDS = (
     "wipe:site+movers@drain-switched",
     "wipe:site+movers@removed",
 )
+# Each strikes when the first bands of a large map have reached a client of the crowded mode.
+MAP_KINDS = ("kill:mergers@map-begun", "freeze:mergers@map-begun", "kill:entry@map-begun")
 
 
 @dataclass
@@ -99,7 +103,7 @@ def _victims(scope, sites, random):
             return {"nodes": sites[site] + random.sample(random.choice([others, second]), 2), "sites": [site]}
         case "most":
             return {"nodes": random.sample(everyone, len(everyone) * 2 // 3), "covered": False}
-        case "leader" | "site+movers":
+        case "leader" | "site+movers" | "mergers" | "entry":
             # Known only when the fault comes.
             return {}
         case "all":

@@ -15,12 +15,17 @@ class Victims:
         self._founders = {site: cluster.names(site) for site in cluster.sites()}
         self._places = {name: name for name in cluster.names()}
 
-    def of(self, fault):
+    def of(self, fault, cue):
         self._pass_on_places()
         random = Random(fault.seed)
         match fault.scope:
             case "leader":
                 return replace(fault, nodes=[self._leader()])
+            case "entry" | "mergers":
+                url = cue["urls"][0] if cue else self.cluster.nodes()[0]["url"]
+                entry = next(node for node in self.cluster.nodes() if node["url"] == url)
+                others = [name for name in self.cluster.names(entry["site"]) if name != entry["name"]]
+                return replace(fault, nodes=others if fault.scope == "mergers" else [entry["name"]])
             case "site+movers":
                 changing = max(self._founders, key=lambda site: len(self.cluster.names(site)))
                 site = random.choice([each for each in self._founders if each != changing])

@@ -1,5 +1,5 @@
 """Operators who keep changing a local federation's shape, and record what they send and get."""
 
-from .operators import MODES, Operators, cluster_options
+from .operators import MODES, RESHAPING_MODES, Operators, cluster_options
 
-__all__ = ["MODES", "Operators", "cluster_options"]
+__all__ = ["MODES", "RESHAPING_MODES", "Operators", "cluster_options"]

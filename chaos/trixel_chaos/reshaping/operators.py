@@ -9,7 +9,8 @@ from ..workload.clients import RECOVERY_SECONDS
 from .dropper import Dropper
 from .members import Members
 
-MODES = ("fixed", "reshaping", "collecting")
+RESHAPING_MODES = ("reshaping", "collecting")
+MODES = ("fixed", *RESHAPING_MODES, "crowded")
 # Jobs outlast versions by far, so that most late results depend on their pin.
 _KEEP_VERSIONS_SECONDS, _KEEP_JOBS_SECONDS = 8, 40
 
@@ -18,7 +19,9 @@ def cluster_options(mode):
     """The floor is well below one granule of the storm."""
     eager = {"compact_after": "0s", "split_floor": "16kB", "split_interval": "5s"}
     brief = {"keep_versions": f"{_KEEP_VERSIONS_SECONDS}s", "keep_jobs": f"{_KEEP_JOBS_SECONDS}s", "sweep_after": "60s"}
-    return {"fixed": {}, "reshaping": eager, "collecting": eager | brief}[mode]
+    far_and_slow = {"round_trip_ms": [40, 80, 120], "processors": 1, "heap": "1g"}
+    options = {"fixed": {}, "reshaping": eager, "collecting": eager | brief, "crowded": far_and_slow}[mode]
+    return {"round_trip_ms": [10, 20, 30]} | options
 
 
 class Operators:
@@ -34,13 +37,13 @@ class Operators:
             self.history.note(
                 {"event": "retention", "keep_versions": _KEEP_VERSIONS_SECONDS, "keep_jobs": _KEEP_JOBS_SECONDS}
             )
-        if mode != "fixed":
+        if mode in RESHAPING_MODES:
             workload.shared.datasets += (data.Storm("storm", halo_km=60),)
             self.history.note({"event": "reshaping"})
 
     def routines(self):
         """Each returns soon after the workload begins to stop."""
-        if self.mode == "fixed":
+        if self.mode not in RESHAPING_MODES:
             return []
         routines = [self._split, self._watch, self._members.keep_replacing]
         if self.mode == "collecting":
@@ -49,7 +52,7 @@ class Operators:
 
     def settle(self):
         """Records whether all that was begun comes to an end. Splitting is still on."""
-        if self.mode == "fixed":
+        if self.mode not in RESHAPING_MODES:
             return
 
         def is_at_rest():

@@ -64,8 +64,8 @@ class Client:
         """Near the end, since a client spends its first half in starting."""
         self.ingest(kill_after=self.shared.ingest_seconds * self.random.uniform(0.75, 1.05))
 
-    def delete(self):
-        dataset = self.random.choice([each for each in self.shared.datasets if not each.timeless])
+    def delete(self, dataset=None):
+        dataset = dataset or self.random.choice([each for each in self.shared.datasets if not each.timeless])
         units, what = dataset.deletion(self.random.choice(dataset.units))
         options = ["--time", *what["time"]] if "time" in what else ["--granule", what["granule"]]
         self._write("delete", dataset, units, *options, what=what)
@@ -127,6 +127,10 @@ class Client:
 
     def _fetch(self, kind, *arguments, **details):
         output = f"results/{next(self.shared.numbers)}.nc"
+        if details.get("bulk"):
+            # In a folder of its own, where a fault can watch it arrive.
+            output = output.replace(".nc", "/result.nc")
+            (self.shared.folder / output).parent.mkdir()
         existed = self.random.random() < 0.5
         if existed:
             (self.shared.folder / output).write_bytes(EARLIER_FILE)

@@ -14,6 +14,8 @@ from ..history import PATIENT_SECONDS, now
 
 # A command that is still running this long after its timeout is killed, and recorded as hung.
 GRACE_SECONDS = 120
+# A queue that moves is progress, so a job gets this much more for each that may be ahead of it.
+TURN_SECONDS = 2
 # A drain may go on beyond that while it shows progress. It prints that only every 5 s.
 PROGRESS_SLACK_SECONDS = 10
 
@@ -57,7 +59,7 @@ class Commands:
         """Returns the record. `kind` is the command's name, and paths are relative to the history's folder.
 
         Details are recorded too. `bad` marks input that must be refused; `kill_after` kills the client; a
-        `local` command takes no timeout.
+        `local` command takes no timeout; a job may be queued `behind` so many others.
         """
         timeout = [] if details.get("local") else ["--timeout", f"{route.timeout}s"]
         arguments = [*kind.split(), *map(str, arguments), *timeout, "--json"]
@@ -90,7 +92,7 @@ class Commands:
 
 def _await_end(process, command):
     """A timeout bounds only the time without progress. A drain can outlast several faults, and prints how far it is."""
-    seconds = command.get("kill_after") or command["timeout"] + GRACE_SECONDS
+    seconds = command.get("kill_after") or command["timeout"] + GRACE_SECONDS + command.get("behind", 0) * TURN_SECONDS
     if command["kind"] != "member drain":
         return process.communicate(timeout=seconds)
     furthest, deadline = 0, now() + seconds
