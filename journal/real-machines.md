@@ -8,6 +8,8 @@ were at 100% CPU throughout. VM speeds vary up to twofold, and the archive (24 o
 the promise that work goes on, in three ways. After the fixes only five faults were tried, and they showed a fourth.
 **The long run has not been repeated since**; a later run of nine faults, without the mix, was clean. The target for small jobs after a fault is missed.
 
+[Later runs of the mix](mix.md), with faster scans, met that target for the faults that they tried.
+
 ## Without faults
 
 | | |

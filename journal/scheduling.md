@@ -55,10 +55,25 @@ only at a load average of 265 to 390, where it did 7,020 to 9,648 large jobs an 
 and the old code did 10,260 to 26,820 with 1.7 to 4.7 s, at a load of 131 to 336. The load fell throughout, so that settles
 nothing. But a pause does wake a thread, which is slow on an oversubscribed host, and the final version was not tried on one.
 
+## Under the full mix
+
+[The mix's journal](mix.md) has the runs on real machines, and the changes that they led to. For the rules above they showed:
+
+| promise | measured, on 15 one-core nodes |
+|---|---|
+| Small jobs overtake | Their p50 was 0.13 s idle, 0.16 s beside 150 large jobs, and 0.17 s at three times both loads. |
+| Throughput holds | 817 M cells/s a core, and 742 at three times the load, when small jobs take more. Jobs queued, none was refused, and no node passed 1.8 GiB. |
+| The catalog is not starved | A write's p50 and p99 were 0.11 and 0.15 s idle, and 0.13 and 0.25 to 0.31 s under every load. So nothing was changed. |
+| A busy site spills | With every job sent to one site of three, the federation did 768 M cells/s a core: 94% of its rate with even load. |
+| Fair shares | A user with 400 large jobs at one node got 1.4 times the work of a user with one, and was refused 3,892 times. That is at `--cores 23`, where no large job is small enough to count as small; at 15 it was 5.8 times, for the reason below. A user goes to the back of a queue after each turn, or the oldest ticket would always be theirs. |
+| No large job starves | Of 1,651 in 215 s, with two nodes frozen and two killed, the slowest took 146 s; sizes differ a hundredfold. |
+| Cancelling | On one machine, six nodes used 0.2 to 0.5 cores in all from 0.5 to 1 s after up to 550 jobs were cancelled, and 0.4 to 0.5 when idle. |
+
 ## Not done
 
-- The full mix, with long tiles, ingests, data beyond memory, or three times the small jobs too.
-- The catalog's latency under scans was not measured alone. A small job's time includes one write to it.
-- A refused job has already been recorded in the catalog.
 - Opening pieces is not done through `Cpu`, so it is charged to nobody.
 - Users' shares are equal at each node, not over the federation, and a user's name is taken on trust.
+- Shares are by kind first. So a user who sends many jobs of just under 120 million cells gets the small jobs' share of a node,
+  as far as other small jobs leave it. In a run scaled to 6 cores, where a quarter of the "large" jobs are that small, the flooding user got 25 times
+  another's work. Other users' small jobs did not suffer.
+- A job's kind goes by its cells, though a `nearest` join's cell costs fifty times a grid's.
