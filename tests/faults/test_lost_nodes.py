@@ -1,8 +1,10 @@
 """A dead node's work moves to another replica and counts once. With no replica there is no answer."""
 
 import contextlib
-from datetime import datetime
+import os
 from pathlib import Path
+
+import pytest
 
 from harness.weather import MAIN_JOB
 
@@ -66,24 +68,18 @@ def damage_pieces(cluster, site):
                 file.write(b"rot!")
 
 
-def first_discard(cluster):
-    lines = (line for log in (cluster.folder / "logs").glob("*.log") for line in log.read_text().splitlines())
-    return min(datetime.fromisoformat(line.split()[0]).timestamp() for line in lines if "Discarding" in line)
+@pytest.fixture
+def no_scrub(monkeypatch):
+    """A scrub might mend the damage before the job meets it. This must come before the federation."""
+    monkeypatch.setenv(
+        "JAVA_TOOL_OPTIONS", f"-Dtrixel.firstScrubSeconds=86400 {os.environ.get('JAVA_TOOL_OPTIONS', '')}"
+    )
 
 
-def test_damaged_pieces_are_never_read_as_data(federation, weather, tmp_path):
+def test_damaged_pieces_are_never_read_as_data(no_scrub, federation, weather):
     cluster = federation.cluster
     site = cluster.sites()[0]
     damage_pieces(cluster, site)
-    report = federation.check(MAIN_JOB, site=site)
-    retried = report["retried_tasks"]
-    if not retried:
-        # The first scrub, 20 s after the start, may get to the damage before the job. It then rests for longer.
-        submitted = max(result.stat().st_mtime for result in tmp_path.glob("job-*.nc")) - report["seconds"]
-        assert first_discard(cluster) < submitted, "the job met damage, and counted no retry"
-        cluster.await_full_replication()
-        damage_pieces(cluster, site)
-        retried = federation.check(MAIN_JOB, site=site)["retried_tasks"]
-    assert retried > 0
+    assert federation.check(MAIN_JOB, site=site)["retried_tasks"] > 0
     cluster.await_full_replication()
     federation.check(MAIN_JOB, site=site)

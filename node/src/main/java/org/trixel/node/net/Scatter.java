@@ -178,8 +178,11 @@ public final class Scatter<T> {
             case RuntimeException e -> throw e;
             default -> throw new IllegalStateException(ended.failure);
         }
-        if (!left.isEmpty()) {
+        // A first try that gives up is retried too, even if a hedge has its items already.
+        if (!left.isEmpty() || (!ended.isHedge && ended.accepted < ended.items.size())) {
             onRetry.run();
+        }
+        if (!left.isEmpty()) {
             assignOrStrand(left, crew);
         }
     }

@@ -19,11 +19,14 @@ final class Scrubber {
     private static final int REST_TO_PASS = 20;
     private static final Duration SHORTEST_REST = Duration.ofSeconds(20);
     private static final Duration LONGEST_REST = Duration.ofDays(1);
+    /** A test raises it, so that nothing but its job can find damage. */
+    private static final Duration FIRST_REST =
+            Duration.ofSeconds(Long.getLong("trixel.firstScrubSeconds", SHORTEST_REST.toSeconds()));
 
     private final Duties duties;
     private final LocalPieces pieces;
     private final BiConsumer<String, StoredBatch> onAbsent;
-    private Duration rest = SHORTEST_REST;
+    private Duration rest = FIRST_REST;
 
     Scrubber(Duties duties, LocalPieces pieces, BiConsumer<String, StoredBatch> onAbsent) {
         this.duties = duties;
