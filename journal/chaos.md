@@ -167,3 +167,19 @@ again only if the logs show that.
 
 A review found the first of these weaker than the test it replaced. It now loses all eight at once again, the moment that a log
 shows the second round of moves begun, so moves are in flight for certain.
+
+## Crowding
+
+The speed work added paths that no fault run reached: head starts, bands, stale views, mapped segments, spills and refusals.
+`--mode crowded` aims at them. Of the planted bugs, `stale-snapshot` broke `fresh-snapshot` four times there with no cut but
+`lag:site`, and `double-count` broke `exact` on a map of the bulk grid. These ran side by side at `4350651`, at a load of 200 to 580 on 32 cores:
+
+| mode | seed | faults | commands | verdict |
+|---|---|---|---|---|
+| crowded | 1101 | 12, half of them lags | 1,605 | Every promise held. In faults: 14 spills, 30 spread jobs, 9 retried maps, 5 refusals. |
+| reshaping | 1102 | 7 | 929 | Every promise held. |
+| fixed | 1104 | 4 | 366 | Every promise held. |
+| crowded, `--flood 300` | 1103 | 1 | | Stopped unjudged: its clients had taken nearly all of the machine's memory. We had guessed 40 GB; it was about 80. |
+
+So no recorded run has filled a queue. Instead, one node was killed and one frozen by hand in the `flood` phase of `bench tail`. That
+had 2,341 refusals, 56 spills and no failure; 489 jobs' cell counts and samples of 12 were right.
