@@ -74,11 +74,11 @@ bytes or fewer. An hourly half-degree map shrank from 50 to 22 MB. It was not ti
 rule of eight bytes a value, by which a test checks the byte counters. It would be worth having on slow links.
 
 **Other collectors and heaps.** One run each, in ms for a job and of processor time: as it is 148 and 952; huge pages 148 and 862; the
-whole heap from the start 139 and 900; G1 164 and 998. In a *quiet* sandbox neither huge pages nor a larger young generation stood out.
+whole heap from the start 139 and 900; G1 164 and 998. On a *quiet* machine neither huge pages nor a larger young generation stood out.
 
 ## The compiler
 
-In a *quiet* sandbox at `32d4af7`, three runs each. The columns are the main job's median by the time since its first run, and then
+On a *quiet* machine at `32d4af7`, three runs each. The columns are the main job's median by the time since its first run, and then
 a tiny job's; all in ms.
 
 | | 2 to 4 s | 5 to 7 s | 9 to 11 s | tiny |

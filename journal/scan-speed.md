@@ -1,5 +1,7 @@
 # Making the grid scan faster
 
+This is the second round. [Sparse](sparse-scan.md) and [dense](dense-scan.md) scans have each had a third, which did take up the Vector API.
+
 ## The problem
 
 [The first fast scan](scanning.md) did about 630 million cells/s on the main job and 225 on a dense field. The whole

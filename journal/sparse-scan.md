@@ -11,7 +11,25 @@ was 12%: a mask's block is 10 kB, and most of its time goes on building tables.
 
 ## What was kept
 
-TABLE
+The main job in `ScanBenchmark`, in million cells/s of one thread. On the Xeon (AVX-512) all these commits ran side by side, with nothing else,
+on three new seeds. On the EPYC (AVX2), which was quiet, a commit and its parent ran in turn, three times; only two pairs were timed there,
+and at those commits it ran the plain twins.
+
+| commit | | Xeon: its parent | itself | EPYC: its parent | itself |
+|---|---|---|---|---|---|
+| `27bdaf6` | bitmaps by rows, and the statistic | 1,041, 1,006, 1,058 | 1,100, 1,062, 1,107 | | |
+| `3976607` | planes, and edges on vectors | 1,090, 1,062, 1,091 | 1,263, 1,223, 1,248 | 1,002 (986-1,013) | **975** (968-984) |
+| `b3bc254` | masks carried on vectors | 1,260, 1,209, 1,268 | 1,422, 1,335, 1,394 | | |
+| `20eac15` | floats on vectors, added by columns | 1,422, 1,335, 1,394 | 1,813, 1,800, 1,824 | 1,049 (965-1,080) | 1,236 (1,168-1,247) |
+| `142eabe` | all steps at once | 1,849, 1,750, 1,834 | 1,952, 1,929, 2,022 | | |
+| `4350651` | all the rest | | **2,323, 2,195, 2,333** | | |
+
+So planes **lost 3%** with the plain loops on the EPYC. They were not timed there again with the vector ones.
+
+```
+java @scripts/jvm.options -XX:+UseParallelGC -Xms5g -Xmx5g -Xmn300m -Dseed=51 -Drounds=45 \
+    -cp "$(ls -t .build/*/trixel.jar | head -1)" org.trixel.bench.scan.ScanBenchmark main
+```
 
 - **Bitmaps by rows** ([the format](../docs/storage-format.md#frame)). Most patches lie on a trixel's edge, and their bitmaps had to be
   spread to rows at every step. They are now stored so, and the part of a frame that describes its values is read only if wanted.

@@ -32,7 +32,7 @@ def plot(picture, *paths):
             axes.plot(values, [name] * len(values), "k.", markersize=4)
             axes.annotate(f"{median(values):,.0f}", (max(values), name), (5, -3), textcoords="offset points")
         axes.set(title=title, xlabel="million cells/s a core")
-        axes.margins(x=0.12)
+        axes.margins(x=0.18)
     axes.invert_yaxis()
     figure.savefig(picture, dpi=110)
 

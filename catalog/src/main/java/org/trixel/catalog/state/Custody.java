@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import org.trixel.catalog.Catalog;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.store.Key;
 import org.trixel.catalog.store.Store;
@@ -24,7 +23,7 @@ import org.trixel.protocol.v1.TileSetProto;
 
 /**
  * What the catalog knows of which pieces must be kept, and the writes that release some. Reads may be behind, which only
- * ever keeps a piece longer. Writes behave as those of {@link Catalog} do. Thread-safe.
+ * ever keeps a piece longer. Writes behave as those of the catalog do. Thread-safe.
  */
 public final class Custody {
     public interface Log {

@@ -3,7 +3,6 @@ package org.trixel.catalog.state;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.UUID;
-import org.trixel.catalog.Catalog;
 import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
@@ -12,7 +11,7 @@ import org.trixel.protocol.v1.JobRecord;
 
 /**
  * How long versions, jobs and dropped datasets are kept, and the writes that end that. Reads may be behind. Writes
- * behave as those of {@link Catalog} do. Thread-safe.
+ * behave as those of the catalog do. Thread-safe.
  */
 public final class Keeping {
     /**

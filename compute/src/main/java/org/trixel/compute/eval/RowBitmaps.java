@@ -1,5 +1,6 @@
 package org.trixel.compute.eval;
 
+import org.trixel.storage.codec.Bits;
 import org.trixel.storage.piece.GridPatch;
 
 /**
@@ -23,11 +24,7 @@ public final class RowBitmaps {
     }
 
     public static int count(long[] cells) {
-        int count = 0;
-        for (int row = 0; row < GridPatch.ROWS; row++) {
-            count += Long.bitCount(cells[row]);
-        }
-        return count;
+        return Bits.count(cells);
     }
 
     /** Writes the cells that two bitmaps share, and returns how many there are. */
