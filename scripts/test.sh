@@ -1,7 +1,5 @@
 # `./trixel test [java [MAVEN ARGUMENTS] | python [PYTEST ARGUMENTS]]`. Every step runs, even after one has failed.
 
-WORKERS_FOR_BOTH=4
-
 failed_steps=''
 
 step() {
@@ -41,34 +39,13 @@ test_python() {
     step "Python tests" "$venv/bin/python" -m pytest --numprocesses "$(test_workers)" --durations 15 "$@"
 }
 
-# A run of the Java half mostly waits for timeouts, so a large machine has room for it beside the Python half.
-test_both() {
-    if (($(test_workers) < WORKERS_FOR_BOTH)); then
-        test_java
-        test_python
-        return
-    fi
-    local log=$root/.build/java-tests.log failures=$root/.build/java-tests.failed java
-    mkdir -p "$root/.build"
-    say "the Java half runs meanwhile; its output follows at the end, and is in $log"
-    echo "Java half" >"$failures"
-    # In a process group of its own, so that all of it can be ended with this script.
-    set -m
-    (test_java && printf %s "$failed_steps" >"$failures") >"$log" 2>&1 </dev/null &
-    java=$!
-    set +m
-    trap "kill -- -$java 2>/dev/null" EXIT
-    test_python
-    wait "$java" || true
-    trap - EXIT
-    cat "$log"
-    [[ ! -s $failures ]] || failed_steps+="${failed_steps:+, }$(cat "$failures")"
-}
-
 run_tests() {
     cd "$root"
     case ${1:-} in
-        '') test_both ;;
+        '')
+            test_java
+            test_python
+            ;;
         java) test_java "${@:2}" ;;
         python) test_python "${@:2}" ;;
         *)

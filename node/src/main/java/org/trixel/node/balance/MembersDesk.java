@@ -32,8 +32,12 @@ public record MembersDesk(Network network, Catalog catalog, Prover prover) {
         Enrolment enrolment = catalog.enrolment();
         switch (request.getChangeCase()) {
             case WEIGHT -> enrolment.restand(nodes, old -> new Standing(request.getWeight(), old.draining()), timeout);
-            case DRAINING ->
-                enrolment.restand(nodes, old -> new Standing(old.weight(), request.getDraining()), timeout);
+            case DRAINING -> {
+                // A drain is repeated to wait for it, and then needs no second write.
+                if (!request.getDraining() || !nodes.stream().allMatch(this::isDraining)) {
+                    enrolment.restand(nodes, old -> new Standing(old.weight(), request.getDraining()), timeout);
+                }
+            }
             case LEAVE ->
                 enrolment.leave(
                         nodes, prover.ask(catalog.view().federation().active()).set(), timeout);
@@ -78,6 +82,11 @@ public record MembersDesk(Network network, Catalog catalog, Prover prover) {
                         ErrorCode.BAD_ARGUMENT,
                         "The federation has no node or site '%s'. 'trixel status' lists them.",
                         name));
+    }
+
+    private boolean isDraining(Member node) {
+        Federation federation = catalog.view().federation();
+        return !federation.hasLeft(node) && federation.standing(node).draining();
     }
 
     private boolean isUp(Member node) {
