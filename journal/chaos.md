@@ -183,3 +183,12 @@ The speed work added paths that no fault run reached: head starts, bands, stale 
 
 So no recorded run has filled a queue. Instead, one node was killed and one frozen by hand in the `flood` phase of `bench tail`. That
 had 2,341 refusals, 56 spills and no failure; 489 jobs' cell counts and samples of 12 were right.
+
+## Two tests that failed on an overloaded machine
+
+- **Damaged pieces.** The answer was right, but no retry was counted. Every node's first discard came 20 s after its start, so the first scrub
+  had most likely beaten the job. The test now holds the scrub off, and must see a retry the first time. An independent reader of that change also
+  found that a first try which gave up beside a hedge went uncounted; it is now counted.
+- **A drain with a bare majority of voters.** `member drain --timeout 2s` said that the catalog did not answer, where the test wants "stuck". There
+  was no election, and the load was over 100. The test is unchanged. A repeated drain now needs one log write instead of two, and a wait that the catalog
+  cuts short says that the drain is stuck and goes on. We had also just begun to run the Java tests beside the Python ones, and stopped that.

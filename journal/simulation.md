@@ -164,3 +164,5 @@ catalog now remembers such refusals (`Refusals`, with a case in `CollectionTest`
 before the drain gave it slots, so its removal was refused. The catalog now refuses such a move (`RollTest`).
 
 Seeds 5523 and 6730 failed with the same refusal. After both fixes, seeds 1 to 10,000 were clean at `77cf099`.
+
+At `4350651`, after the work on speed, seeds 1 to 3,000 were clean: 132 million steps.
