@@ -129,6 +129,10 @@ final class Nodes implements AutoCloseable {
             Stopwatch tried = new Stopwatch();
             try {
                 node = choose();
+                if (mostTelling == null) {
+                    // A cold client may take seconds to find a node, which would leave the first try no time.
+                    patience.progressed();
+                }
                 tried.restart();
                 attempt.accept(connection(node));
                 return;
