@@ -93,13 +93,17 @@ public record MembersDesk(Network network, Catalog catalog, Prover prover) {
                 throw e;
             }
             throw new TrixelException(
-                    e.code(), "As far as this node knows, the drain has begun, but is stuck for now. %s", e.getMessage());
+                    e.code(),
+                    "As far as this node knows, the drain has begun, but is stuck for now. %s",
+                    e.getMessage());
         }
     }
 
     private boolean hasBegunToDrain(MembersRequest request) {
         return catalog.isReady()
-                && request.getNamesList().stream().flatMap(name -> named(name).stream()).allMatch(this::isDraining);
+                && request.getNamesList().stream()
+                        .flatMap(name -> named(name).stream())
+                        .allMatch(this::isDraining);
     }
 
     private boolean isDraining(Member node) {
