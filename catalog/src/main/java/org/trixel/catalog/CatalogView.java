@@ -2,6 +2,7 @@ package org.trixel.catalog;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.trixel.catalog.placement.CopyRule;
 import org.trixel.catalog.placement.SeatPlan;
@@ -78,6 +79,12 @@ public interface CatalogView {
     List<StoredBatch> batches(String dataset, TimeRange times, long snapshot);
 
     /**
+     * The newest version's {@link #batches}, for upkeep: one in memory at a time, in no useful order, until the visitor
+     * returns false. Those that are merged or collected meanwhile may be missed. The visitor must not wait.
+     */
+    void visitBatches(String dataset, TimeRange times, Predicate<StoredBatch> visitor);
+
+    /**
      * The first part of a range, for asking for its {@link #batches} a page at a time. It ends with the range or with a
      * bucket, and only about a thousand batches of each length start in it, unless more start in its first bucket.
      */
@@ -115,7 +122,8 @@ public interface CatalogView {
     /** What a dataset holds at the newest version. */
     Summary summary(String dataset);
 
-    record Ingest(long serial, String dataset, List<StoredBatch> batches) {}
+    /** @param batches at least one. Those of a large ingest are read as they are reached, unless they have gone by then. */
+    record Ingest(long serial, String dataset, Iterable<StoredBatch> batches) {}
 
     /**
      * @param times from the first live step to just past the last; for a swath, the times of the batches with a live

@@ -10,6 +10,9 @@ import org.trixel.model.time.TimeRange;
 
 /** One batch of a committed ingest, or one that compaction made of several. Thread-safe. */
 public interface StoredBatch {
+    /** As it is committed, counting the leaves of split tiles. Tiles are expanded for one batch at a time. */
+    int MAX_TILES = 1 << 18;
+
     BatchId id();
 
     /** The log index of the entry that made it. With its number, this is its place in the catalog. */

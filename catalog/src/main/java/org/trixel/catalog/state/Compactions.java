@@ -1,6 +1,7 @@
 package org.trixel.catalog.state;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -52,9 +53,15 @@ public final class Compactions {
         long completeThrough = view.version();
         long mapIndex = view.tileMap().index();
         Set<String> current = view.datasets().stream().map(Dataset::id).collect(Collectors.toSet());
-        return Waste.upTo(store, view.horizon(), current, limit).stream()
-                .<StoredBatch>map(record -> new LoadedBatch(view, completeThrough, mapIndex, record))
-                .toList();
+        List<StoredBatch> batches = new ArrayList<>();
+        Waste.visit(store, view.horizon(), record -> {
+            if (current.contains(record.getDataset())) {
+                batches.add(new LoadedBatch(view, completeThrough, mapIndex, record));
+            }
+            return batches.size() < limit
+                    && batches.stream().mapToLong(StoredBatch::heapBytes).sum() < IngestPages.MAX_PAGE_BYTES;
+        });
+        return batches;
     }
 
     /**

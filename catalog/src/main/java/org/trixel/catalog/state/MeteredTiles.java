@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.trixel.catalog.StoredBatch;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -13,9 +14,6 @@ import org.trixel.protocol.v1.TileSetProto;
 
 /** Expands sets of tiles for one entry, at a charge: a few bytes can name a great many, and each may have been split. */
 record MeteredTiles(EntryBudget budget) {
-    /** Tiles are expanded for one batch at a time, so this bounds their heap. */
-    private static final int MAX_TILES_IN_BATCH = 1 << 18;
-
     /** Finding a leaf's holders takes a walk down from its base tile. */
     private static final int STEPS_A_SPLIT_TILE = 16;
 
@@ -27,7 +25,7 @@ record MeteredTiles(EntryBudget budget) {
         for (TileSetProto.Period period : tiles.getPeriodsList()) {
             checkArgument(period.getRunsCount() % 2 == 0, "a run of tiles has no length");
             for (int run = 1; run < period.getRunsCount(); run += 2) {
-                count += Math.clamp(period.getRuns(run), 0, MAX_TILES_IN_BATCH + 1);
+                count += Math.clamp(period.getRuns(run), 0, StoredBatch.MAX_TILES + 1);
             }
         }
         checkFitsBatch(count);
@@ -35,11 +33,11 @@ record MeteredTiles(EntryBudget budget) {
     }
 
     static void checkFitsBatch(long tiles) {
-        if (tiles > MAX_TILES_IN_BATCH) {
+        if (tiles > StoredBatch.MAX_TILES) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "A batch of the ingest touches over %d tiles. Ingest fewer files at a time.",
-                    MAX_TILES_IN_BATCH);
+                    StoredBatch.MAX_TILES);
         }
     }
 

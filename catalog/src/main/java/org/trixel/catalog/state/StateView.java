@@ -13,10 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.LongStream;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.CatalogView;
@@ -56,7 +57,6 @@ final class StateView implements CatalogView {
     private static final long CACHED_BATCH_BYTES = 48 << 20;
     private static final long CACHED_ANSWER_BYTES = 48 << 20;
     private static final int FIXED_ANSWER_BYTES = 200;
-    private static final long MAX_PAGE_BYTES = 8 << 20;
     private static final int MAX_PAGE_BATCHES = 1024;
     private static final int CACHED_PAGES = 4096;
     private static final int SEARCH_STRIPES = 256;
@@ -315,6 +315,21 @@ final class StateView implements CatalogView {
     }
 
     @Override
+    public void visitBatches(String dataset, TimeRange times, Predicate<StoredBatch> visitor) {
+        long version = version();
+        long mapIndex = tileMap().index();
+        AtomicBoolean goesOn = new AtomicBoolean(true);
+        TimeIndex.search(store, dataset, times, version, (serial, number) -> {
+            TrixelException.throwIfInterrupted();
+            if (goesOn.get()) {
+                findRecord(serial, number)
+                        .map(record -> new LoadedBatch(this, version, mapIndex, record))
+                        .ifPresent(batch -> goesOn.set(visitor.test(batch)));
+            }
+        });
+    }
+
+    @Override
     public TimeRange firstPage(String dataset, TimeRange times) {
         Tiling tiling = federation().tiling();
         TimeRange kept = times.intersection(TimeRange.ALWAYS);
@@ -348,56 +363,24 @@ final class StateView implements CatalogView {
 
     @Override
     public List<Ingest> ingestsAfter(long serial, int limit) {
-        List<Ingest> ingests = new ArrayList<>();
-        long completeThrough = version();
-        long mapIndex = tileMap().index();
-        long newest = index();
-        if (serial >= newest) {
-            return ingests;
-        }
-        AtomicLong heapBytes = new AtomicLong();
-        store.scan(Table.BATCHES.key.and(serial + 1), Table.BATCHES.key.and(newest + 1), (key, value) -> {
-            Place place = new Place(key.numberFromEnd(1), (int) key.numberFromEnd(0));
-            BatchRecord record = Store.parse(value, BatchRecord.parser());
-            // Any of an ingest's batches may have been collected, the first too.
-            if (ingests.isEmpty() || ingests.getLast().serial() != place.serial()) {
-                if (ingests.size() >= limit || heapBytes.get() >= MAX_PAGE_BYTES) {
-                    return false;
-                }
-                ingests.add(new Ingest(place.serial(), record.getDataset(), new ArrayList<>()));
-            }
-            // Not cached: a walk over all batches would only push out those that jobs read.
-            LoadedBatch batch = new LoadedBatch(this, completeThrough, mapIndex, record);
-            heapBytes.addAndGet(batch.heapBytes());
-            return ingests.getLast().batches().add(batch);
-        });
-        return ingests;
+        return new IngestPages(store, this).after(serial, limit);
     }
 
     @Override
     public Stream<Ingest> ingestsAround(List<Tile> baseTiles) {
         Published now = published;
-        LongStream.Builder serials = LongStream.builder();
-        for (TimeRange period : baseTiles.stream().map(Tile::period).distinct().toList()) {
-            Stream.concat(now.datasets().values().stream(), now.dropped().readable().values().stream())
-                    .forEach(dataset ->
-                            TimeIndex.searchAround(store, dataset, period, (serial, _) -> serials.add(serial)));
-        }
-        return ingestsAt(serials.build());
+        List<TimeRange> periods =
+                baseTiles.stream().map(Tile::period).distinct().toList();
+        Consumer<TimeIndex.Visitor> search = visitor -> periods.forEach(
+                period -> Stream.concat(now.datasets().values().stream(), now.dropped().readable().values().stream())
+                        .forEach(dataset -> TimeIndex.searchAround(store, dataset, period, visitor)));
+        return new IngestPages(store, this).foundBy(search, now.head().getIndex());
     }
 
     @Override
     public Stream<Ingest> ingestsOf(String dataset, long lastSerial) {
-        LongStream.Builder serials = LongStream.builder();
-        TimeIndex.searchAll(store, dataset, (serial, _) -> serials.add(serial));
-        return ingestsAt(serials.build().filter(serial -> serial <= lastSerial));
-    }
-
-    private Stream<Ingest> ingestsAt(LongStream serials) {
-        return serials.sorted()
-                .distinct()
-                .boxed()
-                .flatMap(serial -> ingestsAfter(serial - 1, 1).stream().filter(ingest -> ingest.serial() == serial));
+        return new IngestPages(store, this)
+                .foundBy(visitor -> TimeIndex.searchAll(store, dataset, visitor), Math.min(lastSerial, index()));
     }
 
     @Override

@@ -1,9 +1,7 @@
 package org.trixel.catalog.state;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.trixel.catalog.store.Changes;
 import org.trixel.catalog.store.Key;
 import org.trixel.catalog.store.Store;
@@ -32,16 +30,14 @@ final class Waste {
         keyOf(batch).ifPresent(changes::remove);
     }
 
-    /** The longest waiting first. */
-    static List<BatchRecord> upTo(Store store, long horizon, Set<String> datasets, int limit) {
-        List<BatchRecord> batches = new ArrayList<>();
-        store.scan(Table.WASTE.key, Table.WASTE.key.and(horizon + 1), (key, _) -> {
-            store.get(Units.batchKey(key.numberFromEnd(1), key.numberFromEnd(0)), BatchRecord.parser())
-                    .filter(batch -> datasets.contains(batch.getDataset()))
-                    .ifPresent(batches::add);
-            return batches.size() < limit;
-        });
-        return batches;
+    /** The longest waiting first, until the visitor returns false. */
+    static void visit(Store store, long horizon, Predicate<BatchRecord> visitor) {
+        store.scan(
+                Table.WASTE.key,
+                Table.WASTE.key.and(horizon + 1),
+                (key, _) -> store.get(Units.batchKey(key.numberFromEnd(1), key.numberFromEnd(0)), BatchRecord.parser())
+                        .map(visitor::test)
+                        .orElse(true));
     }
 
     /** Later hidings have later versions, so a batch's key never changes once it has one. */

@@ -172,7 +172,7 @@ final class ValidCommands {
         long before = view.index();
         replicas.apply(next("commit of a grid").toBuilder());
         return view.ingestsAfter(before, 1).stream()
-                .map(ingest -> ingest.batches().getFirst())
+                .map(ingest -> ingest.batches().iterator().next())
                 .findFirst();
     }
 

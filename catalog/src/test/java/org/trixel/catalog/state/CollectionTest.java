@@ -7,6 +7,7 @@ import static org.trixel.catalog.Samples.assertRefused;
 import static org.trixel.catalog.Samples.deleteHours;
 import static org.trixel.catalog.Samples.steps;
 
+import com.google.common.collect.Streams;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -368,7 +369,7 @@ class CollectionTest {
 
     private List<StoredBatch> allBatches() {
         return log.view.ingestsAfter(0, Integer.MAX_VALUE).stream()
-                .flatMap(ingest -> ingest.batches().stream())
+                .flatMap(ingest -> Streams.stream(ingest.batches()))
                 .toList();
     }
 

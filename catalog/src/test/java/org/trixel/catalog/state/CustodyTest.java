@@ -104,7 +104,13 @@ class CustodyTest {
         assertThat(loans()).isEmpty();
         assertThat(custody.lentTo(standIn, new Custody.Committed(loan.serial()), 0))
                 .isEmpty();
-        assertThat(log.view.ingestsAfter(0, 1).getFirst().batches().getFirst().standIns(TILE))
+        assertThat(log.view
+                        .ingestsAfter(0, 1)
+                        .getFirst()
+                        .batches()
+                        .iterator()
+                        .next()
+                        .standIns(TILE))
                 .isEmpty();
     }
 
@@ -150,7 +156,8 @@ class CustodyTest {
                 .containsExactly(TILE);
 
         custody.handBack(standIn, log.view.tileMap(), Map.of(loan, receipts(holders)), SOON);
-        StoredBatch batch = log.view.ingestsAfter(0, 1).getFirst().batches().getFirst();
+        StoredBatch batch =
+                log.view.ingestsAfter(0, 1).getFirst().batches().iterator().next();
         assertThat(loans()).isEmpty();
         assertThat(batch.standIns(TILE)).isEmpty();
         assertThat(batch.standIns(timeless)).containsExactly(standIn);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.catalog.Samples.HOUR;
 import static org.trixel.catalog.Samples.assertRefused;
 
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -278,7 +279,7 @@ class MergingTest {
 
     private List<StoredBatch> allBatches() {
         return log.view.ingestsAfter(0, Integer.MAX_VALUE).stream()
-                .flatMap(ingest -> ingest.batches().stream())
+                .flatMap(ingest -> Streams.stream(ingest.batches()))
                 .toList();
     }
 

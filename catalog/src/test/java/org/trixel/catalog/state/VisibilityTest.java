@@ -65,10 +65,11 @@ class VisibilityTest {
                     for (long step : manifest.getStepsList()) {
                         live.put(step, version);
                     }
-                    held.addAll(log.view
+                    log.view
                             .ingestsAfter(log.view.index() - 1, 1)
                             .getFirst()
-                            .batches());
+                            .batches()
+                            .forEach(held::add);
                 }
                 assertSummary(log.view.summary("rain"), live);
                 for (int snapshot : List.of((int) version, random.nextInt(model.size()))) {
@@ -143,13 +144,13 @@ class VisibilityTest {
                     .containsExactly(List.of(), List.of(1L), List.of(2L), List.of(2L), List.of());
             assertThat(log.view.summary("swath")).isEqualTo(new CatalogView.Summary(0, Optional.empty(), 0, 0));
             assertThat(log.view.ingestsAfter(0, 10))
-                    .map(ingest -> ingest.batches().getFirst().version())
+                    .map(ingest -> ingest.batches().iterator().next().version())
                     .containsExactly(1L, 2L);
             assertThat(log.view.ingestsAfter(0, 1))
                     .map(CatalogView.Ingest::dataset)
                     .containsExactly("swath");
             assertThat(log.view.ingestsOf("swath", log.view.index()))
-                    .map(ingest -> ingest.batches().getFirst().version())
+                    .map(ingest -> ingest.batches().iterator().next().version())
                     .containsExactly(1L, 2L);
             assertThat(log.view.ingestsOf("rain", log.view.index())).isEmpty();
             assertRefused(ErrorCode.UNKNOWN_SNAPSHOT, () -> log.view.batches("swath", TimeRange.ALWAYS, 5));

@@ -8,8 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.StoredBatch;
+import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
@@ -23,11 +27,17 @@ import org.trixel.protocol.v1.CompactionSettings;
 final class Backlog {
     private static final int INGESTS_A_ROUND = 4096;
     private static final int MOST_GROUPS = 10_000;
+    /** Of the records that are looked at together, which no budget charges: some 8,000 usual ones. */
+    static final long MAX_CANDIDATE_BYTES = 4 << 20;
+
     /** A dataset's newest bucket is likely to get more, so it waits this many times as long. */
     private static final int NEWEST_WAITS = 12;
 
     /** Batches that may be merged with each other. One that straddles two buckets goes with the first. */
     record Group(String dataset, TimeRange bucket, Halo halo) {}
+
+    /** @param isPartial whether the group may have more */
+    record Candidates(List<StoredBatch> batches, boolean isPartial) {}
 
     record Due(Group group, boolean isQuiet) {}
 
@@ -50,6 +60,7 @@ final class Backlog {
         if (groups.size() < MOST_GROUPS) {
             catalog.ingestsAfter(serial, INGESTS_A_ROUND).forEach(this::note);
         }
+        forgetDropped();
         List<Due> due = new ArrayList<>();
         groups.forEach((group, arrivals) -> {
             boolean isNewest =
@@ -63,15 +74,25 @@ final class Backlog {
         return due;
     }
 
-    /** Those that have a live unit, in order of time. The others are left to be collected. */
-    List<StoredBatch> batchesOf(Group group) {
-        if (catalog.datasets().stream().noneMatch(dataset -> dataset.id().equals(group.dataset()))) {
-            return List.of();
+    /** Small batches that have a live unit, in order of time. Those without one are left to be collected. */
+    Candidates candidatesOf(Group group) {
+        List<StoredBatch> batches = new ArrayList<>();
+        AtomicLong heapBytes = new AtomicLong();
+        if (catalog.datasets().stream().anyMatch(dataset -> dataset.id().equals(group.dataset()))) {
+            catalog.visitBatches(group.dataset(), group.bucket(), batch -> {
+                if (Tiers.Size.of(batch).isSmall()
+                        && groupOf(group.dataset(), batch).equals(Optional.of(group))) {
+                    batches.add(batch);
+                    heapBytes.addAndGet(batch.heapBytes());
+                }
+                return heapBytes.get() < MAX_CANDIDATE_BYTES;
+            });
         }
-        return catalog.batches(group.dataset(), group.bucket(), catalog.version()).stream()
-                .filter(batch -> groupOf(group.dataset(), batch).equals(Optional.of(group)))
-                .sorted(Comparator.comparingLong(batch -> batch.times().start()))
-                .toList();
+        batches.sort(
+                Comparator.comparingLong((StoredBatch batch) -> batch.times().start())
+                        .thenComparingLong(StoredBatch::serial)
+                        .thenComparingInt(batch -> batch.id().number()));
+        return new Candidates(batches, heapBytes.get() >= MAX_CANDIDATE_BYTES);
     }
 
     void done(Due due) {
@@ -85,6 +106,12 @@ final class Backlog {
     /** So that a group which keeps failing does not hold up the others. */
     void postpone(Due due) {
         groups.putLast(due.group(), groups.get(due.group()));
+    }
+
+    private void forgetDropped() {
+        Set<String> current = catalog.datasets().stream().map(Dataset::id).collect(Collectors.toSet());
+        newestBuckets.keySet().retainAll(current);
+        groups.keySet().removeIf(group -> !current.contains(group.dataset()));
     }
 
     private void note(CatalogView.Ingest ingest) {

@@ -59,13 +59,15 @@ public final class Compactor implements AutoCloseable {
             return;
         }
         for (Backlog.Due due : backlog.due(settings())) {
-            List<List<StoredBatch>> merges =
-                    Tiers.merges(backlog.batchesOf(due.group()), Tiers.Size::of, due.isQuiet());
+            Backlog.Candidates candidates = backlog.candidatesOf(due.group());
+            List<List<StoredBatch>> merges = Tiers.merges(candidates.batches(), Tiers.Size::of, due.isQuiet());
             if (!merges.stream().allMatch(this::attempt)) {
                 backlog.postpone(due);
                 return;
             }
-            backlog.done(due);
+            if (!candidates.isPartial() || merges.isEmpty()) {
+                backlog.done(due);
+            }
         }
     }
 

@@ -89,11 +89,17 @@ final class Merge {
     }
 
     private List<Tile> leaves(TileMap map) {
-        return batches.stream()
+        List<Tile> leaves = batches.stream()
                 .flatMap(batch -> batch.footprint().stream())
                 .distinct()
                 .flatMap(base -> map.leaves(base).stream())
+                .limit(StoredBatch.MAX_TILES + 1)
                 .toList();
+        if (leaves.size() > StoredBatch.MAX_TILES) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED, "The merged batch would have over %d tiles.", StoredBatch.MAX_TILES);
+        }
+        return leaves;
     }
 
     private List<Receipt> build(List<MergeSource> sources, Map<Member, List<Tile>> shares) {

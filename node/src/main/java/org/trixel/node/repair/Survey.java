@@ -1,6 +1,7 @@
 package org.trixel.node.repair;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,7 +115,7 @@ final class Survey {
                 .toList();
         catalog.ingestsAround(split)
                 .filter(ingest -> ingest.serial() <= throughSerial)
-                .forEach(ingest -> ingest.batches().stream()
+                .forEach(ingest -> Streams.stream(ingest.batches())
                         // A batch's rims may lie outside its footprint.
                         .filter(batch -> duties.hasRims(ingest.dataset(), batch)
                                 || split.stream().anyMatch(batch::has))

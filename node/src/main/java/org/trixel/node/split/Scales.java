@@ -1,12 +1,17 @@
 package org.trixel.node.split;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.trixel.catalog.CatalogView;
-import org.trixel.catalog.StoredBatch;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.tile.PieceKey;
@@ -14,6 +19,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.work.PieceWork;
 import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.v1.WeighReply;
 import org.trixel.protocol.v1.WeighRequest;
 import org.trixel.storage.disk.PieceStore;
@@ -25,10 +31,15 @@ public final class Scales {
     /** A child of 64 is then weighed to about an eighth. */
     private static final int CELLS = 4096;
 
+    /** Each holds a sample of up to a few megabytes, and a client's 64 splits ask for 2,048. */
+    static final int MAX_AT_ONCE = 4;
+
     private final CatalogView catalog;
     private final PieceStore store;
     private final LocalPieces pieces;
     private final PieceWork work;
+
+    private final Semaphore turns = new Semaphore(MAX_AT_ONCE, /* fair= */ true);
 
     private record Source(Dataset dataset, PieceKey key, Halo halo, long bytes) {}
 
@@ -40,10 +51,19 @@ public final class Scales {
     }
 
     public WeighReply weigh(WeighRequest request) {
-        Tile tile = ModelWire.decode(request.getTile());
-        List<Source> sources = sourcesOf(tile);
-        long bytes = sources.stream().mapToLong(Source::bytes).sum();
-        CellSample sample = new CellSample(tile, bytes, sources.size(), draw(sources, bytes));
+        Waits.acquire(turns, 1);
+        try {
+            return weigh(ModelWire.decode(request.getTile()), request);
+        } finally {
+            turns.release();
+        }
+    }
+
+    private WeighReply weigh(Tile tile, WeighRequest request) {
+        LongSummaryStatistics sizes = new LongSummaryStatistics();
+        forEachSource(tile, source -> sizes.accept(source.bytes()));
+        long bytes = sizes.getSum();
+        CellSample sample = new CellSample(tile, bytes, Ints.saturatedCast(sizes.getCount()), draw(tile, bytes));
         WeighReply.Builder reply = WeighReply.newBuilder().setBytes(bytes);
         work.runEach(
                 request.getDivisionsCount(),
@@ -54,35 +74,41 @@ public final class Scales {
         return reply.build();
     }
 
-    private List<Source> sourcesOf(Tile tile) {
-        long version = catalog.version();
-        List<Source> sources = new ArrayList<>();
+    /** They are not listed, since there may be millions. */
+    private void forEachSource(Tile tile, Consumer<Source> action) {
         for (Dataset dataset : catalog.datasets()) {
             long reach = dataset.ingestHalo().millis();
-            for (StoredBatch batch : catalog.batches(dataset.id(), tile.period().widenedBy(reach), version)) {
+            catalog.visitBatches(dataset.id(), tile.period().widenedBy(reach), batch -> {
                 PieceKey key = new PieceKey(batch.id(), tile);
                 if (batch.has(tile)) {
                     store.open(key)
                             .map(PieceBytes::length)
-                            .ifPresent(length -> sources.add(new Source(dataset, key, batch.halo(), length)));
+                            .ifPresent(length -> action.accept(new Source(dataset, key, batch.halo(), length)));
                 }
-            }
+                return true;
+            });
         }
-        return sources;
     }
 
     /** Each piece gives cells in proportion to its bytes, so most small ones are never read. */
-    private List<CellSample.Cell> draw(List<Source> sources, long bytes) {
+    private List<CellSample.Cell> draw(Tile tile, long bytes) {
+        if (bytes == 0) {
+            return List.of();
+        }
+        List<Map.Entry<Source, Integer>> counts = new ArrayList<>();
+        AtomicLong passed = new AtomicLong();
+        forEachSource(tile, source -> {
+            // More may have been ingested since the bytes were counted.
+            long before = Math.min(bytes, passed.get());
+            long after = Math.min(bytes, passed.addAndGet(source.bytes()));
+            int count = (int) (after * CELLS / bytes - before * CELLS / bytes);
+            if (count > 0) {
+                counts.add(Map.entry(source, count));
+            }
+        });
         List<CellSample.Cell> cells = new ArrayList<>();
         SplittableRandom random = new SplittableRandom(bytes);
-        long passed = 0;
-        for (Source source : sources) {
-            int count = (int) ((passed + source.bytes()) * CELLS / bytes - passed * CELLS / bytes);
-            passed += source.bytes();
-            if (count > 0) {
-                work.run(() -> draw(source, count, random), cells::addAll);
-            }
-        }
+        counts.forEach(count -> work.run(() -> draw(count.getKey(), count.getValue(), random), cells::addAll));
         return cells;
     }
 

@@ -42,11 +42,12 @@ final class Silence {
     }
 
     void note(UUID ingest, Custody.Fate fate) {
-        if (fate instanceof Custody.Open open) {
+        if (!(fate instanceof Custody.Open open)) {
+            watches.remove(ingest);
+        } else if (watches.size() < Sweeper.MAX_NOTED || watches.containsKey(ingest)) {
+            // The others get their turn as these end, since every sweep notes all that are open.
             watches.compute(
                     ingest, (_, watch) -> watch != null && watch.seen().equals(open) ? watch : new Watch(open, -1));
-        } else {
-            watches.remove(ingest);
         }
     }
 

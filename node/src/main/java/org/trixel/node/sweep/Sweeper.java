@@ -42,6 +42,9 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
     private static final int REMOVED_AT_ONCE = 16_384;
 
+    /** Of ingests to look at, and of loans to watch. Beyond it, all ingests are looked at instead. */
+    static final int MAX_NOTED = 1 << 16;
+
     private final Member self;
     private final CatalogView catalog;
     private final Custody custody;
@@ -57,7 +60,12 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
     private boolean hasCaughtUp;
 
     /** The loans for whose sake pieces were kept. */
-    private final Set<Custody.Loan> loans = ConcurrentHashMap.newKeySet();
+    private final Set<WatchedLoan> loans = ConcurrentHashMap.newKeySet();
+
+    private final AtomicBoolean hasUnwatchedLoans = new AtomicBoolean();
+
+    /** A change that leaves the hash as it was only keeps pieces until all ingests are next looked at. */
+    private record WatchedLoan(Custody.Committed ingest, BatchId batch, int tilesHash) {}
 
     /** A dataset's halos, and what tells them from the same two after a cancellation. */
     private record Halos(Halo usable, Halo pending, int cancelledWidenings) {
@@ -91,7 +99,7 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
 
     @Override
     public void added(UUID ingest) {
-        due.add(ingest);
+        markDue(ingest);
     }
 
     @Override
@@ -101,7 +109,7 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
 
     @Override
     public void released(UUID ingest) {
-        due.add(ingest);
+        markDue(ingest);
     }
 
     @Override
@@ -113,7 +121,7 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
     void sweep() {
         noteMap();
         noteHalos();
-        Stream<UUID> ingests = allAreDue.getAndSet(false) ? store.ingests() : List.copyOf(due).stream();
+        Stream<UUID> ingests = allAreDue.getAndSet(false) ? allIngests() : List.copyOf(due).stream();
         List<PieceKey> unwanted = new ArrayList<>();
         try {
             ingests.forEach(ingest -> releasedOf(ingest).forEach(key -> {
@@ -128,15 +136,31 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
         }
     }
 
+    private Stream<UUID> allIngests() {
+        due.clear();
+        return store.ingests();
+    }
+
+    private void markDue(UUID ingest) {
+        if (due.size() < MAX_NOTED) {
+            due.add(ingest);
+        } else {
+            allAreDue.set(true);
+        }
+    }
+
     /** A loan may end at any time, by a hand-back that timed out or that was proposed before a restart. */
     void recheckLoans() {
         loans.removeIf(loan -> {
-            boolean hasShrunk = !loan.equals(loanOf(new Custody.Committed(loan.serial()), loan.batch()));
-            if (hasShrunk) {
-                due.add(loan.batch().ingest());
+            boolean hasChanged = lentTiles(loan.ingest(), loan.batch()).hashCode() != loan.tilesHash();
+            if (hasChanged) {
+                markDue(loan.batch().ingest());
             }
-            return hasShrunk;
+            return hasChanged;
         });
+        if (loans.size() < MAX_NOTED && hasUnwatchedLoans.getAndSet(false)) {
+            allAreDue.set(true);
+        }
     }
 
     private void noteMap() {
@@ -150,7 +174,8 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
             allAreDue.set(true);
         } else if (!allAreDue.get()) {
             catalog.ingestsAround(difference.splitTiles())
-                    .forEach(ingest -> due.add(ingest.batches().getFirst().id().ingest()));
+                    .forEach(ingest ->
+                            markDue(ingest.batches().iterator().next().id().ingest()));
         }
         map = now;
     }
@@ -179,7 +204,7 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
         // The store may be ahead of the view, whose tile map may then be older than the commit.
         if (fate instanceof Custody.Open
                 || (fate instanceof Custody.Committed(long serial) && serial > catalog.index())) {
-            due.add(ingest);
+            markDue(ingest);
             return Stream.empty();
         }
         return store.keysOf(ingest)
@@ -190,6 +215,11 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
         Map<BatchId, Optional<String>> datasets = new HashMap<>();
         Map<BatchId, Set<Tile>> lent = new HashMap<>();
         return key -> {
+            // Keys come batch by batch, and an ingest may have lent millions of tiles.
+            if (!datasets.containsKey(key.batch())) {
+                datasets.clear();
+                lent.clear();
+            }
             Optional<String> dataset =
                     datasets.computeIfAbsent(key.batch(), batch -> custody.datasetOf(ingest, batch.number()));
             if (dataset.isEmpty()) {
@@ -207,15 +237,17 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
     }
 
     private Set<Tile> watchLoan(Custody.Committed ingest, BatchId batch) {
-        Custody.Loan loan = loanOf(ingest, batch);
-        if (!loan.tiles().isEmpty()) {
-            loans.add(loan);
+        List<Tile> tiles = lentTiles(ingest, batch);
+        if (!tiles.isEmpty() && loans.size() < MAX_NOTED) {
+            loans.add(new WatchedLoan(ingest, batch, tiles.hashCode()));
+        } else if (!tiles.isEmpty()) {
+            hasUnwatchedLoans.set(true);
         }
-        return Set.copyOf(loan.tiles());
+        return Set.copyOf(tiles);
     }
 
-    private Custody.Loan loanOf(Custody.Committed ingest, BatchId batch) {
-        return new Custody.Loan(ingest.serial(), batch, custody.lentTo(self, ingest, batch.number()));
+    private List<Tile> lentTiles(Custody.Committed ingest, BatchId batch) {
+        return custody.lentTo(self, ingest, batch.number());
     }
 
     private void remove(List<PieceKey> keys) {
@@ -226,7 +258,7 @@ final class Sweeper implements PieceStore.Listener, Custody.Listener {
         if (!differFromNoted(currentHalos()) && removals.runIfStill(map, () -> store.remove(keys))) {
             LOG.info("Removed {} pieces that are no longer needed here", keys.size());
         } else {
-            keys.forEach(key -> due.add(key.batch().ingest()));
+            keys.forEach(key -> markDue(key.batch().ingest()));
         }
         keys.clear();
     }

@@ -1,5 +1,6 @@
 package org.trixel.simulation.oracle;
 
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
@@ -30,7 +31,7 @@ record Copies(Cluster cluster) {
     }
 
     Stream<StoredBatch> batches() {
-        return ingests().stream().flatMap(ingest -> ingest.batches().stream());
+        return ingests().stream().flatMap(ingest -> Streams.stream(ingest.batches()));
     }
 
     Stream<Part> parts(StoredBatch batch) {

@@ -1,5 +1,6 @@
 package org.trixel.simulation.oracle;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -159,7 +160,7 @@ public final class VersionAudit {
     /** What is left to collect, once every job has been forgotten and every old version has expired. */
     public Optional<String> anyGarbage() {
         return copies.ingests().stream()
-                .flatMap(ingest -> ingest.batches().stream()
+                .flatMap(ingest -> Streams.stream(ingest.batches())
                         .filter(batch -> catalog.datasets().stream()
                                         .noneMatch(dataset -> dataset.id().equals(ingest.dataset()))
                                 || batch.unitsNeededFrom(catalog.version()).isEmpty()))
