@@ -73,6 +73,7 @@ import org.trixel.storage.disk.PieceStore;
 
 /** Puts a node's parts together, and routes each call to its part. The network, catalog and disk are handed in. */
 public final class Services implements AutoCloseable {
+    private static final Duration MAX_AHEAD_STANDSTILL = Duration.ofMinutes(10);
 
     private final Network network;
     private final Catalog catalog;
@@ -213,7 +214,8 @@ public final class Services implements AutoCloseable {
         routes.unary(PeersGrpc.getStoreMethod(), relay::store);
         Committer committer = new Committer(network, catalog);
         routes.unary(ClientsGrpc.getCommitMethod(), request -> {
-            committer.commit(loaders.manifestOf(request), Duration.ofMillis(request.getTimeoutMillis()));
+            loaders.withManifest(
+                    request, manifest -> committer.commit(manifest, Duration.ofMillis(request.getTimeoutMillis())));
             return catalog.custody()
                     .outcomeOf(UUID.fromString(request.getManifest().getIngest()))
                     .orElseThrow();
@@ -258,7 +260,8 @@ public final class Services implements AutoCloseable {
                 memory.relays());
 
         Summaries summaries = new Summaries(network, catalog.view(), plans, pieces, cpu, memory);
-        Merger merger = new Merger(network, catalog.view(), plans, kept, limits, cpu, memory.merges());
+        Merger merger =
+                new Merger(network, catalog.view(), plans, kept, limits, cpu, memory.merges(), MAX_AHEAD_STANDSTILL);
         Scanner scanner =
                 new Scanner(network, catalog.view(), plans, pieces, rims, summaries, cpu, load, memory.scans());
         // A job that is only explained has no id.

@@ -3,6 +3,7 @@ package org.trixel.node.ingest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.Custody;
 import org.trixel.model.dataset.Dataset;
@@ -91,11 +92,16 @@ public final class LoaderService {
         return merged.build();
     }
 
-    /** What the {@link Committer} may be given for a loader's request. */
-    public IngestManifest manifestOf(CommitRequest request) {
+    /** Gives the {@link Committer} a loader's manifest. Seals swell tenfold when parsed, and are charged meanwhile. */
+    public void withManifest(CommitRequest request, Consumer<IngestManifest> commit) {
         IngestManifest given = request.getManifest();
         Dataset dataset = datasets.requireById(given.getDataset(), Duration.ofMillis(request.getTimeoutMillis()));
-        return SealedManifest.complete(given, request.getSealsList(), seals, dataset);
+        try (ParentBudget.Lease lease = memory.newLease()) {
+            lease.grow(request.getSealsList().stream()
+                    .mapToLong(seals::heapBytesOf)
+                    .sum());
+            commit.accept(SealedManifest.complete(given, request.getSealsList(), seals, dataset));
+        }
     }
 
     /** A batch that claimed a wider halo than it has would be given no rims when the dataset's is widened. */

@@ -2,6 +2,7 @@ package org.trixel.node.ingest;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.BatchId;
 import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.ParsedSize;
 import org.trixel.protocol.security.SealKey;
 import org.trixel.protocol.v1.Seal;
 import org.trixel.protocol.v1.SealStatement;
@@ -44,13 +46,32 @@ record Seals(SealKey key) {
         Map<BatchId, List<Seal>> byBatch =
                 new TreeMap<>(Comparator.comparing(BatchId::ingest).thenComparingInt(BatchId::number));
         for (Seal seal : seals) {
-            BatchId batch = ModelWire.decode(seal.getBatch());
-            if (!key.hasSigned(signedPart(batch, seal.getStatement()), seal.getMac())) {
-                throw refusal("a seal was altered, or is not from a node with this node's 'seal_key'");
-            }
+            BatchId batch = batchOf(seal);
             byBatch.computeIfAbsent(batch, _ -> new ArrayList<>()).add(seal);
         }
         byBatch.forEach((batch, its) -> use.accept(batch, merge(its)));
+    }
+
+    /** What its statement takes once it is parsed. */
+    long heapBytesOf(Seal seal) {
+        try {
+            return ParsedSize.of(
+                    SealStatement.getDescriptor(), seal.getStatement().newInput());
+        } catch (IOException _) {
+            throw altered();
+        }
+    }
+
+    private BatchId batchOf(Seal seal) {
+        BatchId batch = ModelWire.decode(seal.getBatch());
+        if (!key.hasSigned(signedPart(batch, seal.getStatement()), seal.getMac())) {
+            throw altered();
+        }
+        return batch;
+    }
+
+    private static TrixelException altered() {
+        return refusal("a seal was altered, or is not from a node with this node's 'seal_key'");
     }
 
     private static SealStatement merge(List<Seal> seals) {

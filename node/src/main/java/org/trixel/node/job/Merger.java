@@ -74,8 +74,6 @@ public final class Merger {
     /** The one being added, its copy, and some that wait for their turn. */
     private static final int PARTIALS_IN_HAND = 4;
 
-    private static final Duration MAX_AHEAD_STANDSTILL = Duration.ofMinutes(10);
-
     private final Network network;
     private final CatalogView catalog;
     private final Plans plans;
@@ -89,18 +87,8 @@ public final class Merger {
 
     private final Backlogs largeBacklogs = new Backlogs();
 
+    /** @param maxAheadStandstill how long work that nobody waits for may go without progress */
     public Merger(
-            Network network,
-            CatalogView catalog,
-            Plans plans,
-            KeptChunks kept,
-            Limits limits,
-            Cpu cpu,
-            MemoryBudget memory) {
-        this(network, catalog, plans, kept, limits, cpu, memory, MAX_AHEAD_STANDSTILL);
-    }
-
-    Merger(
             Network network,
             CatalogView catalog,
             Plans plans,
@@ -198,7 +186,10 @@ public final class Merger {
 
         private void compute(Chunk chunk) {
             try {
-                TileListing tiles = cpu.compute(share, () -> new TileListing(plan.tiles(chunk)));
+                TileListing tiles = memory.computeWithAccount(
+                        share,
+                        0,
+                        account -> cpu.compute(share, () -> account.call(() -> new TileListing(plan.tiles(chunk)))));
                 if (tiles.count() > 0 || !chunk.isSparse()) {
                     long waveBytes = Math.min(tiles.count(), TILES_A_WAVE) * BYTES_A_TILE;
                     memory.withAccount(
@@ -302,14 +293,16 @@ public final class Merger {
                 expected.set(tiles.count());
                 Iterator<List<Tile>> waves = tiles.waves();
                 while (waves.hasNext()) {
-                    scanWave(onCoreIf(tiles.count() > TILES_A_WAVE, waves::next));
+                    scanWave(onCoreIf(tiles.count() > TILES_A_WAVE, () -> account.call(waves::next)));
                 }
                 checkState(covered.get() == expected.get(), "%s of %s tiles were merged", covered, expected);
             }
 
             private void scanWave(List<Tile> tiles) {
                 TileReplicas<Tile> replicas = new TileReplicas<>(
-                        catalog, tile -> tile, tile -> plan.batches(plan.job().driver(), tile.period()));
+                        catalog,
+                        tile -> tile,
+                        tile -> account.call(() -> plan.batches(plan.job().driver(), tile.period())));
                 List<Tile> lacking = new Scatter<>(
                                 network, replicas, this::ask, new Patience(timeout), meter::countRetry)
                         .hedgedAt(new Pace(

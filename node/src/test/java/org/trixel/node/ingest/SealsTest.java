@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,6 +15,8 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.LoneCatalog;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.cells.Unit;
 import org.trixel.model.dataset.Dataset;
@@ -25,8 +29,12 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
+import org.trixel.node.data.Datasets;
+import org.trixel.node.data.SwathCatalog;
+import org.trixel.node.work.ParentBudget;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.security.SealKey;
+import org.trixel.protocol.v1.CommitRequest;
 import org.trixel.protocol.v1.CutProto;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.Receipt;
@@ -93,6 +101,30 @@ class SealsTest {
                 .mapToObj(batch -> seal(batch, TILES, 1000))
                 .toList();
         assertThatThrownBy(() -> complete(thrice)).hasMessageContaining("is not its grid");
+    }
+
+    @Test
+    void aCommitsSealsAreChargedUntilItHasEnded(@TempDir Path folder) {
+        ParentBudget heap = new ParentBudget(1 << 30, () -> 0);
+        ParentBudget.Lease allThatIsShared =
+                heap.newChild(ParentBudget.Role.WORKER, 0).newLease();
+        try (LoneCatalog catalog = SwathCatalog.open(folder)) {
+            catalog.create(
+                    UUID.randomUUID(),
+                    new Dataset(DATASET.name(), SwathCatalog.SWATH.schema(), Halo.NONE, Map.of()),
+                    Duration.ZERO);
+            LoaderService loaders =
+                    new LoaderService(catalog, new Datasets(catalog), null, null, heap, new SealKey(new byte[32]));
+            CommitRequest request = CommitRequest.newBuilder()
+                    .setManifest(GIVEN)
+                    .addSeals(seal(0, TILES, 1000))
+                    .build();
+
+            loaders.withManifest(
+                    request, _ -> assertThat(allThatIsShared.tryGrow(1 << 29)).isFalse());
+
+            assertThat(allThatIsShared.tryGrow(1 << 29)).isTrue();
+        }
     }
 
     private IngestManifest complete(List<Seal> sealed) {

@@ -5,10 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.Pause;
 import org.trixel.protocol.rpc.Waits;
 
 class InlineAttemptTest {
+    @Test
+    void workThatProvesLargeIsScheduled() {
+        String outcome = InlineAttempt.orElse(
+                () -> {
+                    MemoryAccount.current().add(MemoryUse.BATCHES, 5 << 20);
+                    return "inline";
+                },
+                () -> "scheduled");
+        assertThat(outcome).isEqualTo("scheduled");
+    }
+
     @Test
     void workThatEndsIsNotScheduled() {
         assertThat(InlineAttempt.orElse(() -> "inline", () -> "scheduled")).isEqualTo("inline");
