@@ -1,13 +1,11 @@
 package org.trixel.node.repair;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.trixel.catalog.StoredBatch;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
@@ -39,64 +37,28 @@ final class Backfills {
      * interrupted, and with {@link ErrorCode#WIDENING_CANCELLED} once the halo is no longer wanted.
      */
     void run(Dataset dataset, Halo halo, BooleanSupplier isWanted, Consumer<List<Duties.Duty>> gather) {
-        Walk walk = new Walk(dataset, halo, isWanted, gather);
-        do {
-            walk.checkWanted();
-        } while (!Waits.tryAcquire(turns, RECHECK_PAUSE));
-        try {
-            duties.forEachBatchOf(dataset.id(), walk::visit);
-            walk.flush();
-        } finally {
-            turns.release();
-        }
-    }
-
-    private final class Walk {
-        private final Dataset dataset;
-        private final Halo halo;
-        private final BooleanSupplier isWanted;
-        private final Consumer<List<Duties.Duty>> gather;
-        private final List<Duties.Duty> lacking = new ArrayList<>();
-        private long batchBytes;
-
-        Walk(Dataset dataset, Halo halo, BooleanSupplier isWanted, Consumer<List<Duties.Duty>> gather) {
-            this.dataset = dataset;
-            this.halo = halo;
-            this.isWanted = isWanted;
-            this.gather = gather;
-        }
-
-        void visit(StoredBatch batch) {
-            checkWanted();
-            duties.rims(dataset, batch, halo).forEach(rim -> {
-                // One batch may have millions.
-                checkWanted();
-                if (!isHere.test(rim.key())) {
-                    lacking.add(rim);
-                }
-                if (lacking.size() == Duties.MAX_HELD) {
-                    flush();
-                }
-            });
-            batchBytes += batch.heapBytes();
-            if (batchBytes >= Duties.MAX_HELD_BATCH_BYTES) {
-                flush();
-            }
-        }
-
-        void flush() {
-            if (!lacking.isEmpty()) {
-                gather.accept(List.copyOf(lacking));
-            }
-            lacking.clear();
-            batchBytes = 0;
-        }
-
-        void checkWanted() {
+        Runnable checkWanted = () -> {
             TrixelException.throwIfInterrupted();
             if (!isWanted.getAsBoolean()) {
                 throw dataset.wideningCancelled();
             }
+        };
+        do {
+            checkWanted.run();
+        } while (!Waits.tryAcquire(turns, RECHECK_PAUSE));
+        try {
+            DutyPages pages = new DutyPages(gather, (_, _) -> {});
+            duties.forEachBatchOf(dataset.id(), batch -> {
+                checkWanted.run();
+                pages.add(dataset.id(), batch, duties.rims(dataset, batch, halo).filter(rim -> {
+                    // One batch may have millions.
+                    checkWanted.run();
+                    return !isHere.test(rim.key());
+                }));
+            });
+            pages.flush();
+        } finally {
+            turns.release();
         }
     }
 }

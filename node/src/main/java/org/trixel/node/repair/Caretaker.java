@@ -1,11 +1,8 @@
 package org.trixel.node.repair;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
@@ -125,56 +122,36 @@ public final class Caretaker implements AutoCloseable {
         }
     }
 
-    /** Small batches share their calls. */
-    private final class Order {
-        private final boolean waitsForTwins = !forTwins.isOver();
-        private final Map<StoredBatch, String> datasets = new HashMap<>();
-        private final List<Duties.Duty> lacking = new ArrayList<>();
-        private long batchBytes;
+    private DutyPages newOrder() {
+        boolean waitsForTwins = !forTwins.isOver();
+        return new DutyPages(lacking -> fetch(lacking, waitsForTwins), gaps::review);
+    }
 
-        void add(String dataset, StoredBatch batch, Stream<Duties.Duty> wanted) {
-            // One batch may lack more than fits in memory. It is reviewed once, after the last of that.
-            wanted.filter(duty -> !pieces.has(duty.key())).forEach(duty -> {
-                lacking.add(duty);
-                if (lacking.size() == Duties.MAX_HELD) {
-                    fetch();
-                }
-            });
-            datasets.put(batch, dataset);
-            batchBytes += batch.heapBytes();
-            if (lacking.size() + datasets.size() >= Duties.MAX_HELD || batchBytes >= Duties.MAX_HELD_BATCH_BYTES) {
-                fetch();
-            }
+    private void fetch(List<Duties.Duty> lacking, boolean waitsForTwins) {
+        underWay = lacking;
+        refill.fetch(lacking, waitsForTwins);
+        if (lacking.stream().anyMatch(duty -> pieces.has(duty.key()))) {
+            forTwins.progressed();
         }
+        underWay = List.of();
+    }
 
-        void fetch() {
-            underWay = List.copyOf(lacking);
-            if (!lacking.isEmpty()) {
-                refill.fetch(lacking, waitsForTwins);
-                if (lacking.stream().anyMatch(duty -> pieces.has(duty.key()))) {
-                    forTwins.progressed();
-                }
-            }
-            underWay = List.of();
-            datasets.forEach((batch, dataset) -> gaps.review(dataset, batch));
-            datasets.clear();
-            lacking.clear();
-            batchBytes = 0;
-        }
+    private Stream<Duties.Duty> lacking(Stream<Duties.Duty> wanted) {
+        return wanted.filter(duty -> !pieces.has(duty.key()));
     }
 
     private void fetch() {
         // All pieces come before any rim, since only they are at risk.
-        Order ofPieces = new Order();
-        gaps.forEachBatch((dataset, batch) -> ofPieces.add(dataset, batch, duties.pieces(dataset, batch)));
-        ofPieces.fetch();
-        Order ofRims = new Order();
+        DutyPages ofPieces = newOrder();
+        gaps.forEachBatch((dataset, batch) -> ofPieces.add(dataset, batch, lacking(duties.pieces(dataset, batch))));
+        ofPieces.flush();
+        DutyPages ofRims = newOrder();
         gaps.forEachBatch((dataset, batch) -> {
             if (duties.hasRims(dataset, batch)) {
-                ofRims.add(dataset, batch, duties.rims(dataset, batch));
+                ofRims.add(dataset, batch, lacking(duties.rims(dataset, batch)));
             }
         });
-        ofRims.fetch();
+        ofRims.flush();
         if (!gaps.isEmpty()) {
             Waits.sleep(RETRY_PAUSE);
             fetchDue.release();

@@ -25,12 +25,6 @@ import org.trixel.storage.cut.Rims;
 
 /** What a node should have on its disk, according to the catalog. */
 final class Duties {
-    /** How many duties are collected, to share their calls. */
-    static final int MAX_HELD = 4096;
-
-    /** A duty keeps its batch's record alive, and one record may take megabytes. */
-    static final long MAX_HELD_BATCH_BYTES = 16 << 20;
-
     private static final int INGESTS_AT_ONCE = 256;
 
     /**
@@ -57,10 +51,15 @@ final class Duties {
 
     /** Replaced batches are included: older snapshots still read them. */
     void forEachBatchAfter(long serial, BiConsumer<String, StoredBatch> action) {
-        for (var page = catalog.ingestsAfter(serial, INGESTS_AT_ONCE);
-                !page.isEmpty();
+        forEachBatchBetween(serial + 1, Long.MAX_VALUE, action);
+    }
+
+    /** Both serials are included. */
+    void forEachBatchBetween(long first, long last, BiConsumer<String, StoredBatch> action) {
+        for (var page = catalog.ingestsAfter(first - 1, INGESTS_AT_ONCE);
+                !page.isEmpty() && page.getFirst().serial() <= last;
                 page = catalog.ingestsAfter(page.getLast().serial(), INGESTS_AT_ONCE)) {
-            page.forEach(ingest -> forEachBatch(ingest, action));
+            page.stream().filter(ingest -> ingest.serial() <= last).forEach(ingest -> forEachBatch(ingest, action));
         }
     }
 

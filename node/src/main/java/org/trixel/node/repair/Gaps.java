@@ -1,8 +1,6 @@
 package org.trixel.node.repair;
 
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
-import com.google.common.primitives.Shorts;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -11,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.trixel.catalog.StoredBatch;
@@ -18,9 +17,16 @@ import org.trixel.model.tile.PieceKey;
 
 /**
  * The batches of which this node lacks something. A wiped node may lack many millions of pieces, so only their number
- * and their slots are kept; which they are is worked out again when they are fetched. Thread-safe.
+ * and their slots are kept; which they are is worked out again when they are fetched. It may lack millions of batches too,
+ * so only some are listed, and the others are summed up by ranges of the log. Thread-safe.
  */
 final class Gaps {
+    /** Each takes 200 bytes, and up to 1 KiB for its slots. */
+    static final int MAX_LISTED = 1 << 14;
+
+    /** So 100 million entries of the log have 6,000 sums. */
+    private static final int SERIALS_A_RANGE = 1 << 14;
+
     /** @param slots of the tile map, in which a piece is missing */
     record Total(long pieces, BitSet slots) {}
 
@@ -30,16 +36,55 @@ final class Gaps {
         }
     }
 
-    /** What is "ahead" is lacked only by a pending change. */
-    private record Gap(int pieces, int piecesAhead, List<Short> slots, List<Short> slotsAhead) {}
+    /** What is "ahead" is lacked only by a pending change. It is not changed once it is in a map. */
+    private static final class Gap {
+        private final BitSet slots = new BitSet(0);
+        private final BitSet slotsAhead = new BitSet(0);
+        private long pieces;
+        private long piecesAhead;
+
+        void add(Duties.Duty duty) {
+            if (duty.isAhead()) {
+                piecesAhead++;
+            } else {
+                pieces++;
+            }
+            // A rim can be gathered again from any copies of its neighbours, so lacking one puts nothing at risk.
+            if (!duty.isRim()) {
+                (duty.isAhead() ? slotsAhead : slots).set(duty.slot());
+            }
+        }
+
+        Gap plus(Gap other) {
+            Gap sum = new Gap();
+            for (Gap part : List.of(this, other)) {
+                sum.slots.or(part.slots);
+                sum.slotsAhead.or(part.slotsAhead);
+                sum.pieces += part.pieces;
+                sum.piecesAhead += part.piecesAhead;
+            }
+            return sum;
+        }
+
+        boolean isEmpty() {
+            return pieces + piecesAhead == 0;
+        }
+    }
 
     private final Duties duties;
     private final Predicate<PieceKey> isHere;
-    /** A period's batches mostly lack the same, so they share one. */
-    private final Interner<Gap> alike = Interners.newWeakInterner();
 
     private final NavigableMap<Place, Gap> gaps =
             new ConcurrentSkipListMap<>(Comparator.comparingLong(Place::serial).thenComparingInt(Place::number));
+
+    /** The size of {@link #gaps}, which that map would have to count. */
+    private int listed;
+
+    /**
+     * By the first serial of a range. A sum may be too high until its range is next walked, but never lacks a slot. Read
+     * it before the list, since a batch may move from here to there.
+     */
+    private final NavigableMap<Long, Gap> unlisted = new ConcurrentSkipListMap<>();
 
     Gaps(Duties duties, Predicate<PieceKey> isHere) {
         this.duties = duties;
@@ -51,43 +96,66 @@ final class Gaps {
      * never replaces a newer one.
      */
     synchronized boolean review(String dataset, StoredBatch batch) {
-        Tally due = new Tally();
-        Tally ahead = new Tally();
-        duties.all(dataset, batch)
-                .filter(duty -> !isHere.test(duty.key()))
-                .forEach(duty -> (duty.isAhead() ? ahead : due).add(duty));
-        if (due.pieces + ahead.pieces == 0) {
-            gaps.remove(Place.of(batch));
-            return false;
+        Gap gap = gapOf(dataset, batch);
+        if (!tryToList(Place.of(batch), gap)) {
+            unlisted.merge(batch.serial() - batch.serial() % SERIALS_A_RANGE, gap, Gap::plus);
         }
-        gaps.put(Place.of(batch), alike.intern(new Gap(due.pieces, ahead.pieces, due.slots(), ahead.slots())));
-        return true;
+        return !gap.isEmpty();
     }
 
     /** Counts duties without listing them: with its rims and split tiles, one batch can have tens of millions. */
-    private static final class Tally {
-        private final BitSet slots = new BitSet();
-        private int pieces;
+    private Gap gapOf(String dataset, StoredBatch batch) {
+        Gap gap = new Gap();
+        duties.all(dataset, batch).filter(duty -> !isHere.test(duty.key())).forEach(gap::add);
+        return gap;
+    }
 
-        void add(Duties.Duty duty) {
-            pieces++;
-            // A rim can be gathered again from any copies of its neighbours, so lacking one puts nothing at risk.
-            if (!duty.isRim()) {
-                slots.set(duty.slot());
-            }
+    /** An empty gap strikes the batch off. False if there is no room. */
+    private synchronized boolean tryToList(Place place, Gap gap) {
+        if (gap.isEmpty()) {
+            listed -= gaps.remove(place) == null ? 0 : 1;
+        } else if (listed < MAX_LISTED || gaps.containsKey(place)) {
+            listed += gaps.put(place, gap) == null ? 1 : 0;
+        } else {
+            return false;
         }
-
-        List<Short> slots() {
-            return Shorts.asList(Shorts.toArray(slots.stream().boxed().toList()));
-        }
+        return true;
     }
 
     boolean isEmpty() {
-        return gaps.isEmpty();
+        return unlisted.isEmpty() && gaps.isEmpty();
     }
 
-    /** Oldest first. Forgets the gaps of batches that have been removed from the catalog. */
+    /** The listed ones, oldest first, and then all the others in the ranges that lack something. */
     void forEachBatch(BiConsumer<String, StoredBatch> action) {
+        forEachListed(action);
+        for (long first : List.copyOf(unlisted.keySet())) {
+            forEachUnlisted(first, action);
+            recount(first);
+        }
+    }
+
+    private void forEachUnlisted(long first, BiConsumer<String, StoredBatch> action) {
+        duties.forEachBatchBetween(first, first + SERIALS_A_RANGE - 1, (dataset, batch) -> {
+            if (!gaps.containsKey(Place.of(batch))) {
+                action.accept(dataset, batch);
+            }
+        });
+    }
+
+    private synchronized void recount(long first) {
+        AtomicReference<Gap> sum = new AtomicReference<>(new Gap());
+        forEachUnlisted(first, (dataset, batch) -> {
+            Gap gap = gapOf(dataset, batch);
+            if (!tryToList(Place.of(batch), gap)) {
+                sum.set(sum.get().plus(gap));
+            }
+        });
+        unlisted.compute(first, (_, _) -> sum.get().isEmpty() ? null : sum.get());
+    }
+
+    /** Forgets the gaps of batches that have been removed from the catalog. */
+    private void forEachListed(BiConsumer<String, StoredBatch> action) {
         // Those that are found meanwhile wait for the next round, so that this one ends.
         long last = Optional.ofNullable(gaps.lastEntry())
                 .map(gap -> gap.getKey().serial())
@@ -102,7 +170,7 @@ final class Gaps {
                     action.accept(dataset, batch);
                 }
             });
-            unseen.forEach(gaps::remove);
+            unseen.forEach(place -> tryToList(place, new Gap()));
         }
     }
 
@@ -110,32 +178,32 @@ final class Gaps {
     Total total() {
         long pieces = 0;
         BitSet slots = new BitSet();
-        for (Gap gap : gaps.values()) {
-            pieces += gap.pieces();
-            mark(gap.slots(), slots);
+        for (Gap gap : through(Long.MAX_VALUE)) {
+            pieces += gap.pieces;
+            slots.or(gap.slots);
         }
         return new Total(pieces, slots);
     }
 
     long piecesAhead() {
-        return gaps.values().stream().mapToLong(Gap::piecesAhead).sum();
+        return through(Long.MAX_VALUE).stream()
+                .mapToLong(gap -> gap.piecesAhead)
+                .sum();
     }
 
-    /** The slots in which anything is missing of the batches up to a serial. */
+    /** At least the slots in which anything is missing of the batches up to a serial. */
     BitSet slotsThrough(long serial) {
         BitSet slots = new BitSet();
-        gaps.forEach((place, gap) -> {
-            if (place.serial() <= serial) {
-                mark(gap.slots(), slots);
-                mark(gap.slotsAhead(), slots);
-            }
-        });
+        for (Gap gap : through(serial)) {
+            slots.or(gap.slots);
+            slots.or(gap.slotsAhead);
+        }
         return slots;
     }
 
-    private static void mark(List<Short> some, BitSet slots) {
-        for (short slot : some) {
-            slots.set(slot);
-        }
+    private List<Gap> through(long serial) {
+        List<Gap> all = new ArrayList<>(unlisted.headMap(serial, true).values());
+        all.addAll(gaps.headMap(new Place(serial, Integer.MAX_VALUE), true).values());
+        return all;
     }
 }

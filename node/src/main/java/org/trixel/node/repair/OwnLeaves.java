@@ -3,6 +3,7 @@ package org.trixel.node.repair;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
@@ -12,7 +13,8 @@ import org.trixel.model.tile.Tile;
  * share a period, so remembering the last few periods spares a survey nearly all its look-ups. Thread-safe.
  */
 final class OwnLeaves {
-    private static final int MOST_REMEMBERED = 1 << 14;
+    /** Base tiles and their leaves together: one may have thousands. */
+    private static final int MAX_REMEMBERED = 1 << 16;
 
     /** @param isAhead whether only a pending change puts it on this node */
     record Leaf(Tile tile, int slot, boolean isAhead) {}
@@ -20,6 +22,7 @@ final class OwnLeaves {
     private final Member self;
     private final TileMap map;
     private final Map<Tile, List<Leaf>> remembered = new ConcurrentHashMap<>();
+    private final AtomicInteger size = new AtomicInteger();
 
     OwnLeaves(Member self, TileMap map) {
         this.self = self;
@@ -35,10 +38,13 @@ final class OwnLeaves {
         if (known != null) {
             return known;
         }
-        if (remembered.size() >= MOST_REMEMBERED) {
+        List<Leaf> found = find(base);
+        if (size.addAndGet(1 + found.size()) > MAX_REMEMBERED) {
             remembered.clear();
+            size.set(1 + found.size());
         }
-        return remembered.computeIfAbsent(base, this::find);
+        remembered.put(base, found);
+        return found;
     }
 
     private List<Leaf> find(Tile base) {

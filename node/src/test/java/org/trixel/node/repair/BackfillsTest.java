@@ -121,7 +121,7 @@ class BackfillsTest {
             case "id" -> id;
             case "halo" -> Halo.NONE;
             case "has" -> true;
-            case "heapBytes" -> (int) Duties.MAX_HELD_BATCH_BYTES / 2;
+            case "heapBytes" -> (int) DutyPages.MAX_BATCH_BYTES / 2;
             case "footprint" -> List.of(new Tile(new Trixel(128), PERIOD));
             case "ownedTimes" -> List.of(new OwnedTimes(PERIOD, PERIOD));
             default -> throw new UnsupportedOperationException(method.getName());
