@@ -29,6 +29,9 @@ final class HandBack {
     private static final Logger LOG = LoggerFactory.getLogger(HandBack.class);
     private static final int TILES_AN_ENTRY = 2048;
 
+    /** As many as one tile can be split into. A loan may have far more tiles, and each may have been split since. */
+    static final int MAX_LEAVES_AT_ONCE = 1 << 14;
+
     private final Network network;
     private final CatalogView catalog;
     private final Custody custody;
@@ -53,12 +56,34 @@ final class HandBack {
         for (List<Custody.Loan> loans = custody.loansTo(network.self(), Optional.empty(), TILES_AN_ENTRY);
                 !loans.isEmpty();
                 loans = custody.loansTo(network.self(), Optional.of(loans.getLast()), TILES_AN_ENTRY)) {
-            handBack(loans);
+            handBackInParts(loans);
         }
     }
 
-    private void handBack(List<Custody.Loan> loans) {
+    private void handBackInParts(List<Custody.Loan> loans) {
         tileMap = catalog.tileMap();
+        List<Custody.Loan> part = new ArrayList<>();
+        int leaves = 0;
+        for (Custody.Loan loan : loans) {
+            List<Tile> tiles = new ArrayList<>();
+            for (Tile tile : loan.tiles()) {
+                int more = tileMap.leaves(tile).size();
+                if (leaves + more > MAX_LEAVES_AT_ONCE) {
+                    part.add(new Custody.Loan(loan.serial(), loan.batch(), tiles));
+                    handBack(part);
+                    part = new ArrayList<>();
+                    tiles = new ArrayList<>();
+                    leaves = 0;
+                }
+                tiles.add(tile);
+                leaves += more;
+            }
+            part.add(new Custody.Loan(loan.serial(), loan.batch(), tiles));
+        }
+        handBack(part);
+    }
+
+    private void handBack(List<Custody.Loan> loans) {
         List<Custody.Loan> reachable =
                 narrow(loans, (_, leaf) -> tileMap.holders(leaf).stream().noneMatch(network::isSuspect));
         // Holders read a piece only once all are known to have it: one of them may lack it for days.

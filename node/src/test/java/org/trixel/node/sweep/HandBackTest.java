@@ -5,23 +5,33 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.MethodDescriptor;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.mesh.Trixel;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.Removals;
 import org.trixel.node.net.LinkBudget;
 import org.trixel.node.net.Network;
 import org.trixel.node.work.Cpu;
+import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.VouchRequest;
 import org.trixel.storage.disk.DiskPieceStore;
 import org.trixel.storage.disk.PieceStore;
@@ -29,6 +39,8 @@ import org.trixel.storage.disk.PieceStore;
 class HandBackTest implements Network {
     private final Cpu cpu = new Cpu(1);
     private final Set<Member> down = new HashSet<>();
+
+    private final List<Integer> tilesAskedOfReturned = new ArrayList<>();
 
     private OneNode node;
 
@@ -83,6 +95,27 @@ class HandBackTest implements Network {
 
         assertThat(node.writes - writes).isEqualTo(1);
         assertThat(node.store.ingests()).isEmpty();
+    }
+
+    @Test
+    void aVastLoanIsAskedAboutInParts() {
+        BatchId batch = new BatchId(UUID.randomUUID(), 0);
+        TileMap map = node.replica.view().tileMap();
+        List<Tile> tiles = LongStream.iterate(0, start -> start + Tiling.DEFAULT.bucketMillis())
+                .mapToObj(Tiling.DEFAULT::bucketOf)
+                .flatMap(bucket -> Trixel.all(2).stream().map(trixel -> new Tile(trixel, bucket)))
+                .filter(tile -> map.holds(node.holders.getFirst(), tile) && !map.holds(self(), tile))
+                .limit(HandBack.MAX_LEAVES_AT_ONCE + 100)
+                .toList();
+        List<Member> others = node.federation.members().stream()
+                .filter(member -> !member.equals(node.holders.getFirst()))
+                .toList();
+        node.commit(batch, tiles, others);
+
+        handBack.run();
+
+        assertThat(tilesAskedOfReturned).allMatch(count -> count <= HandBack.MAX_LEAVES_AT_ONCE);
+        assertThat(tilesAskedOfReturned.stream().mapToInt(count -> count).sum()).isEqualTo(1 + tiles.size());
     }
 
     @Test
@@ -141,6 +174,13 @@ class HandBackTest implements Network {
     public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
         if (down.contains(to)) {
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s is down.", to);
+        }
+        if (to.equals(node.holders.getFirst())) {
+            tilesAskedOfReturned.add(((VouchRequest) request)
+                    .getBatchesList().stream()
+                            .mapToInt(batch ->
+                                    TileSetWire.decode(batch.getTiles()).size())
+                            .sum());
         }
         LocalPieces pieces = new LocalPieces(to.equals(node.holders.getFirst()) ? returned : node.store);
         replies.accept((R) new Voucher(

@@ -112,13 +112,17 @@ final class OneNode implements AutoCloseable {
     }
 
     long commit(PieceKey key, List<Member> copies) {
+        return commit(key.batch(), List.of(TILE), copies);
+    }
+
+    long commit(BatchId id, List<Tile> footprint, List<Member> copies) {
         IngestManifest.Builder manifest = IngestManifest.newBuilder()
-                .setIngest(key.batch().ingest().toString())
+                .setIngest(id.ingest().toString())
                 .setDataset("rain")
                 .setHalo(ModelWire.encode(HALO))
                 .setSeenVersion(replica.view().version())
                 .addSteps(0);
-        TileSetProto tiles = TileSetWire.encode(List.of(TILE));
+        TileSetProto tiles = TileSetWire.encode(footprint);
         BatchManifest.Builder batch = manifest.addBatchesBuilder()
                 .setFootprint(tiles)
                 .addUnits(0)
