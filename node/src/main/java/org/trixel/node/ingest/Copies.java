@@ -1,6 +1,7 @@
 package org.trixel.node.ingest;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,7 @@ import org.trixel.protocol.v1.Receipts;
 final class Copies {
     private final CatalogView catalog;
     private final Receipts.Builder receipts = Receipts.newBuilder();
+    private final Set<Receipt> seen = new HashSet<>();
     private final Map<Tile, Set<Member>> nodesByTile = new HashMap<>();
 
     Copies(CatalogView catalog) {
@@ -23,6 +25,10 @@ final class Copies {
     }
 
     synchronized void add(Receipt receipt) {
+        // A parcel that waits for a missing copy is given the same ones in every round.
+        if (!seen.add(receipt)) {
+            return;
+        }
         receipts.addReceipts(receipt);
         // A node that has just joined may be unknown here yet, and one that has left counts no more.
         Federation federation = catalog.federation();

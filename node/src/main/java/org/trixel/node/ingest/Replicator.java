@@ -1,5 +1,6 @@
 package org.trixel.node.ingest;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,7 +48,10 @@ public final class Replicator {
     /** In one round. Each try may serialise the parcel again, and a site may have 60 nodes. */
     private static final int MAX_RELAYS_TRIED = 3;
 
-    private static final Duration PAUSE = Duration.ofMillis(500);
+    /** Between rounds, each of which sends again the pieces that lack copies. It doubles. */
+    private static final Duration MIN_PAUSE = Duration.ofMillis(500);
+
+    private static final Duration MAX_PAUSE = Duration.ofSeconds(4);
     private static final Duration OVERLOAD_PAUSE = Duration.ofMillis(200);
 
     private final Network network;
@@ -75,6 +79,7 @@ public final class Replicator {
 
     private void replicate(Parcel parcel, Copies copies, Patience patience) {
         List<TilePiece> lacking = parcel.getPiecesList();
+        Duration pause = Duration.ZERO;
         for (int round = 0; ; round++) {
             List<TilePiece> pieces = lacking;
             Set<String> failing =
@@ -99,7 +104,8 @@ public final class Replicator {
                                 copies.of(tileOf(lacking.getFirst())),
                                 copies.receipts().getFullNodesList());
             }
-            Waits.sleep(round == 0 ? Duration.ZERO : PAUSE);
+            Waits.sleep(Comparators.min(pause, patience.left()));
+            pause = pause.isZero() ? MIN_PAUSE : Comparators.min(pause.multipliedBy(2), MAX_PAUSE);
         }
     }
 

@@ -3,10 +3,12 @@ package org.trixel.node.ingest;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -26,6 +28,15 @@ final class WriteOnceStore {
     /** Those that have not reached the disk yet. Claiming keys, unlike locking them, lets parcels share a sync. */
     private final Set<Map<PieceKey, byte[]>> beingPut = Collections.newSetFromMap(new IdentityHashMap<>());
 
+    /**
+     * A cancelled put gives up its claim while it may still be queued, and the disk keeps the later of two pieces. So
+     * repeats are written, behind it, until a later put shows that it has landed. Otherwise they are not.
+     */
+    private final AtomicLong cancelledPuts = new AtomicLong();
+
+    /** How many of the cancelled ones are known to have left the queue. */
+    private final AtomicLong landedPuts = new AtomicLong();
+
     WriteOnceStore(LocalPieces pieces, Predicate<UUID> hasCommitted) {
         this.pieces = pieces;
         this.hasCommitted = hasCommitted;
@@ -42,21 +53,39 @@ final class WriteOnceStore {
     void put(BatchId batch, Map<PieceKey, byte[]> parcel) {
         claim(parcel);
         try {
-            boolean isClosed = hasCommitted.test(batch.ingest());
-            parcel.forEach((key, bytes) -> {
-                Optional<byte[]> stored = pieces.readIntact(key);
-                // What a committed ingest lacks here is for repair to copy from the holders.
-                if (stored.isEmpty() && isClosed) {
-                    throw committedAlready(batch);
-                }
-                checkSame(key, bytes, stored.orElse(bytes));
-            });
-            // Even a repeat is written. A cancelled put gives up its claim while it is still queued, and the disk keeps
-            // the later of the two.
-            pieces.put(parcel);
+            long cancelledBefore = cancelledPuts.get();
+            boolean mayBeOverwritten = cancelledBefore > landedPuts.get();
+            Map<PieceKey, byte[]> absent = absentOf(batch, parcel);
+            Map<PieceKey, byte[]> written = mayBeOverwritten ? parcel : absent;
+            pieces.put(written);
+            if (!written.isEmpty()) {
+                landedPuts.accumulateAndGet(cancelledBefore, Math::max);
+            }
+        } catch (TrixelException e) {
+            if (e.code() == ErrorCode.CANCELLED) {
+                cancelledPuts.incrementAndGet();
+            }
+            throw e;
         } finally {
             release(parcel);
         }
+    }
+
+    private Map<PieceKey, byte[]> absentOf(BatchId batch, Map<PieceKey, byte[]> parcel) {
+        boolean isClosed = hasCommitted.test(batch.ingest());
+        Map<PieceKey, byte[]> absent = new LinkedHashMap<>();
+        parcel.forEach((key, bytes) -> {
+            Optional<byte[]> stored = pieces.readIntact(key);
+            if (stored.isPresent()) {
+                checkSame(key, bytes, stored.get());
+            } else if (isClosed) {
+                // What a committed ingest lacks here is for repair to copy from the holders.
+                throw committedAlready(batch);
+            } else {
+                absent.put(key, bytes);
+            }
+        });
+        return absent;
     }
 
     private synchronized void claim(Map<PieceKey, byte[]> parcel) {

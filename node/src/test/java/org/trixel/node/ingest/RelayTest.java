@@ -79,6 +79,24 @@ class RelayTest {
     }
 
     @Test
+    void aParcelThatLacksCopiesIsSentLessAndLessOften() {
+        Replicator replicator = replicator(_ -> {
+            throw new TrixelException(ErrorCode.DISK_FULL, "Full.");
+        });
+        assertThatThrownBy(() -> replicate(replicator, 3400)).hasMessageContaining("too few");
+        // After pauses of 0, 0.5 and 1 s, and at the timeout. A busy machine makes fewer rounds.
+        assertThat(farRelays).hasValueLessThanOrEqualTo(5 * 3);
+    }
+
+    @Test
+    void aRepeatedReceiptIsKeptOnce() {
+        Copies copies = new Copies(viewWithLargeSite("b"));
+        copies.add(receiptOf(A1));
+        copies.add(receiptOf(A1));
+        assertThat(copies.receipts().getReceiptsList()).hasSize(1);
+    }
+
+    @Test
     void aSiteThatStaysBusyIsReportedAsOverloaded() {
         Replicator replicator = replicator(_ -> {
             throw new TrixelException(ErrorCode.OVERLOADED, "Busy.");

@@ -3,8 +3,12 @@ package org.trixel.node.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -12,6 +16,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.mesh.Trixel;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
@@ -53,6 +59,50 @@ class WriteOnceStoreTest {
                 .hasMessageContaining("write-once");
         assertThat(pieces.readIntact(KEY)).hasValue(FIRST);
         assertThat(pieces.has(NEW_KEY)).isFalse();
+    }
+
+    @Test
+    void aRepeatTakesNoMoreOfTheDisk() {
+        store.put(BATCH, Map.of(KEY, FIRST));
+        long stored = disk.bytesStored();
+        store.put(BATCH, Map.of(KEY, FIRST.clone()));
+        assertThat(disk.bytesStored()).isPositive().isEqualTo(stored);
+    }
+
+    @Test
+    void aRepeatIsWrittenBehindCancelledPutsThatMayStillLand() {
+        Queue<Map<PieceKey, byte[]>> queued = new ArrayDeque<>();
+        AtomicBoolean cancels = new AtomicBoolean(true);
+        store = new WriteOnceStore(new LocalPieces(behind(queued, cancels)), _ -> false);
+        for (byte[] piece : List.of(FIRST, OTHER)) {
+            assertThatThrownBy(() -> store.put(BATCH, Map.of(KEY, piece))).isInstanceOf(TrixelException.class);
+        }
+        cancels.set(false);
+        disk.put(queued.remove());
+
+        store.put(BATCH, Map.of(KEY, FIRST));
+        queued.forEach(disk::put);
+        assertThat(pieces.readIntact(KEY)).hasValue(FIRST);
+
+        long stored = disk.bytesStored();
+        store.put(BATCH, Map.of(KEY, FIRST));
+        assertThat(disk.bytesStored()).isEqualTo(stored);
+    }
+
+    /** The disk, with a queue in which cancelled puts stay until one that is not cancelled comes after them. */
+    private PieceStore behind(Queue<Map<PieceKey, byte[]>> queued, AtomicBoolean cancels) {
+        return Reflection.newProxy(PieceStore.class, (_, method, arguments) -> {
+            if (!method.getName().equals("put")) {
+                return method.invoke(disk, arguments);
+            }
+            queued.add(Map.of(KEY, (byte[]) ((Map<?, ?>) arguments[0]).get(KEY)));
+            if (cancels.get()) {
+                throw new TrixelException(ErrorCode.CANCELLED, "Cancelled.");
+            }
+            queued.forEach(disk::put);
+            queued.clear();
+            return null;
+        });
     }
 
     @Test
