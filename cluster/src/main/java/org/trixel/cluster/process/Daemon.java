@@ -36,8 +36,9 @@ public record Daemon(Path identity, Path log) {
         command.addAll(jvmOptions);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
         command.addAll(List.of(arguments));
-        return new ProcessBuilder(command)
-                .directory(log.getParent().toFile())
+        ProcessBuilder process = new ProcessBuilder(command);
+        process.environment().put(Logging.FILE_VARIABLE, log.toAbsolutePath().toString());
+        return process.directory(log.getParent().toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
                 .redirectErrorStream(true)

@@ -1,16 +1,27 @@
 package org.trixel.cluster.process;
 
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /**
  * Sends all logging, the libraries' too, to standard error. Call one of these before anything makes a logger.
- * {@code TRIXEL_LOG} (error, warn, info, debug) changes the level.
+ * {@code TRIXEL_LOG} (error, warn, info, debug) changes the level. A server's goes to {@code TRIXEL_LOG_FILE} instead, if
+ * that is set, and is rotated there.
  */
 public final class Logging {
+    static final String FILE_VARIABLE = "TRIXEL_LOG_FILE";
+
+    private static final long MAX_FILE_BYTES = 32 << 20;
+
     private Logging() {}
 
     public static void forServer() {
+        Optional.ofNullable(System.getenv(FILE_VARIABLE)).map(Path::of).ifPresent(Logging::sendTo);
         configure("info");
         // It logs a stack trace for each call that is cancelled while we write to it.
         setDefault("log.io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler", level("error"));
@@ -31,6 +42,14 @@ public final class Logging {
         if (System.getenv("TRIXEL_LOG") == null) {
             // The logger holds on to this stream, so replacing it would not do.
             System.err.close();
+        }
+    }
+
+    private static void sendTo(Path file) {
+        try {
+            System.setErr(new PrintStream(new RotatingLog(file, MAX_FILE_BYTES), true, StandardCharsets.UTF_8));
+        } catch (IOException e) {
+            System.err.println("The log stays here, since " + FILE_VARIABLE + " cannot be written: " + e);
         }
     }
 
