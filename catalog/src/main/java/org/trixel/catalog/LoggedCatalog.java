@@ -5,8 +5,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import org.trixel.catalog.peer.CatalogTimeout;
 import org.trixel.catalog.peer.SharedWrites;
-import org.trixel.catalog.peer.Writer;
 import org.trixel.catalog.state.Compactions;
 import org.trixel.catalog.state.Custody;
 import org.trixel.catalog.state.Enrolment;
@@ -29,7 +29,7 @@ public abstract class LoggedCatalog implements Catalog {
     private final SharedWrites sharedWrites;
 
     protected LoggedCatalog(Executor threads) {
-        sharedWrites = new SharedWrites(this::write, threads);
+        sharedWrites = new SharedWrites(this::write, () -> replica().index(), threads);
     }
 
     protected abstract Replica replica();
@@ -95,9 +95,10 @@ public abstract class LoggedCatalog implements Catalog {
 
     @Override
     public void awaitVersion(long version, Duration timeout) {
+        CatalogTimeout failure = new CatalogTimeout(replica()::index);
         try {
             if (!replica().await(head -> head.getVersion() >= version, timeout)) {
-                throw Writer.unavailable();
+                throw failure.describe();
             }
         } catch (InterruptedException e) {
             throw TrixelException.interrupted();

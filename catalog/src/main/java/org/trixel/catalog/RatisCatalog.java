@@ -28,6 +28,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.security.Credentials;
 
 /**
@@ -73,7 +74,7 @@ public final class RatisCatalog extends LoggedCatalog {
                     replica,
                     offer,
                     background.threads());
-            Peers peers = new Peers(node, channels);
+            Peers peers = new Peers(node, channels, settings.health());
             Follower follower = new Follower(node, peers);
             writer = new Writer(node, peers, follower, background.threads());
             service = new CatalogService(node, background.threads());
@@ -114,7 +115,8 @@ public final class RatisCatalog extends LoggedCatalog {
                             credentials,
                             bindAddress,
                             Retention.DEFAULT,
-                            RaftSettings.LONGEST_SILENCE),
+                            RaftSettings.LONGEST_SILENCE,
+                            LocalHealth.ofProcess()),
                     folder,
                     permit,
                     channels,

@@ -39,6 +39,7 @@ import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Founding;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.security.Credentials;
 
 /** Starts one real voter of three, and speaks Raft to it in the name of the other two. Nothing is ever committed. */
@@ -47,6 +48,8 @@ final class FakeLeader implements AutoCloseable {
 
     private static final Seat LEADER = new Seat("a2", "disk");
     private static final Seat RIVAL = new Seat("a3", "disk");
+
+    final LocalHealth health = new LocalHealth();
 
     private final UUID group = UUID.randomUUID();
     private final Seat seat;
@@ -70,7 +73,8 @@ final class FakeLeader implements AutoCloseable {
                 keys,
                 TestNode.LOOPBACK,
                 Retention.DEFAULT,
-                RaftSettings.LONGEST_SILENCE);
+                RaftSettings.LONGEST_SILENCE,
+                health);
         ChannelCredentials tls = TlsChannelCredentials.newBuilder()
                 .keyManager(keys.certificate().toFile(), keys.key().toFile())
                 .trustManager(keys.authority().toFile())

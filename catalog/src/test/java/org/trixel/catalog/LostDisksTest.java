@@ -32,6 +32,7 @@ import org.trixel.catalog.v1.Registration;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.federation.Member;
 import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.rpc.LocalHealth;
 
 /** Nodes that come back with less than they had. */
 class LostDisksTest {
@@ -181,7 +182,8 @@ class LostDisksTest {
                     TestNode.credentials(root),
                     TestNode.LOOPBACK,
                     Retention.DEFAULT,
-                    RaftSettings.LONGEST_SILENCE);
+                    RaftSettings.LONGEST_SILENCE,
+                    new LocalHealth());
 
             try (Voter _ =
                     Voter.start(settings, founding, new Seat("a3", "new"), root.resolve("new/raft"), empty, -1)) {

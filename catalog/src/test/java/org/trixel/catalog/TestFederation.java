@@ -124,6 +124,10 @@ final class TestFederation implements AutoCloseable {
         return federation.members().stream().map(Member::name).toList();
     }
 
+    TestNode node(String name) {
+        return nodes.get(name);
+    }
+
     RatisCatalog catalog(String name) {
         return nodes.get(name).catalog;
     }

@@ -2,7 +2,10 @@ package org.trixel.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,16 +17,20 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.trixel.catalog.membership.FoundingPermit;
 import org.trixel.catalog.peer.Configured;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.Retention;
+import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
 import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.security.Credentials;
 import org.trixel.protocol.security.Tls;
 
@@ -32,10 +39,14 @@ final class TestNode implements AutoCloseable {
     static final String LOOPBACK = "127.0.0.1";
 
     final RatisCatalog catalog;
+    /** Healthy unless a test says otherwise, however busy the machine is. */
+    final LocalHealth health = new LocalHealth();
+
     final CompletableFuture<TrixelException> fatal = new CompletableFuture<>();
 
     private final Map<Member, Dialer.Line> channels = new HashMap<>();
     private final Server server;
+    private volatile Optional<Consumer<ServerCall<?, ?>>> diversion = Optional.empty();
 
     TestNode(Federation federation, Member self, Path root, Retention retention, Duration longestSilence)
             throws IOException {
@@ -43,8 +54,8 @@ final class TestNode implements AutoCloseable {
         for (Member member : federation.members()) {
             channels.put(member, connect(member, credentials));
         }
-        RaftSettings settings =
-                new RaftSettings(Configured.of(federation), self, credentials, LOOPBACK, retention, longestSilence);
+        RaftSettings settings = new RaftSettings(
+                Configured.of(federation), self, credentials, LOOPBACK, retention, longestSilence, health);
         try {
             catalog = new RatisCatalog(
                     settings,
@@ -60,8 +71,23 @@ final class TestNode implements AutoCloseable {
         server = NettyServerBuilder.forAddress(new InetSocketAddress(LOOPBACK, self.port()), Tls.forServer(credentials))
                 .maxInboundMessageSize(64 << 20)
                 .addService(catalog.service())
+                .intercept(this::intercept)
                 .build()
                 .start();
+    }
+
+    /** From now on, calls that bring a proposal go to {@code answer}, and never reach the catalog. */
+    void divertProposals(Consumer<ServerCall<?, ?>> answer) {
+        diversion = Optional.of(answer);
+    }
+
+    private <Q, R> ServerCall.Listener<Q> intercept(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        if (diversion.isEmpty() || call.getMethodDescriptor() != CatalogPeerGrpc.getProposeMethod()) {
+            return next.startCall(call, headers);
+        }
+        diversion.get().accept(call);
+        return new ServerCall.Listener<>() {};
     }
 
     /** Takes the root folder, the node's name, the first port, and the sites' sizes. Ends when its input does. */

@@ -24,6 +24,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Connection;
 import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.rpc.Waits;
@@ -163,7 +164,10 @@ final class Nodes implements AutoCloseable {
     }
 
     static long millisForTry(Patience patience) {
-        long millis = Math.clamp(patience.waited().toMillis(), FIRST_TRY.toMillis(), LONGEST_TRY.toMillis());
+        // On a starved machine a slow node is the rule, and the next one would only repeat its work.
+        Duration firstTry = LocalHealth.ofProcess().stretch(FIRST_TRY);
+        long millis = Comparators.min(LONGEST_TRY, Comparators.max(patience.waited(), firstTry))
+                .toMillis();
         return Math.clamp(patience.left().toMillis(), 1, millis);
     }
 

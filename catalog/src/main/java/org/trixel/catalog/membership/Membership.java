@@ -17,6 +17,7 @@ import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.LocalHealth;
 
 /**
  * Takes a node from whatever its disk holds to its place in the catalog, and keeps it there: it finds the founding,
@@ -31,6 +32,7 @@ public final class Membership implements AutoCloseable {
     private final LocalNode node;
     private final Peers peers;
     private final Writer writer;
+    private final LocalHealth health;
     private final Founder founder;
     private final VoterKeeper keeper;
     private final Seating seating;
@@ -50,6 +52,7 @@ public final class Membership implements AutoCloseable {
         this.node = node;
         this.peers = peers;
         this.writer = writer;
+        this.health = settings.health();
         this.founder = new Founder(node, permit);
         this.keeper = new VoterKeeper(node, settings, logFolder, makeRoom);
         this.seating = new Seating(node, peers, settings.longestSilence());
@@ -177,7 +180,7 @@ public final class Membership implements AutoCloseable {
         return node.federation().members().contains(node.self())
                 || attempt(() -> node.replica()
                         .enrolment(writer::write)
-                        .join(node.self(), node.configured().weight(), WRITE_TIMEOUT));
+                        .join(node.self(), node.configured().weight(), writeTimeout()));
     }
 
     private void renewDisk() {
@@ -187,7 +190,11 @@ public final class Membership implements AutoCloseable {
     }
 
     private boolean write(Command.Builder command) {
-        return attempt(() -> writer.write(command.build(), WRITE_TIMEOUT));
+        return attempt(() -> writer.write(command.build(), writeTimeout()));
+    }
+
+    private Duration writeTimeout() {
+        return health.stretch(WRITE_TIMEOUT);
     }
 
     private static boolean attempt(Runnable write) {

@@ -50,7 +50,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
 
     @Override
     public void describe(DescribeRequest request, StreamObserver<Description> reply) {
-        handle(reply, () -> {
+        handleAtOnce(reply, () -> {
             if (request.getOffersSeat()) {
                 node.offer().renew();
             }
@@ -65,7 +65,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
     public void propose(ProposeRequest request, StreamObserver<ProposeReply> reply) {
         CompletableFuture<Void> abandoned = new CompletableFuture<>();
         ((ServerCallStreamObserver<ProposeReply>) reply).setOnCancelHandler(() -> abandoned.complete(null));
-        handle(reply, () -> {
+        handleAtOnce(reply, () -> {
             checkFounding(request.getFoundingId());
             CompletableFuture<ProposeReply> proposed = node.propose(request.getProposal());
             var _ = abandoned.thenRun(() -> proposed.cancel(false));
@@ -81,7 +81,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
 
     @Override
     public void follow(FollowRequest request, StreamObserver<FollowReply> reply) {
-        handle(reply, () -> {
+        handleApart(reply, () -> {
             checkFounding(request.getFoundingId());
             boolean ahead = node.replica().await(head -> head.getIndex() > request.getAfterIndex(), FOLLOW_WAIT);
             List<Entry> entries = node.replica().entriesAfter(request.getAfterIndex());
@@ -101,7 +101,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
         Semaphore wakeUps = new Semaphore(0);
         stream.setOnReadyHandler(wakeUps::release);
         stream.setOnCancelHandler(wakeUps::release);
-        handle(reply, () -> {
+        handleApart(reply, () -> {
             checkFounding(request.getFoundingId());
             node.replica().export(page -> {
                 awaitRoom(stream, wakeUps);
@@ -161,15 +161,18 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
         }
     }
 
-    private void handle(StreamObserver<?> reply, Handler handler) {
+    private static void handleAtOnce(StreamObserver<?> reply, Handler handler) {
         try {
-            threads.execute(() -> {
-                try {
-                    handler.run();
-                } catch (Exception e) {
-                    fail(reply, e);
-                }
-            });
+            handler.run();
+        } catch (Exception e) {
+            fail(reply, e);
+        }
+    }
+
+    /** For calls that wait. A node makes one at a time, so the threads are no more than the nodes that follow this one. */
+    private void handleApart(StreamObserver<?> reply, Handler handler) {
+        try {
+            threads.execute(() -> handleAtOnce(reply, handler));
         } catch (RejectedExecutionException closed) {
             fail(reply, closed);
         }

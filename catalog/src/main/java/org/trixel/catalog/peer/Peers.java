@@ -1,6 +1,8 @@
 package org.trixel.catalog.peer;
 
 import io.grpc.Channel;
+import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.ClientResponseObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribeRequest;
 import org.trixel.catalog.v1.Description;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.LocalHealth;
 
 /** Calls to other nodes' catalogs. Every one has a deadline, since a frozen node neither answers nor hangs up. */
 public final class Peers {
@@ -28,8 +31,10 @@ public final class Peers {
 
     private final LocalNode node;
     private final Function<Member, Channel> channels;
+    private final LocalHealth health;
 
-    public Peers(LocalNode node, Function<Member, Channel> channels) {
+    public Peers(LocalNode node, Function<Member, Channel> channels, LocalHealth health) {
+        this.health = health;
         this.node = node;
         this.channels = channels;
     }
@@ -48,7 +53,7 @@ public final class Peers {
                 .toList();
     }
 
-    /** Asks them all at once, and returns the answers that come within a second. */
+    /** Asks them all at once, and returns the answers that come within a second, or a few on a starved machine. */
     public Map<Member, Description> survey(List<Member> members) throws InterruptedException {
         return survey(members, (_, _) -> false);
     }
@@ -105,10 +110,22 @@ public final class Peers {
         return answer.getAskerHasLeft() && (founding.isEmpty() || founding.equals(answer.getFoundingId()));
     }
 
+    /** The timeout is stretched on a starved machine. Cancelling the result cancels the call. */
     <R> CompletableFuture<R> call(
             Member member, Duration timeout, BiConsumer<CatalogPeerGrpc.CatalogPeerStub, StreamObserver<R>> method) {
         CompletableFuture<R> result = new CompletableFuture<>();
-        method.accept(CatalogPeerGrpc.newStub(channel(member)).withDeadlineAfter(timeout), new StreamObserver<>() {
+        CatalogPeerGrpc.CatalogPeerStub stub =
+                CatalogPeerGrpc.newStub(channel(member)).withDeadlineAfter(health.stretch(timeout));
+        method.accept(stub, new ClientResponseObserver<Object, R>() {
+            @Override
+            public void beforeStart(ClientCallStreamObserver<Object> call) {
+                var _ = result.whenComplete((_, _) -> {
+                    if (result.isCancelled()) {
+                        call.cancel("The caller has given up", null);
+                    }
+                });
+            }
+
             @Override
             public void onNext(R reply) {
                 result.complete(reply);

@@ -7,19 +7,23 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.ProposeReply;
 
 /**
- * The leader's guard against a retry storm. Writers send a proposal again every few seconds, so a leader that is short
- * of processor time would spend ever more of it on copies, and on writes that nobody waits for. Here a copy shares the
- * outcome of the proposal that is under way, and one that is given up before its turn is dropped. Thread-safe.
+ * The leader's bounded backlog. A leader that is short of processor time must spend none on copies, or on writes that
+ * nobody waits for. So a copy shares the outcome of the proposal that is under way, one that is given up before its turn
+ * is dropped, and one for which there is no room is refused. Thread-safe.
  */
 final class ProposalQueue {
     /** More would only queue for Ratis's lock, where they cannot be dropped. It bounds appending, not committing. */
     static final int MAX_APPENDING = 2;
+
+    /** Above the shared writes that 180 nodes can have under way. A writer that is refused backs off. */
+    static final int MAX_WAITING = 2048;
 
     private static final class Pending {
         final Proposal proposal;
@@ -46,6 +50,9 @@ final class ProposalQueue {
     /** Never blocks. Cancel the result to give the proposal up, which may be too late to keep it out of the log. */
     synchronized CompletableFuture<ProposeReply> submit(Proposal proposal) {
         Pending known = uncommitted.get(proposal.getId());
+        if (known == null && waiting.size() >= MAX_WAITING && !waiting.containsKey(proposal.getId())) {
+            return CompletableFuture.failedFuture(new RejectedExecutionException("The leader's backlog is full"));
+        }
         Pending pending = known != null ? known : waiting.computeIfAbsent(proposal.getId(), _ -> new Pending(proposal));
         pending.askers++;
         CompletableFuture<ProposeReply> reply = pending.reply.copy();

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
 import org.trixel.catalog.v1.Command;
@@ -33,12 +34,17 @@ public final class SharedWrites {
     private record Waiter(Optional<Command.Job> job, Patience patience, CompletableFuture<Void> written) {}
 
     private final ToLongBiFunction<Command, Duration> writer;
+    private final LongSupplier logIndex;
     private final Executor threads;
     private final Deque<Waiter> waiting = new ArrayDeque<>();
     private int writesUnderWay;
 
-    /** @param writer see {@link Writer#write} */
-    public SharedWrites(ToLongBiFunction<Command, Duration> writer, Executor threads) {
+    /**
+     * @param writer see {@link Writer#write}
+     * @param logIndex see {@link CatalogTimeout}
+     */
+    public SharedWrites(ToLongBiFunction<Command, Duration> writer, LongSupplier logIndex, Executor threads) {
+        this.logIndex = logIndex;
         this.writer = writer;
         this.threads = threads;
     }
@@ -49,12 +55,13 @@ public final class SharedWrites {
             var _ = writer.applyAsLong(confirm(job.stream()), timeout);
             return;
         }
+        CatalogTimeout failure = new CatalogTimeout(logIndex);
         Waiter waiter = new Waiter(job, new Patience(timeout), new CompletableFuture<>());
         try {
             enqueue(waiter);
             waiter.written().get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
         } catch (TimeoutException | ExecutionException | RejectedExecutionException e) {
-            throw Writer.unavailable().causedBy(e);
+            throw failure.describe().causedBy(e);
         } catch (InterruptedException e) {
             throw TrixelException.interrupted();
         } finally {

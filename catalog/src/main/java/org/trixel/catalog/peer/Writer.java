@@ -15,7 +15,6 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.ProposeReply;
 import org.trixel.catalog.v1.ProposeRequest;
-import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.Patience;
@@ -23,13 +22,11 @@ import org.trixel.protocol.rpc.Patience;
 /**
  * Gets a command into the log. A write is done when this node's own replica has applied it, which also gives its
  * outcome: so a lost reply costs nothing, and a node that is cut off can never believe in a write. A command may enter
- * the log more than once, which every command is made to bear.
+ * the log more than once, which every command is made to bear. But it is sent again only once the leader has changed or
+ * has failed it: a copy would not hurry a slow leader.
  */
 public final class Writer {
     private static final Logger LOG = LoggerFactory.getLogger(Writer.class);
-    private static final Duration TRY_TIMEOUT = Duration.ofSeconds(3);
-    /** A try gets longer for a large command, which the leader must send to every voter. */
-    private static final int BYTES_A_MILLISECOND = 200;
     /** How often a waiting write looks whether the leader has changed. */
     private static final long LOOK_MILLIS = 50;
 
@@ -45,26 +42,22 @@ public final class Writer {
         this.threads = threads;
     }
 
-    public static TrixelException unavailable() {
-        return new TrixelException(
-                ErrorCode.CATALOG_UNAVAILABLE,
-                "The catalog did not answer in time. Most of its voters are down or out of this node's reach; see"
-                        + " 'trixel status', and try again.");
-    }
-
     /** Returns the command's value, or throws its refusal. */
     public long write(Command command, Duration timeout) {
         Proposal proposal = Proposals.pack(command);
         Patience patience = new Patience(timeout);
+        CatalogTimeout failure = new CatalogTimeout(node.replica()::index);
         CompletableFuture<Long> outcome = node.replica().expect(proposal);
         try {
+            LeaderBackoff backoff = new LeaderBackoff();
             while (!outcome.isDone()) {
                 if (patience.isOver() || threads.isShutdown()) {
-                    throw unavailable();
+                    throw failure.describe();
                 }
-                Optional<Member> leader = follower.leader();
+                Optional<Member> leader = follower.leader().filter(backoff::allows);
                 if (leader.isPresent()) {
                     tryOnce(leader.get(), proposal, outcome, patience);
+                    backoff.failed(leader.get());
                 }
                 pause(outcome);
             }
@@ -80,10 +73,13 @@ public final class Writer {
 
     private void tryOnce(Member leader, Proposal proposal, CompletableFuture<Long> outcome, Patience patience)
             throws InterruptedException {
-        Duration timeout = TRY_TIMEOUT.plusMillis(proposal.getCommand().size() / BYTES_A_MILLISECOND);
-        CompletableFuture<ProposeReply> reply = send(leader, proposal, timeout);
-        while (!outcome.isDone() && !patience.isOver() && !threads.isShutdown() && isPromising(leader, reply)) {
-            pause(outcome);
+        CompletableFuture<ProposeReply> reply = send(leader, proposal, patience.left());
+        try {
+            while (!outcome.isDone() && !patience.isOver() && !threads.isShutdown() && isPromising(leader, reply)) {
+                pause(outcome);
+            }
+        } finally {
+            reply.cancel(false);
         }
         if (reply.state() == Future.State.FAILED) {
             LOG.debug(
@@ -91,7 +87,6 @@ public final class Writer {
                     leader,
                     reply.exceptionNow().getMessage());
         }
-        reply.cancel(false);
     }
 
     /** Whether the proposal may still reach this replica without being sent again. */

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
@@ -21,6 +22,7 @@ import org.trixel.catalog.placement.Voters;
 import org.trixel.catalog.state.Proposals;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.security.Credentials;
 
 /**
@@ -34,7 +36,8 @@ public record RaftSettings(
         Credentials credentials,
         String bindAddress,
         Retention retention,
-        Duration longestSilence) {
+        Duration longestSilence,
+        LocalHealth health) {
     /** Longer than a restart takes, so that one moves no seat. */
     public static final Duration LONGEST_SILENCE = Duration.ofSeconds(30);
 
@@ -52,6 +55,7 @@ public record RaftSettings(
 
     Parameters parameters(Seat seat, ReplicaFeeder feeder) {
         Parameters parameters = new Parameters();
+        parameters.put(PacedRpcType.HEALTH_PARAMETER, health, LocalHealth.class);
         GrpcConfigKeys.TLS.setConf(
                 parameters,
                 new GrpcTlsConfig(
@@ -81,11 +85,14 @@ public record RaftSettings(
     }
 
     private void setNetwork(RaftProperties properties) {
+        RaftConfigKeys.Rpc.setType(properties, new PacedRpcType());
         GrpcConfigKeys.Server.setHost(properties, bindAddress);
         GrpcConfigKeys.Server.setPort(properties, self.raftPort());
         GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
         GrpcConfigKeys.Server.setWorkerGroupSize(properties, 2);
-        GrpcConfigKeys.Client.setWorkerGroupSize(properties, 2);
+        // All that a leader sends and hears passes these threads. A busy machine shares its cores by thread, so two
+        // fell behind.
+        GrpcConfigKeys.Client.setWorkerGroupSize(properties, 7);
         // Across sites, a full window would make a write wait a round trip before it is even sent.
         GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 64);
         // By default a leader comes to try a dead voter only every 5 s, and a voter that returns waits that long.

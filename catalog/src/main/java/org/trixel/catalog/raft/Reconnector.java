@@ -7,6 +7,7 @@ import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
+import org.trixel.protocol.rpc.LocalHealth;
 
 /**
  * Replaces Ratis's connections to voters that have long been silent. Both gRPC and TCP back off for up to two minutes
@@ -16,10 +17,12 @@ final class Reconnector {
     private static final Duration SILENCE = Duration.ofSeconds(8);
 
     private final RaftServer.Division division;
+    private final LocalHealth health;
     private long lastRenewalNanos = System.nanoTime();
     private long lastLeaderNanos = System.nanoTime();
 
-    Reconnector(RaftServer.Division division) {
+    Reconnector(RaftServer.Division division, LocalHealth health) {
+        this.health = health;
         this.division = division;
     }
 
@@ -28,10 +31,12 @@ final class Reconnector {
         if (division.getInfo().getLeaderId() != null) {
             lastLeaderNanos = now;
         }
-        if (now - lastRenewalNanos < SILENCE.toNanos()) {
+        // On a starved machine, the connection that would be replaced may be about to finish its handshake.
+        Duration silence = health.stretch(SILENCE);
+        if (now - lastRenewalNanos < silence.toNanos()) {
             return;
         }
-        for (RaftPeerId peer : now - lastLeaderNanos >= SILENCE.toNanos() ? otherVoters() : silentFollowers()) {
+        for (RaftPeerId peer : now - lastLeaderNanos >= silence.toNanos() ? otherVoters() : silentFollowers(silence)) {
             lastRenewalNanos = now;
             // Closing the old connection takes seconds.
             Thread.startVirtualThread(() ->
@@ -46,9 +51,9 @@ final class Reconnector {
                 .toList();
     }
 
-    private List<RaftPeerId> silentFollowers() {
+    private List<RaftPeerId> silentFollowers(Duration silence) {
         return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
-                .filter(follower -> follower.getLastRpcElapsedTimeMs() >= SILENCE.toMillis())
+                .filter(follower -> follower.getLastRpcElapsedTimeMs() >= silence.toMillis())
                 .map(ServerRpcProto::getId)
                 .map(peer -> RaftPeerId.valueOf(peer.getId()))
                 .toList();

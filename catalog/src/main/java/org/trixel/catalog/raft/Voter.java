@@ -41,6 +41,7 @@ import org.trixel.catalog.state.Proposals;
 import org.trixel.catalog.state.Replica;
 import org.trixel.catalog.v1.Founding;
 import org.trixel.catalog.v1.Proposal;
+import org.trixel.protocol.rpc.LocalHealth;
 
 /** A running Ratis server for one seat. It may not have been let into the group yet. Thread-safe. */
 public final class Voter implements AutoCloseable {
@@ -65,12 +66,13 @@ public final class Voter implements AutoCloseable {
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
 
-    private Voter(CatalogView view, RaftServer server, RaftGroupId group, ReplicaFeeder feeder) throws IOException {
+    private Voter(CatalogView view, RaftServer server, RaftGroupId group, ReplicaFeeder feeder, LocalHealth health)
+            throws IOException {
         this.view = view;
         this.server = server;
         this.division = server.getDivision(group);
         this.feeder = feeder;
-        this.reconnector = new Reconnector(division);
+        this.reconnector = new Reconnector(division, health);
     }
 
     /**
@@ -99,7 +101,8 @@ public final class Voter implements AutoCloseable {
                 .build();
         try {
             server.start();
-            return new Voter(replica.view(), server, group, feeder);
+            AdaptiveTimeouts.install(server.getDivision(group), settings.health());
+            return new Voter(replica.view(), server, group, feeder, settings.health());
         } catch (IOException | RuntimeException e) {
             // Ratis would leave its port and its lock behind if it were closed by an interrupted thread.
             boolean interrupted = Thread.interrupted();

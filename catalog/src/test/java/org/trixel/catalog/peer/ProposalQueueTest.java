@@ -66,6 +66,16 @@ class ProposalQueueTest {
         assertThat(log).hasSize(100);
     }
 
+    @Test
+    void aFullBacklogRefusesProposalsUntilThereIsRoom() {
+        for (int number = 0; number < ProposalQueue.MAX_WAITING; number++) {
+            assertThat(submit("proposal " + number)).isNotDone();
+        }
+        assertThat(submit("late")).isCompletedExceptionally();
+        runThreads();
+        assertThat(submit("late")).isNotDone();
+    }
+
     private CompletableFuture<ProposeReply> submit(String id) {
         return queue.submit(
                 Proposal.newBuilder().setId(ByteString.copyFromUtf8(id)).build());

@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.error.ErrorCode;
@@ -33,6 +34,7 @@ class SharedWritesTest {
                         firstApplied.join();
                         return 0;
                     },
+                    () -> 0,
                     threads);
             Future<?> first = threads.submit(() -> writes.write(Optional.empty(), PATIENCE));
             firstSent.get();
@@ -44,5 +46,18 @@ class SharedWritesTest {
             }
             first.get();
         }
+    }
+
+    @Test
+    void aTimeoutBlamesNoVotersIfTheLogHasMovedOn() {
+        AtomicLong index = new AtomicLong();
+        SharedWrites neverSent = new SharedWrites((_, _) -> 0, index::get, _ -> {});
+        assertThatThrownBy(() -> neverSent.write(Optional.empty(), Duration.ZERO))
+                .hasMessageContaining("voters are down");
+
+        SharedWrites overtaken = new SharedWrites((_, _) -> 0, index::get, _ -> index.incrementAndGet());
+        assertThatThrownBy(() -> overtaken.write(Optional.empty(), Duration.ZERO))
+                .hasMessageContaining("overloaded")
+                .hasMessageNotContaining("voters are down");
     }
 }

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
@@ -22,6 +21,7 @@ import org.trixel.protocol.v1.Pong;
 /**
  * Blocking calls to one node. Calls have no deadline, since work may take any time. Instead a quiet call pings the
  * node, and fails if that goes unanswered: a frozen node is noticed in seconds, and an idle connection sends nothing.
+ * A ping's deadline is stretched by {@link LocalHealth}.
  */
 public final class Connection implements AutoCloseable {
     public static final int LARGEST_MESSAGE_BYTES = 64 << 20;
@@ -38,13 +38,19 @@ public final class Connection implements AutoCloseable {
 
     private final Runnable onDoubt;
     private final PingPace pace = new PingPace();
+    private final LocalHealth health;
 
     private volatile long lastHeardNanos = System.nanoTime() - PING_DEADLINE.toNanos();
     private @Nullable CompletableFuture<Pong> ping;
 
     /** @param onDoubt told when the node is slow to answer a ping, before it is given up on */
     public Connection(String node, String host, int port, Dialer dialer, Runnable onDoubt) {
+        this(node, host, port, dialer, onDoubt, LocalHealth.ofProcess());
+    }
+
+    Connection(String node, String host, int port, Dialer dialer, Runnable onDoubt, LocalHealth health) {
         this.node = node;
+        this.health = health;
         this.onDoubt = onDoubt;
         calls = dialer.dial(host, port);
         pings = dialer.dial(host, port);
@@ -67,9 +73,14 @@ public final class Connection implements AutoCloseable {
     public <Q, R> void stream(Channel channel, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
         // Starting a call serialises its request, which a cancelled loop must not do for node after node.
         TrixelException.throwIfInterrupted();
-        Exchange<Q, R> exchange = new Exchange<>(channel, method, CallOptions.DEFAULT, request);
+        exchange(channel, method, request, replies, new Watch());
+    }
+
+    private <Q, R> void exchange(
+            Channel channel, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies, Runnable whenQuiet) {
+        Exchange<Q, R> exchange = new Exchange<>(channel, method, request);
         try {
-            exchange.drain(replies, new Watch());
+            exchange.drain(replies, whenQuiet);
         } finally {
             exchange.call.cancel("The caller is done", null);
         }
@@ -96,14 +107,22 @@ public final class Connection implements AutoCloseable {
     }
 
     private void sendPing(CompletableFuture<Pong> answer) {
-        CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(PING_DEADLINE.toMillis(), TimeUnit.MILLISECONDS);
         Stopwatch roundTrip = new Stopwatch();
         try {
-            new Exchange<>(pings, ClientsGrpc.getPingMethod(), options, Empty.getDefaultInstance())
-                    .drain(answer::complete, onDoubt);
+            exchange(pings, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), answer::complete, () -> {
+                giveUpIfOverdue(roundTrip.elapsed());
+                onDoubt.run();
+            });
             pace.answeredIn(roundTrip.elapsed());
         } catch (RuntimeException e) {
             answer.completeExceptionally(e);
+        }
+    }
+
+    /** Judged anew as the ping waits: a burst of handshakes may starve this process only after it was sent. */
+    private void giveUpIfOverdue(Duration waited) {
+        if (waited.compareTo(health.stretch(PING_DEADLINE)) >= 0) {
+            throw Failures.unreachable(node, "a ping has waited for %d ms".formatted(waited.toMillis()));
         }
     }
 
@@ -141,8 +160,8 @@ public final class Connection implements AutoCloseable {
         private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
         private final ClientCall<Q, R> call;
 
-        Exchange(Channel channel, MethodDescriptor<Q, R> method, CallOptions options, Q request) {
-            call = channel.newCall(method, options);
+        Exchange(Channel channel, MethodDescriptor<Q, R> method, Q request) {
+            call = channel.newCall(method, CallOptions.DEFAULT);
             call.start(this, new Metadata());
             call.request(REPLIES_AHEAD);
             call.sendMessage(request);

@@ -62,6 +62,10 @@ public final class Failures {
         }
         String reason =
                 causes.isEmpty() ? status.getDescription() : causes.getLast().getMessage();
+        return unreachable(node, reason);
+    }
+
+    static TrixelException unreachable(String node, @Nullable String reason) {
         return new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s does not answer (%s).", node, reason);
     }
 }

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.trixel.catalog.LoggedCatalog;
-import org.trixel.catalog.peer.Writer;
+import org.trixel.catalog.peer.CatalogTimeout;
 import org.trixel.catalog.state.Proposals;
 import org.trixel.catalog.state.Replica;
 import org.trixel.catalog.store.Store;
@@ -101,6 +101,7 @@ final class SimulatedCatalog extends LoggedCatalog {
                 .setCommand(command.toByteString())
                 .setGzipped(false)
                 .build();
+        CatalogTimeout failure = new CatalogTimeout(replica::index);
         CompletableFuture<Long> outcome = replica.expect(proposal);
         BlockingQueue<Boolean> applied = new LinkedBlockingQueue<>();
         var _ = outcome.whenComplete((_, _) -> applied.add(true));
@@ -111,7 +112,7 @@ final class SimulatedCatalog extends LoggedCatalog {
                     return Waits.join(outcome);
                 }
             }
-            throw Writer.unavailable();
+            throw failure.describe();
         } finally {
             outcome.cancel(false);
         }

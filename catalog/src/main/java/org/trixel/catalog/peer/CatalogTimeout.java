@@ -1,0 +1,27 @@
+package org.trixel.catalog.peer;
+
+import java.util.function.LongSupplier;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/** Says why a wait for the catalog ran out, as far as this node can tell. Make one as the wait begins. */
+public final class CatalogTimeout {
+    private final LongSupplier logIndex;
+    private final long indexAtStart;
+
+    /** @param logIndex how far this node's replica has come */
+    public CatalogTimeout(LongSupplier logIndex) {
+        this.logIndex = logIndex;
+        this.indexAtStart = logIndex.getAsLong();
+    }
+
+    public TrixelException describe() {
+        String cause = logIndex.getAsLong() > indexAtStart
+                ? "It took other writes meanwhile, so it or this node may be overloaded, or it has only just failed"
+                : "Most of its voters are down, overloaded or out of this node's reach";
+        return new TrixelException(
+                ErrorCode.CATALOG_UNAVAILABLE,
+                "The catalog did not answer in time. %s; see 'trixel status', and try again.",
+                cause);
+    }
+}

@@ -1,0 +1,27 @@
+package org.trixel.catalog.peer;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.Patience;
+
+/** Exponential backoff for one write, from a leader that keeps failing it. A new leader is tried at once. */
+final class LeaderBackoff {
+    private static final Duration MIN_PAUSE = Duration.ofMillis(50);
+    private static final Duration MAX_PAUSE = Duration.ofMillis(800);
+
+    private @Nullable Member failing;
+    private Duration pause = MIN_PAUSE;
+    private Patience rest = new Patience(Duration.ZERO);
+
+    boolean allows(Member leader) {
+        return !leader.equals(failing) || rest.isOver();
+    }
+
+    void failed(Member leader) {
+        pause = leader.equals(failing) ? Comparators.min(pause.multipliedBy(2), MAX_PAUSE) : MIN_PAUSE;
+        failing = leader;
+        rest = new Patience(pause);
+    }
+}

@@ -1,0 +1,61 @@
+package org.trixel.catalog.raft;
+
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.grpc.server.GrpcLogAppender;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
+import org.trixel.protocol.rpc.LocalHealth;
+
+/**
+ * The leader's sender to one voter, with Nagle's algorithm for a starved leader: while an append is unanswered, later
+ * entries wait and then share one message. A leader's cost is in messages, not entries. Ratis sends two for each write
+ * to each voter, and more heartbeats the later their answers are, so a leader that had fallen behind stayed behind.
+ */
+final class PacedAppender extends GrpcLogAppender {
+    private static final TimeDuration READINESS_POLL = TimeDuration.valueOf(10, TimeUnit.MILLISECONDS);
+
+    private final LocalHealth health;
+
+    PacedAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower, LocalHealth health) {
+        super(server, state, follower);
+        this.health = health;
+    }
+
+    @Override
+    public boolean hasAppendEntries() {
+        return super.hasAppendEntries() && !holdsBack();
+    }
+
+    /** Ratis also asks for one when it has no entries to send, and takes null for an answer. */
+    @Override
+    public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
+            throws RaftLogIOException {
+        if (heartbeat || !holdsBack()) {
+            return super.newAppendEntriesRequest(callId, heartbeat);
+        }
+        return getHeartbeatWaitTimeMs() <= 0 ? super.newAppendEntriesRequest(callId, true) : null;
+    }
+
+    /** Ratis would double the rate of heartbeats while one is unanswered, though TCP loses none. */
+    @Override
+    public long getHeartbeatWaitTimeMs() {
+        long periodMillis = getServer().properties().minRpcTimeoutMs() / 2;
+        long sinceLastMillis = getFollower().getLastHeartbeatSendTime().elapsedTimeMs();
+        return Math.max(super.getHeartbeatWaitTimeMs(), periodMillis - sinceLastMillis);
+    }
+
+    /** Ratis polls a connection that is not ready at this rate: by default, 1,000 times a second for a frozen voter. */
+    @Override
+    protected TimeDuration getWaitTimeMin() {
+        return READINESS_POLL;
+    }
+
+    private boolean holdsBack() {
+        return health.isStarved() && hasPendingDataRequests();
+    }
+}

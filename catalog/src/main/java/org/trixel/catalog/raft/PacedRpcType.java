@@ -1,0 +1,32 @@
+package org.trixel.catalog.raft;
+
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcFactory;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.trixel.protocol.rpc.LocalHealth;
+
+/** Ratis's gRPC transport with {@link PacedAppender}s. Ratis makes one anew from its name. */
+final class PacedRpcType implements RpcType {
+    static final String HEALTH_PARAMETER = "trixel.health";
+
+    @Override
+    public String name() {
+        return getClass().getName();
+    }
+
+    @Override
+    public RpcFactory newFactory(Parameters parameters) {
+        LocalHealth health = parameters.getNonNull(HEALTH_PARAMETER, LocalHealth.class);
+        return new GrpcFactory(parameters) {
+            @Override
+            public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+                return new PacedAppender(server, state, follower, health);
+            }
+        };
+    }
+}

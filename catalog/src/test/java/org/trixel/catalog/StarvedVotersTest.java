@@ -1,0 +1,119 @@
+package org.trixel.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.catalog.FakeLeader.TERM;
+import static org.trixel.catalog.TestFederation.PATIENCE;
+import static org.trixel.catalog.TestFederation.await;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.placement.Seat;
+import org.trixel.protocol.rpc.LocalHealth;
+import org.trixel.protocol.rpc.Stopwatch;
+
+/** Voters that are alive but short of processor time. A busy machine only makes these waits longer and these counts lower. */
+class StarvedVotersTest {
+    /** After which Ratis gives an append up, and the next may go. */
+    private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(3);
+
+    @TempDir
+    Path root;
+
+    @Test
+    void aStarvedVoterStaysLongerWithASilentLeader() throws Exception {
+        try (FakeLeader leader =
+                new FakeLeader(root, new Seat("a1", UUID.randomUUID().toString()))) {
+            starve(leader.health);
+            // Until it has heard of a leader, its timeout is a shorter one.
+            leader.append(0, 0, TERM).join();
+            Stopwatch silence = new Stopwatch();
+            leader.append(1, 1, TERM).join();
+            await("it would elect another", () -> leader.grantsPreVote(1));
+            assertThat(silence.elapsed()).isGreaterThanOrEqualTo(Duration.ofSeconds(3));
+        }
+    }
+
+    @Test
+    void aStarvedLeaderSendsAVoterOneAppendAtATime() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            nodes.names().forEach(name -> starve(nodes.node(name).health));
+            String leader = nodes.leaderKnownTo("a1");
+            Seat slow = seatOf(nodes, nodes.allBut(leader).getFirst());
+            nodes.catalog(slow.node()).sync(PATIENCE);
+            CompletableFuture<Void> answers = new CompletableFuture<>();
+            AtomicInteger appends = new AtomicInteger();
+            try (RatisHook _ = new RatisHook(RatisHook.APPENDING, slow, _ -> answers.join());
+                    RatisHook _ = countAppends(seatOf(nodes, leader), slow, appends)) {
+                Stopwatch writing = new Stopwatch();
+                for (int hour = 0; hour < 20; hour++) {
+                    nodes.ingest(leader, hour);
+                }
+                assertThat(appends.get())
+                        .isLessThanOrEqualTo(3 + (int) writing.elapsed().dividedBy(APPEND_TIMEOUT));
+            } finally {
+                answers.complete(null);
+            }
+            nodes.stop(nodes.allBut(leader, slow.node()).getFirst());
+            assertThat(nodes.ingest(slow.node(), 20)).isEqualTo(21);
+        }
+    }
+
+    @Test
+    void aProposalIsNotSentAgainWhileTheLeaderWorksOnIt() throws Exception {
+        assertThat(proposalsOfAFailedWrite(Duration.ofSeconds(4), _ -> {})).isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void aWriterBacksOffFromALeaderThatRefuses() throws Exception {
+        assertThat(proposalsOfAFailedWrite(
+                        Duration.ofSeconds(2), call -> call.close(Status.UNAVAILABLE, new Metadata())))
+                .isLessThanOrEqualTo(7);
+    }
+
+    /** The most that any one voter got, since a new leader is rightly tried afresh. The writer has no seat. */
+    private int proposalsOfAFailedWrite(Duration timeout, Consumer<ServerCall<?, ?>> answer) throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1, 1)) {
+            nodes.found();
+            Multiset<String> proposals = ConcurrentHashMultiset.create();
+            for (String voter : nodes.allBut("d1")) {
+                nodes.node(voter).divertProposals(answer.andThen(_ -> proposals.add(voter)));
+            }
+            assertThatThrownBy(() -> nodes.catalog("d1").sync(timeout)).hasMessageContaining("did not answer in time");
+            return proposals.stream().mapToInt(proposals::count).max().orElse(0);
+        }
+    }
+
+    private static RatisHook countAppends(Seat leader, Seat voter, AtomicInteger count) {
+        return new RatisHook(RatisHook.SENDING, leader, arguments -> {
+            var request = (AppendEntriesRequestProto) arguments[0];
+            if (request.getEntriesCount() > 0
+                    && request.getServerRequest().getReplyId().toStringUtf8().equals(voter.id())) {
+                count.incrementAndGet();
+            }
+        });
+    }
+
+    private static Seat seatOf(TestFederation nodes, String name) {
+        return new Seat(name, nodes.catalog(name).disk());
+    }
+
+    private static void starve(LocalHealth health) {
+        for (int sample = 0; sample < 100; sample++) {
+            health.timerWasLate(Duration.ofSeconds(1));
+        }
+    }
+}
