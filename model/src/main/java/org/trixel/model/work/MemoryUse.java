@@ -13,6 +13,7 @@ public enum MemoryUse {
     OVERLAPS("regions that overlap", "Split the regions file, so that fewer regions cover any one place."),
     LAYERS("the variables that it reads", Remedy.FEWER_VARIABLES),
     BATCHES("the list of the batches in one bucket, or within a join's reach", Remedy.FEWER_BATCHES),
+    TILES("the list of its tiles", Remedy.SMALLER_REGION),
     HEADER("the list of one piece's patches", Remedy.SMALLER_REGION),
     PATCHES("the list of one tile's patches", Remedy.SMALLER_REGION),
     PARTNERS("the partners of one tile", Remedy.FEWER_PARTNERS),

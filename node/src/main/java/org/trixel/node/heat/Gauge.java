@@ -4,6 +4,7 @@ import com.google.common.collect.MinMaxPriorityQueue;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.trixel.catalog.CatalogView;
@@ -12,6 +13,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.work.Cpu;
 import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.v1.HeatRequest;
 import org.trixel.protocol.v1.NodeHeat;
 import org.trixel.protocol.v1.TileHeat;
@@ -19,6 +21,10 @@ import org.trixel.storage.disk.PieceStore;
 
 /** Says, when asked, how full and how busy this node's leaves are. It reads memory alone. */
 public final class Gauge {
+    /** Each lists the sizes of all the node's tiles, in up to 1/32 of the heap. */
+    private static final int MAX_AT_ONCE = 2;
+
+    private final Semaphore turns = new Semaphore(MAX_AT_ONCE, /* fair= */ true);
     private final Member self;
     private final CatalogView catalog;
     private final PieceStore store;
@@ -44,7 +50,15 @@ public final class Gauge {
     }
 
     public NodeHeat read(HeatRequest request) {
-        Selection selection = Selection.of(request.getSelection());
+        Waits.acquire(turns, 1);
+        try {
+            return read(Selection.of(request.getSelection()), request);
+        } finally {
+            turns.release();
+        }
+    }
+
+    private NodeHeat read(Selection selection, HeatRequest request) {
         return cpu.compute(cpu.upkeep(), () -> {
             Tally tally = new Tally(Math.max(request.getLimit(), 1));
             store.sizes().forEach(selection.times(), (tile, bytes) -> {

@@ -161,6 +161,13 @@ public final class Merger {
         }
     }
 
+    /** What a merge keeps while it waits for its memory, as thousands may. A larger listing is made again. */
+    private record Counted(long tiles, Optional<TileListing> listing) {
+        static Counted of(TileListing listing) {
+            return new Counted(listing.count(), Optional.of(listing).filter(TileListing::isSmall));
+        }
+    }
+
     private final class Work {
         private final Plan plan;
         private final Duration timeout;
@@ -186,22 +193,23 @@ public final class Merger {
 
         private void compute(Chunk chunk) {
             try {
-                TileListing tiles = memory.computeWithAccount(
-                        share,
-                        0,
-                        account -> cpu.compute(share, () -> account.call(() -> new TileListing(plan.tiles(chunk)))));
-                if (tiles.count() > 0 || !chunk.isSparse()) {
-                    long waveBytes = Math.min(tiles.count(), TILES_A_WAVE) * BYTES_A_TILE;
+                Counted counted = memory.computeWithAccount(share, 0, account -> Counted.of(list(chunk, account)));
+                if (counted.tiles() > 0 || !chunk.isSparse()) {
+                    long waveBytes = Math.min(counted.tiles(), TILES_A_WAVE) * BYTES_A_TILE;
                     memory.withAccount(
                             share,
                             ChunkMerge.bytesNeeded(plan.job(), chunk) + waveBytes,
-                            account -> merge(chunk, tiles, account));
+                            account -> merge(chunk, counted.listing().orElseGet(() -> list(chunk, account)), account));
                 }
             } catch (TooManyGroups _) {
                 chunk.halves().forEach(this::compute);
             } catch (TileListing.ListingChanged _) {
                 compute(chunk);
             }
+        }
+
+        private TileListing list(Chunk chunk, MemoryAccount account) {
+            return cpu.compute(share, () -> account.call(() -> new TileListing(plan.tiles(chunk))));
         }
 
         /** It may be begun again with more memory. Blocks hold final values, so those that come twice do no harm. */

@@ -12,6 +12,8 @@ import java.util.Iterator;
 import java.util.List;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
 
 /**
  * A chunk's tiles, and the trixel of each. There may be millions, so they are asked for in waves, one after the other.
@@ -19,6 +21,11 @@ import org.trixel.model.tile.Tile;
  */
 final class TileListing {
     static final int TILES_A_WAVE = 16_384;
+
+    /** Here, and in the merge's {@link OpenBands}. Splits can give a chunk a million. */
+    private static final int BYTES_A_TRIXEL = 192;
+
+    private static final int MAX_ENTRIES_OF_SMALL = 2048;
 
     /** Compaction can add or remove tiles in which a job sees no cells. The counts are then wrong, so list them anew. */
     static final class ListingChanged extends RuntimeException {}
@@ -32,9 +39,18 @@ final class TileListing {
         for (Iterator<Tile> rest = listed.iterator(); rest.hasNext(); ) {
             lastWave = nextWave(rest);
             lastWave.forEach(tile -> trixels.add(tile.trixel()));
+            MemoryAccount.current()
+                    .raiseTo(
+                            MemoryUse.TILES,
+                            (long) BYTES_A_TRIXEL * trixels.elementSet().size());
             checksums.add(checksumOf(lastWave));
         }
         tiles = checksums.size() <= 1 ? lastWave : listed;
+    }
+
+    /** Whether it holds no more than about 200 KB. */
+    boolean isSmall() {
+        return trixels.elementSet().size() + (checksums.size() == 1 ? count() : 0) <= MAX_ENTRIES_OF_SMALL;
     }
 
     long count() {

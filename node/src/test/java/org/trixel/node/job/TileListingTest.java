@@ -7,12 +7,27 @@ import static org.trixel.node.job.TileListing.TILES_A_WAVE;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
+import org.trixel.model.work.CacheAllowance;
+import org.trixel.model.work.MemoryAccount;
 
 class TileListingTest {
+    @Test
+    void theTrixelsOfFinelySplitTilesAreCharged() {
+        List<Tile> tiles = Trixel.all(5).stream()
+                .map(trixel -> new Tile(trixel, new TimeRange(0, 1)))
+                .toList();
+        MemoryAccount account = new MemoryAccount(1 << 20, bytes -> bytes, new CacheAllowance(new AtomicLong()));
+
+        assertThatThrownBy(() -> account.call(() -> new TileListing(tiles))).hasMessageContaining("its tiles");
+        assertThat(new TileListing(tiles).isSmall()).isFalse();
+        assertThat(new TileListing(tiles.subList(0, 128)).isSmall()).isTrue();
+    }
+
     @Test
     void aWaveIsGivenOnlyIfItHasTheTilesThatWereCounted() {
         List<Tile> tiles = new ArrayList<>();
