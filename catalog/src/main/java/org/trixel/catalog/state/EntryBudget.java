@@ -16,6 +16,9 @@ final class EntryBudget {
     /** Of what an entry holds until it is written: its parsed command, and its changes. A node may have only 1 GiB. */
     static final long MAX_HEAP_BYTES = 320 << 20;
 
+    /** Datasets and splits may take this much. What they take beyond it, an entry has less: the three share one heap. */
+    private static final long MAX_FREE_RESIDENT_BYTES = 88 << 20;
+
     private static final int STEPS_A_ROW = 16;
     private static final int BYTES_A_STEP = 8;
     /** The objects around a change's key and value. */
@@ -23,10 +26,16 @@ final class EntryBudget {
 
     private static final int UPKEEP_SHARE = 16;
 
+    private final long maxHeapBytes;
     private Command.KindCase kind = Command.KindCase.KIND_NOT_SET;
     private long steps;
     /** One thread charges, and any may read. */
     private volatile long heapBytes;
+
+    /** @param residentBytes of the datasets and splits before the entry, as every node estimates them */
+    EntryBudget(long residentBytes) {
+        maxHeapBytes = MAX_HEAP_BYTES - Math.max(0, residentBytes - MAX_FREE_RESIDENT_BYTES);
+    }
 
     /** Chooses the remedy that a refusal names. */
     void setKind(Command.KindCase known) {
@@ -43,13 +52,13 @@ final class EntryBudget {
     void chargeHeap(long bytes) {
         long total = heapBytes + bytes;
         heapBytes = total;
-        if (total > MAX_HEAP_BYTES) {
+        if (total > maxHeapBytes) {
             throw exceeded("memory");
         }
     }
 
     long heapBytes() {
-        return Math.min(heapBytes, MAX_HEAP_BYTES);
+        return Math.min(heapBytes, maxHeapBytes);
     }
 
     /** For a row that is read and parsed, but not kept. */

@@ -7,7 +7,7 @@ import org.trixel.model.error.TrixelException;
 /** The version of the stored state's layout. A node that misread a state could take live pieces for released ones. */
 final class Format {
     /** Rises with any change to {@link Table}, to the stored messages or to what entries do that older code would misread. */
-    static final int CURRENT = 4;
+    static final int CURRENT = 5;
 
     private Format() {}
 

@@ -45,7 +45,7 @@ public final class Proposals {
         }
         ByteString bytes = command.toByteString();
         try {
-            EntryBudget budget = new EntryBudget();
+            EntryBudget budget = new EntryBudget(/* residentBytes= */ 0);
             budget.setKind(command.getKindCase());
             chargeParsing(bytes, budget);
             CommandLimits.check(command, budget);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
@@ -46,6 +47,7 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
+import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.v1.JobRecord;
 
 /**
@@ -60,6 +62,9 @@ final class StateView implements CatalogView {
     private static final int MAX_PAGE_BATCHES = 1024;
     private static final int CACHED_PAGES = 4096;
     private static final int SEARCH_STRIPES = 256;
+
+    /** Each makes a copy of a record that may have tens of megabytes, however small the request that names its id. */
+    private static final int MAX_JOB_READS = 2;
 
     private record Published(
             Head head, SortedMap<String, Dataset> datasets, Dropped dropped, Roll roll, TileMap tileMap) {}
@@ -100,6 +105,8 @@ final class StateView implements CatalogView {
             .maximumSize(CACHED_PAGES)
             .build();
 
+    private final Semaphore jobReads = new Semaphore(MAX_JOB_READS);
+
     private volatile Published published;
     private volatile long datasetBytes;
     private volatile @Nullable EntryBudget applying;
@@ -121,7 +128,7 @@ final class StateView implements CatalogView {
 
     /** Applies one entry, whose charges count towards {@link #heapBytes} meanwhile. */
     <T> T whileApplying(Function<EntryBudget, T> work) {
-        EntryBudget budget = new EntryBudget();
+        EntryBudget budget = new EntryBudget(residentBytes());
         applying = budget;
         try {
             return work.apply(budget);
@@ -255,7 +262,12 @@ final class StateView implements CatalogView {
 
     @Override
     public Optional<JobRecord> job(String id) {
-        return Jobs.named(store, id).filter(job -> job.getSnapshot() <= version());
+        Waits.acquire(jobReads, 1);
+        try {
+            return Jobs.named(store, id).filter(job -> job.getSnapshot() <= version());
+        } finally {
+            jobReads.release();
+        }
     }
 
     @Override
@@ -386,7 +398,11 @@ final class StateView implements CatalogView {
     @Override
     public long heapBytes() {
         EntryBudget entry = applying;
-        return datasetBytes + tileMap().heapBytesOfSplits() + (entry == null ? 0 : entry.heapBytes());
+        return residentBytes() + (entry == null ? 0 : entry.heapBytes());
+    }
+
+    private long residentBytes() {
+        return datasetBytes + tileMap().heapBytesOfSplits();
     }
 
     @Override

@@ -199,6 +199,16 @@ class EntryLimitsTest {
             begin(some);
         }
         assertRefused(ErrorCode.LIMIT_EXCEEDED, () -> begin(tiles.subList(30_000, 32_000)));
+
+        // They leave an entry less memory. This one takes about 280 MiB, which it could otherwise have.
+        IngestManifest.Builder manifest = Samples.manifest(Samples.SWATH);
+        BatchManifest.Builder batch = EMPTY_BATCH.toBuilder().clearUnits();
+        for (int unit = 0; unit < 100; unit++) {
+            manifest.addGranules("g".repeat(250) + unit);
+            batch.addUnits(unit);
+        }
+        manifest.addAllBatches(Collections.nCopies(10_000, batch.build()));
+        assertRefused(ErrorCode.LIMIT_EXCEEDED, () -> log.commit(manifest));
     }
 
     @Test

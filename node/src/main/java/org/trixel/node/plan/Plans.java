@@ -38,9 +38,6 @@ public final class Plans {
     private static final Duration MAX_IDLE = Duration.ofMinutes(5);
     private static final int PLAN_BYTES = 12 << 10;
 
-    /** Each reading of a record from the catalog makes a copy of it, which may have tens of megabytes. */
-    private static final int MAX_LOOKUPS_AT_ONCE = 2;
-
     /** They exist only while in use. With so many, a job hardly ever waits for another that is slow to plan. */
     private static final int LOAD_STRIPES = 1 << 20;
 
@@ -71,7 +68,6 @@ public final class Plans {
     private final Datasets datasets;
     private final Tiling tiling;
     private final PlanMemory memory;
-    private final Semaphore lookups = new Semaphore(MAX_LOOKUPS_AT_ONCE);
     private final Striped<Semaphore> loads = Striped.lazyWeakSemaphore(LOAD_STRIPES, 1);
 
     /**
@@ -213,12 +209,7 @@ public final class Plans {
     }
 
     private Optional<Synopsis> synopsisOf(String id) {
-        Waits.acquire(lookups, 1);
-        try {
-            return catalog.view().job(id).map(Synopsis::of);
-        } finally {
-            lookups.release();
-        }
+        return catalog.view().job(id).map(Synopsis::of);
     }
 
     private Plan small(JobRecord record, Duration timeout) {
