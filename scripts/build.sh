@@ -5,7 +5,8 @@ BUILDS_KEPT=2
 
 # Everything that a build is made from, relative to the root, each name ended by a zero byte.
 list_sources() {
-    find pom.xml .mvn scripts/build.sh scripts/jvm.options ./*/pom.xml ./*/src/main -type f -print0 | LC_ALL=C sort -z
+    find pom.xml .mvn scripts/{build.sh,jvm.options,UpgradeClasses.java} ./*/pom.xml ./*/src/main -type f -print0 |
+        LC_ALL=C sort -z
 }
 
 # Contents, not times: a copied or restored checkout is still built, and an edit with an old time is still seen.
@@ -54,21 +55,32 @@ compile() {
         { grep -m 12 ERROR "$log" || tail -n 12 "$log"; } | sed "s|$work|$root|g" >&2
         fail "The build failed. Its log is $log."
     fi
-    remove_signatures "$work"/cli/target/launcher/lib/bc{prov,pkix,util}-*.jar
+    prepare_libraries "$work/cli/target/launcher/lib" >&2
     [[ -d $build ]] || mv "$work/cli/target/launcher" "$build"
     rm -rf "$work"
     remove_old_builds
 }
 
-# Every JVM would check Bouncy Castle's signatures as it starts. Only a JCE provider needs them, and we use none.
-remove_signatures() {
+# Does once what every JVM would do as it starts (journal/short-commands.md).
+prepare_libraries() {
     local jar
-    for jar in "$@"; do
-        mkdir "$jar.files"
-        (cd "$jar.files" && "$JAVA_HOME/bin/jar" -xf "$jar" org META-INF/LICENSE.md) >&2
-        "$JAVA_HOME/bin/jar" -c0f "$jar" -C "$jar.files" . >&2
-        rm -rf "$jar.files"
+    # Leaves out Bouncy Castle's signatures. Only a JCE provider needs them, and we use none.
+    for jar in "$1"/bc{prov,pkix,util}-*.jar; do repack "$jar" org META-INF/LICENSE.md; done
+    # Leaves out the variant for Java 22, which generates 400 classes to make the same calls as the one with JNI.
+    repack "$1"/zstd-jni-*.jar com darwin freebsd linux
+    # Netty would unpack its native libraries into temporary files.
+    for jar in "$1"/{grpc-netty-shaded,ratis-thirdparty-misc}-*.jar; do
+        (cd "$1" && "$JAVA_HOME/bin/jar" -xf "$jar" META-INF/native)
     done
+    "$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1 "$root/scripts/UpgradeClasses.java" "$1"/picocli-*.jar
+}
+
+# repack JAR PATH...: keeps only those paths, uncompressed.
+repack() {
+    mkdir "$1.files"
+    (cd "$1.files" && "$JAVA_HOME/bin/jar" -xf "$@")
+    "$JAVA_HOME/bin/jar" -c0f "$1" -C "$1.files" .
+    rm -rf "$1.files"
 }
 
 remove_old_builds() {
@@ -86,6 +98,7 @@ make_startup_cache() {
     local cache=${jvm_options%.options}.aot log=$root/.build/rehearsal.log
     say "preparing for quick starts"
     cp "$root/scripts/jvm.options" "$jvm_options.new"
+    echo "\"-Djava.library.path=$build/lib/META-INF/native\"" >>"$jvm_options.new"
     JAVA_TOOL_OPTIONS='' JDK_JAVA_OPTIONS='' "$JAVA_HOME/bin/java" "@$jvm_options.new" -Xmx1g -XX:+UseG1GC \
         -Dtrixel.vectors=never "-XX:AOTCacheOutput=$cache" -cp "$build/trixel.jar" org.trixel.cli.Rehearsal \
         "$jvm_options.new" "$client_cache" >"$log" 2>&1 ||

@@ -56,6 +56,9 @@ final class TestFederation implements AutoCloseable {
 
     final Federation federation;
 
+    /** Its key takes a second to make. */
+    private static final Authority AUTHORITY = new Authority();
+
     private final Path root;
     private final int[] sizes;
     private final Map<String, TestNode> nodes = new ConcurrentHashMap<>();
@@ -72,7 +75,7 @@ final class TestFederation implements AutoCloseable {
         this.sizes = nodesBySite;
         this.federation =
                 TestNode.federation(freePorts(2 * IntStream.of(nodesBySite).sum()), nodesBySite);
-        new Authority().issue("node", List.of(TestNode.LOOPBACK), root);
+        AUTHORITY.issue("node", List.of(TestNode.LOOPBACK), root);
         permit(names().getFirst()).issue();
     }
 

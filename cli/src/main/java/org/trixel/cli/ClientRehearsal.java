@@ -2,6 +2,7 @@ package org.trixel.cli;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -42,11 +43,13 @@ final class ClientRehearsal {
         this.connector = connector;
     }
 
-    /** @param arguments a folder for its files; the environment names the federation */
+    /** @param arguments a folder for its files, and the cluster's; the environment names the federation */
     static void main(String[] arguments) throws IOException {
         Logging.forClient();
-        new ClientRehearsal(Path.of(arguments[0]), "snow", TrixelClient::fromEnvironment).perform();
-        System.exit(0);
+        var rehearsal = new ClientRehearsal(Path.of(arguments[0]), "snow", TrixelClient::fromEnvironment);
+        rehearsal.trixel("cluster", "env", "--dir", arguments[1]);
+        rehearsal.perform();
+        Main.main(new String[] {"compaction", "--json"});
     }
 
     void perform() throws IOException {
@@ -57,14 +60,16 @@ final class ClientRehearsal {
         trixel("inspect", path("in.nc"), "--json");
         trixel("dataset", "create", dataset, "--like", path("in.nc"), "--timeout", "20s");
         trixel("ingest", dataset, path("in.nc"), "--json", "--timeout", "20s");
+        trixel("ingest", dataset, path("in4.nc"), "--json", "--timeout", "20s");
         trixel("dataset", "list", "--json");
         trixel("map", "--json", "--timeout", "20s");
         trixel("submit", path("job.yaml"), "--json", "--timeout", "20s");
         trixel("run", path("job.yaml"), "-o", path("out.nc"), "--json", "--timeout", "20s");
     }
 
-    /** A result is a CF file, so it will do as an input. */
+    /** A result is a CF file, so it will do as an input. But most inputs are NetCDF-4, which we do not write. */
     private void writeInputs() throws IOException {
+        Files.write(folder.resolve("in4.nc"), Resources.toByteArray(Resources.getResource(getClass(), "rehearsal.nc")));
         String job = JOB.replace("DATASET", dataset);
         Files.writeString(folder.resolve("job.yaml"), job);
         List<Axis> axes = List.of(

@@ -96,7 +96,8 @@ final class Rehearsal {
                 "-cp",
                 System.getProperty("java.class.path"),
                 ClientRehearsal.class.getName(),
-                Files.createDirectory(folder.resolve("client")).toString());
+                Files.createDirectory(folder.resolve("client")).toString(),
+                folder.resolve("cluster").toString());
         client.environment().putAll(cluster.environment(cluster.nodes()));
         return client.inheritIO().start();
     }

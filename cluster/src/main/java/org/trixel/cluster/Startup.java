@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import org.trixel.catalog.placement.Voters;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.process.Await;
@@ -13,6 +13,7 @@ import org.trixel.cluster.process.Concurrently;
 import org.trixel.cluster.process.Ports;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 
 /** Watches nodes that were just started. A node that ends meanwhile is an error that quotes its log. */
@@ -41,9 +42,11 @@ final class Startup {
     void awaitAllReady(List<LocalNode> nodes, LongConsumer readyCount) {
         AtomicLong ready = new AtomicLong();
         Concurrently.map(nodes, node -> {
-            awaitAnswer(node);
-            if (!await(node, PATIENCE, TrixelClient::isReady)) {
-                throw failure(ErrorCode.CATALOG_UNAVAILABLE, node, "has not joined the catalog");
+            try (TrixelClient client = clientOf(node)) {
+                awaitAnswer(node, client);
+                if (!await(node, PATIENCE, client::isReady)) {
+                    throw failure(ErrorCode.CATALOG_UNAVAILABLE, node, "has not joined the catalog");
+                }
             }
             readyCount.accept(ready.incrementAndGet());
             return node;
@@ -52,18 +55,25 @@ final class Startup {
 
     /** Returns whether the node is ready. It is not waited for if it needs nodes that nobody has started yet. */
     boolean awaitReadyIfPossible(LocalNode node) {
-        awaitAnswer(node);
-        List<LocalNode> running =
-                cluster.nodes().stream().filter(cluster::isRunning).toList();
-        List<Member> members = running.stream()
-                .map(other -> cluster.federation().member(other.name()))
-                .toList();
-        if (!Voters.couldBeMajority(cluster.federation(), members)) {
-            return await(node, Duration.ZERO, TrixelClient::isReady);
+        try (TrixelClient client = clientOf(node)) {
+            awaitAnswer(node, client);
+            Federation federation = cluster.federation();
+            List<LocalNode> running =
+                    cluster.nodes().stream().filter(cluster::isRunning).toList();
+            List<Member> members = running.stream()
+                    .map(other -> federation.member(other.name()))
+                    .toList();
+            if (!Voters.couldBeMajority(federation, members)) {
+                return await(node, Duration.ZERO, client::isReady);
+            }
+            // A majority of processes is not yet a quorum: some may be frozen, or have lost their disks.
+            return await(node, ELECTION_PATIENCE, client::isReady)
+                    || (isCatalogAvailable(running) && await(node, CATCH_UP_PATIENCE, client::isReady));
         }
-        // A majority of processes is not yet a quorum: some may be frozen, or have lost their disks.
-        return await(node, ELECTION_PATIENCE, TrixelClient::isReady)
-                || (isCatalogAvailable(running) && await(node, CATCH_UP_PATIENCE, TrixelClient::isReady));
+    }
+
+    private TrixelClient clientOf(LocalNode node) {
+        return cluster.client(List.of(node), PATIENCE);
     }
 
     private boolean isCatalogAvailable(List<LocalNode> running) {
@@ -72,25 +82,23 @@ final class Startup {
         }
     }
 
-    private void awaitAnswer(LocalNode node) {
+    private void awaitAnswer(LocalNode node, TrixelClient client) {
         Duration patience = started.containsKey(node.name()) ? PATIENCE : PATIENCE_IF_RUNNING;
         // A refused gRPC channel backs off for a second or more, so none is made until somebody listens.
         int port = cluster.federation().member(node.name()).port();
         Await.until(patience, () -> Ports.isListening(port) || hasEnded(node));
-        if (!await(node, patience, TrixelClient::answers)) {
+        if (!await(node, patience, client::answers)) {
             throw failure(ErrorCode.NODE_UNREACHABLE, node, "runs as process " + node.pid() + " but does not answer");
         }
     }
 
-    private boolean await(LocalNode node, Duration patience, Predicate<TrixelClient> condition) {
-        try (TrixelClient client = cluster.client(List.of(node), patience)) {
-            return Await.until(patience, () -> {
-                if (hasEnded(node)) {
-                    throw failure(ErrorCode.INTERNAL, node, "ended while starting");
-                }
-                return condition.test(client);
-            });
-        }
+    private boolean await(LocalNode node, Duration patience, BooleanSupplier condition) {
+        return Await.until(patience, () -> {
+            if (hasEnded(node)) {
+                throw failure(ErrorCode.INTERNAL, node, "ended while starting");
+            }
+            return condition.getAsBoolean();
+        });
     }
 
     private boolean hasEnded(LocalNode node) {

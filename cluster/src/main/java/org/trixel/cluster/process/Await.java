@@ -10,7 +10,7 @@ public final class Await {
     private static final long MAX_PAUSE_MILLIS = 500;
 
     /** A long wait means a busy machine, and asking takes processor time from what is awaited. */
-    private static final int WAITED_PER_PAUSE = 20;
+    private static final int WAITED_PER_PAUSE = 10;
 
     private Await() {}
 

@@ -16,9 +16,11 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
-import java.security.interfaces.ECPrivateKey;
+import java.security.interfaces.RSAPrivateKey;
+import java.security.spec.AlgorithmParameterSpec;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.spec.RSAKeyGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -47,11 +49,20 @@ public final class Authority {
     /** Certificates start this far back, so that a node whose clock is behind accepts them. */
     private static final Duration CLOCK_SLACK = Duration.ofDays(365);
 
+    /**
+     * Every command checks a signature of this key in a cold JVM, which takes a tenth as long for RSA as for an elliptic
+     * curve. Nodes' own keys sign handshakes, in native code, and there the curve is the quicker.
+     */
+    private static final AlgorithmParameterSpec AUTHORITY_KEYS =
+            new RSAKeyGenParameterSpec(3072, RSAKeyGenParameterSpec.F4);
+
+    private static final AlgorithmParameterSpec NODE_KEYS = new ECGenParameterSpec("secp256r1");
+
     private final PrivateKey key;
     private final byte[] certificate;
 
     public Authority() {
-        KeyPair keys = newKeys();
+        KeyPair keys = newKeys("RSA", AUTHORITY_KEYS);
         key = keys.getPrivate();
         certificate = sign(
                 NAME,
@@ -74,7 +85,7 @@ public final class Authority {
                 throw new IOException(KEY_FILE + " must hold a key and a certificate");
             }
             return new Authority(
-                    KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key.getContent())),
+                    KeyFactory.getInstance("RSA").generatePrivate(new PKCS8EncodedKeySpec(key.getContent())),
                     certificate.getContent());
         } catch (GeneralSecurityException e) {
             throw new IOException(KEY_FILE + " holds no usable key", e);
@@ -101,7 +112,7 @@ public final class Authority {
                 .map(host -> new GeneralName(
                         InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
                 .toArray(GeneralName[]::new);
-        KeyPair nodeKeys = newKeys();
+        KeyPair nodeKeys = newKeys("EC", NODE_KEYS);
         byte[] nodeCertificate = sign(
                 commonName(node),
                 nodeKeys.getPublic(),
@@ -123,7 +134,7 @@ public final class Authority {
 
     /** Derived from the authority's key, so that nodes which join later get the same, and there is no more to keep. */
     private String sealKey() {
-        return Hashing.hmacSha256(((ECPrivateKey) key).getS().toByteArray())
+        return Hashing.hmacSha256(((RSAPrivateKey) key).getPrivateExponent().toByteArray())
                 .hashString("Trixel seal key", StandardCharsets.UTF_8)
                 .toString();
     }
@@ -149,20 +160,20 @@ public final class Authority {
                 subjectKey);
         try {
             extensions.addTo(builder);
-            return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key))
+            return builder.build(new JcaContentSignerBuilder("SHA256withRSA").build(key))
                     .getEncoded();
         } catch (IOException | OperatorCreationException e) {
             throw new IllegalStateException("Cannot sign a certificate for " + subject, e);
         }
     }
 
-    private static KeyPair newKeys() {
+    private static KeyPair newKeys(String algorithm, AlgorithmParameterSpec parameters) {
         try {
-            KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-            generator.initialize(new ECGenParameterSpec("secp256r1"));
+            KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+            generator.initialize(parameters);
             return generator.generateKeyPair();
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("This JDK cannot make P-256 keys", e);
+            throw new IllegalStateException("This JDK cannot make " + algorithm + " keys", e);
         }
     }
 
