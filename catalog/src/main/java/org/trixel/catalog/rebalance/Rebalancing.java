@@ -69,20 +69,30 @@ public final class Rebalancing {
         return rebalancing.round.moves();
     }
 
-    /** How many copies of slots have yet to be made, if all nodes take part. */
+    /**
+     * About how many copies of slots have yet to be made, if all nodes take part: those on their way, and what nodes will
+     * then still lack of their shares. It is 0 just when nothing is left to do. Planning all rounds would take seconds.
+     */
     public static int copiesToMake(TileMap map, SeatPlan seats) {
-        int copies = 0;
-        TileMap later = map;
-        Map<Integer, List<Member>> moves = map.moves();
-        do {
-            for (Map.Entry<Integer, List<Member>> move : moves.entrySet()) {
-                copies += Round.absentFrom(later.holdersOfSlot(move.getKey()), move.getValue())
-                        .size();
-            }
-            later = later.withHolders(moves).withMoves(Map.of(), moves.keySet());
-            moves = nextRound(later, new Terms(seats, _ -> true, TileMap.SLOTS));
-        } while (!moves.isEmpty());
-        return copies;
+        int underWay = map.moves().entrySet().stream()
+                .mapToInt(move -> Round.absentFrom(map.holdersOfSlot(move.getKey()), move.getValue())
+                        .size())
+                .sum();
+        if (isAtRest(map, seats)) {
+            return underWay;
+        }
+        TileMap later =
+                map.withHolders(map.moves()).withMoves(Map.of(), map.moves().keySet());
+        if (underWay == 0 && nextRound(later, new Terms(seats, _ -> true, 1)).isEmpty()) {
+            return 0;
+        }
+        Shares shares = new Shares(map.federation());
+        Map<Member, Long> loads = later.slotsKept();
+        int lacking = map.federation().active().stream()
+                .mapToInt(node -> (int) Math.max(
+                        0, shares.of(node) * shares.of(node.site()) * TileMap.SLOTS - loads.getOrDefault(node, 0L)))
+                .sum();
+        return Math.max(1, underWay + lacking);
     }
 
     /** The usual case, which is told far more quickly than a round is prepared. */

@@ -48,7 +48,10 @@ class RebalancingTest {
         int foreseen = Rebalancing.copiesToMake(grown.map, grown.seats);
         grown.settle();
 
-        assertThat(grown.copies).isEqualTo(foreseen).isBetween(COPIES / 11 * 98 / 100, COPIES / 11);
+        assertThat(Rebalancing.copiesToMake(grown.map, grown.seats)).isZero();
+        assertThat(grown.copies)
+                .isCloseTo(foreseen, withinPercentage(2))
+                .isBetween(COPIES / 11 * 98 / 100, COPIES / 11);
         assertThat(grown.copiesAcrossSites).isZero();
         assertEven(grown, 2);
         assertThat(grown.twinsOf("a11")).hasSize(10).allMatch(shared -> shared > 65 && shared < 85);
