@@ -42,6 +42,25 @@ class LostDisksTest {
     @TempDir
     Path root;
 
+    /** Its state then comes from a copy, and is ahead of the log that the leader sends from the beginning. */
+    @Test
+    void aVoterThatIsWipedAfterManyEntriesTakesASeatAgain() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            for (int hour = 0; hour < 110; hour++) {
+                nodes.ingest("a1", hour);
+            }
+            nodes.stop("a2");
+            nodes.wipe("a2");
+            nodes.start("a2");
+            nodes.awaitReady(List.of("a2"));
+            nodes.awaitSeated("a2");
+            nodes.stop("a1");
+
+            assertThat(nodes.ingest("a2", 110)).isEqualTo(111);
+        }
+    }
+
     @Test
     void eightVotersCarryOnAndThenSeatTheSevenThatWereWiped() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 5, 5, 5)) {

@@ -28,6 +28,9 @@ final class LogFetcher {
     private static final Duration SHORTEST_TIMEOUT = CatalogService.FOLLOW_WAIT.plusMillis(1500);
     private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(40);
 
+    /** A cold JVM takes a millisecond or more to apply an entry, and a tenth of a second to copy a small state. */
+    private static final int MAX_REPLAYED_BY_NEWCOMER = 100;
+
     /** @param leader as the source knows it; empty if it knows none */
     record Fetched(String leader, boolean broughtNews) {}
 
@@ -35,6 +38,9 @@ final class LogFetcher {
     private final Peers peers;
     /** A source that timed out, and is asked again, may only have had a large entry to send. It gets longer. */
     private final Map<Member, Duration> longerTimeouts = new HashMap<>();
+
+    /** Only once, since a source may be unable to export its state, as on a full disk. */
+    private boolean hasTriedToSkipLog;
 
     LogFetcher(LocalNode node, Peers peers) {
         this.node = node;
@@ -54,8 +60,14 @@ final class LogFetcher {
                     .get();
             longerTimeouts.remove(source);
             long before = node.replica().index();
+            if (before < 0 && reply.getEntriesCount() > MAX_REPLAYED_BY_NEWCOMER && !hasTriedToSkipLog) {
+                hasTriedToSkipLog = true;
+                LOG.info("Taking the catalog's state from {}, rather than replaying its whole log.", source);
+                copyState(source);
+            }
             reply.getEntriesList().forEach(node.replica()::apply);
             if (reply.getTooFarBehind()) {
+                LOG.info("Copying the catalog from {}, since entry {} is no longer kept.", source, before + 1);
                 copyState(source);
             }
             return Optional.of(new Fetched(reply.getLeader(), node.replica().index() > before));
@@ -69,10 +81,6 @@ final class LogFetcher {
     }
 
     private void copyState(Member source) throws IOException, StatusException, TimeoutException, InterruptedException {
-        LOG.info(
-                "Copying the catalog from {}, since entry {} is no longer kept.",
-                source,
-                node.replica().index() + 1);
         BlockingClientCall<?, StatePage> pages = CatalogPeerGrpc.newBlockingV2Stub(peers.channel(source))
                 .copyState(CopyStateRequest.newBuilder()
                         .setFoundingId(node.identity().foundingId())
