@@ -16,6 +16,9 @@ final class Scrubber {
     /** A seek is charged as this many bytes. */
     private static final long SEEK_BYTES = 4 << 10;
 
+    /** Waking up costs more than reading a small piece does. */
+    private static final long MIN_BYTES_BETWEEN_PAUSES = 256 << 10;
+
     private static final int REST_TO_PASS = 20;
     private static final Duration SHORTEST_REST = Duration.ofSeconds(20);
     private static final Duration LONGEST_REST = Duration.ofDays(1);
@@ -28,6 +31,7 @@ final class Scrubber {
     private final ReplayGate replay;
     private final BiConsumer<String, StoredBatch> onAbsent;
     private Duration rest = FIRST_REST;
+    private long bytesSincePause;
 
     Scrubber(Duties duties, LocalPieces pieces, ReplayGate replay, BiConsumer<String, StoredBatch> onAbsent) {
         this.duties = duties;
@@ -53,8 +57,11 @@ final class Scrubber {
 
     private boolean isIntact(Duties.Duty duty) {
         Optional<byte[]> intact = pieces.readIntact(duty.key());
-        long bytes = SEEK_BYTES + intact.map(piece -> piece.length).orElse(0);
-        Waits.sleep(Duration.ofSeconds(bytes).dividedBy(BYTES_A_SECOND));
+        bytesSincePause += SEEK_BYTES + intact.map(piece -> piece.length).orElse(0);
+        if (bytesSincePause >= MIN_BYTES_BETWEEN_PAUSES) {
+            Waits.sleep(Duration.ofSeconds(bytesSincePause).dividedBy(BYTES_A_SECOND));
+            bytesSincePause = 0;
+        }
         return intact.isPresent();
     }
 }
