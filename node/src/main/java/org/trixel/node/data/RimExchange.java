@@ -79,9 +79,13 @@ public final class RimExchange {
      * that. With none, its rim is empty.
      */
     public static Stream<Tile> sources(Dataset dataset, StoredBatch batch, Tile target, Halo halo, Tiling tiling) {
-        List<Trixel> neighbours = Rims.neighbours(dataset, tiling.baseOf(target).trixel(), halo).stream()
-                .filter(trixel -> Rims.areNeighbours(dataset, trixel, target.trixel(), halo))
-                .toList();
+        Trixel base = tiling.baseOf(target).trixel();
+        List<Trixel> ofBase = Rims.neighbours(dataset, base, halo);
+        List<Trixel> neighbours = base.equals(target.trixel())
+                ? ofBase
+                : ofBase.stream()
+                        .filter(trixel -> Rims.areNeighbours(dataset, trixel, target.trixel(), halo))
+                        .toList();
         return batch.ownedTimes().stream()
                 .filter(owned -> owned.mayReach(target.period(), halo))
                 .flatMap(owned -> neighbours.stream().map(trixel -> new Tile(trixel, owned.period())))

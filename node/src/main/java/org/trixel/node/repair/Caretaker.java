@@ -89,19 +89,19 @@ public final class Caretaker implements AutoCloseable {
     }
 
     /**
-     * Stores the rims of a halo that is being widened, as far as their cells can be had now. Stops if the widening or
+     * Stores one round's rims of a halo that is being widened, as far as their cells can be had now. Stops if the widening or
      * the call is cancelled, and fails with {@link ErrorCode#LIMIT_EXCEEDED} if a rim is too large to be gathered at all.
      */
-    public void backfill(String name, Halo halo) {
+    public void backfill(String name, Halo halo, int round) {
         Dataset widened = catalog.view()
                 .dataset(name)
                 .orElseThrow(
                         () -> new TrixelException(ErrorCode.UNKNOWN_DATASET, "Dataset '%s' has been dropped.", name));
-        backfills.run(widened, halo, () -> refill.isWanted(widened.id(), halo), rims -> gather(rims, name, halo));
+        backfills.run(widened, halo, () -> refill.isWanted(widened.id(), halo), rims -> store(rims, round, name, halo));
     }
 
-    private void gather(List<Duties.Duty> rims, String name, Halo halo) {
-        refill.gather(rims, () -> {
+    private void store(List<Duties.Duty> rims, int round, String name, Halo halo) {
+        refill.backfill(rims, round, () -> {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "A halo of %s cannot be added to the cells that '%s' holds, even with --force: a tile would need over"

@@ -31,6 +31,7 @@ import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.RimExchange;
 import org.trixel.node.net.Meter;
 import org.trixel.node.net.Network;
+import org.trixel.node.net.Replicas;
 import org.trixel.node.net.Scatter;
 import org.trixel.node.work.Cpu;
 import org.trixel.node.work.MemoryBudget;
@@ -117,16 +118,35 @@ public final class Refill {
         if (!pieces.hasRoom()) {
             return;
         }
-        Sources replicas = new Sources(catalog.tileMap());
-        Scatter.Task<Duties.Duty> task = (node, some, answers) -> copyFrom(node, some, waitsForTwins, answers);
-        List<Duties.Duty> left =
-                new Scatter<>(network, replicas, task, new Patience(Duration.ZERO), () -> {}).run(duties);
+        List<Duties.Duty> left = copyAll(duties, new Sources(catalog.tileMap()), waitsForTwins);
         gather(
                 left.stream()
                         .filter(duty -> duty.isRim()
                                 && (!waitsForTwins || crossesFor(duty.key().tile())))
                         .toList(),
                 () -> {});
+    }
+
+    /**
+     * Stores those rims of a widening whose round has come: see {@link RimDonors}. What its donor does not give is gathered.
+     *
+     * @param onOversized as for {@link #gather}
+     */
+    void backfill(List<Duties.Duty> rims, int round, Runnable onOversized) {
+        if (!pieces.hasRoom()) {
+            return;
+        }
+        RimDonors donors = new RimDonors(network, catalog.tileMap());
+        List<Duties.Duty> due = rims.stream()
+                .filter(rim -> donors.roundOf(rim.key().tile()) <= round)
+                .toList();
+        gather(copyAll(due, donors, /* waitsForTwins= */ false), onOversized);
+    }
+
+    /** Returns those that no source gave. */
+    private List<Duties.Duty> copyAll(List<Duties.Duty> duties, Replicas<Duties.Duty> sources, boolean waitsForTwins) {
+        Scatter.Task<Duties.Duty> task = (node, some, answers) -> copyFrom(node, some, waitsForTwins, answers);
+        return new Scatter<>(network, sources, task, new Patience(Duration.ZERO), () -> {}).run(duties);
     }
 
     /**

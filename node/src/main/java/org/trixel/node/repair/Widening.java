@@ -2,6 +2,8 @@ package org.trixel.node.repair;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -160,36 +162,44 @@ public final class Widening {
     }
 
     private void backfillAll(Dataset dataset, Halo halo, Consumer<Progress> replies) {
-        BackfillRequest backfill = BackfillRequest.newBuilder()
-                .setDataset(dataset.name())
-                .setHalo(ModelWire.encode(halo))
-                .build();
+        BackfillRequest.Builder backfill =
+                BackfillRequest.newBuilder().setDataset(dataset.name()).setHalo(ModelWire.encode(halo));
         AtomicInteger done = new AtomicInteger();
         List<Member> members = catalog.view().federation().members();
-        Crew.forEach(members, member -> {
-            askToBackfill(member, backfill);
-            synchronized (done) {
-                replies.accept(Progress.newBuilder()
-                        .setFraction((double) done.incrementAndGet() / members.size())
-                        .build());
-            }
-        });
+        Set<Member> failed = ConcurrentHashMap.newKeySet();
+        for (int round = 0; round < RimDonors.ROUNDS; round++) {
+            BackfillRequest request = backfill.setRound(round).build();
+            Crew.forEach(members, member -> {
+                if (!failed.contains(member) && !askToBackfill(member, request)) {
+                    failed.add(member);
+                }
+                synchronized (done) {
+                    replies.accept(Progress.newBuilder()
+                            .setFraction((double) done.incrementAndGet() / members.size() / RimDonors.ROUNDS)
+                            .build());
+                }
+            });
+        }
     }
 
-    private void askToBackfill(Member member, BackfillRequest request) {
+    private boolean askToBackfill(Member member, BackfillRequest request) {
         try {
             network.call(member, PeersGrpc.getBackfillMethod(), request);
+            return true;
         } catch (TrixelException e) {
             if (e.code() == ErrorCode.LIMIT_EXCEEDED) {
                 throw e;
             }
             LOG.info("Node {} will build its rims for '{}' later: {}", member, request.getDataset(), e.getMessage());
+            return false;
         }
     }
 
     public Empty backfill(BackfillRequest request) {
-        catalog.sync(CATALOG_WAIT);
-        caretaker.backfill(request.getDataset(), ModelWire.decode(request.getHalo()));
+        if (request.getRound() == 0) {
+            catalog.sync(CATALOG_WAIT);
+        }
+        caretaker.backfill(request.getDataset(), ModelWire.decode(request.getHalo()), request.getRound());
         return Empty.getDefaultInstance();
     }
 }
