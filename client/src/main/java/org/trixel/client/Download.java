@@ -50,13 +50,14 @@ final class Download {
     }
 
     JobReport from(Nodes nodes) {
-        nodes.withFailover(patience, node -> node.stream(ClientsGrpc.getFetchMethod(), request(), this::accept));
+        nodes.withFailover(
+                patience,
+                node -> node.stream(ClientsGrpc.getFetchMethod(), request(nodes.millisForTry(patience)), this::accept));
         sink.finish();
         return new JobReport(job, snapshot.orElseThrow(), cellsScanned, unmatched, usage);
     }
 
-    private FetchRequest request() {
-        long millis = Nodes.millisForTry(patience);
+    private FetchRequest request(long millis) {
         FetchRequest.Builder request = FetchRequest.newBuilder()
                 .setJob(job)
                 .addAllDoneChunks(doneChunks)

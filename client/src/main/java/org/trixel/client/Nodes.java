@@ -62,6 +62,7 @@ final class Nodes implements AutoCloseable {
     private final Stopwatch sinceChosen = new Stopwatch();
     private final Neighbours neighbours;
     private final AtomicLong seenVersion = new AtomicLong();
+    private volatile double currentStretch = 1;
     private int current;
     private String currentSite = "";
     private String shunnedSite = "";
@@ -163,11 +164,13 @@ final class Nodes implements AutoCloseable {
         }
     }
 
-    static long millisForTry(Patience patience) {
-        // On a starved machine a slow node is the rule, and the next one would only repeat its work.
-        Duration firstTry = LocalHealth.ofProcess().stretch(FIRST_TRY);
-        long millis = Comparators.min(LONGEST_TRY, Comparators.max(patience.waited(), firstTry))
-                .toMillis();
+    /** A starved node gets longer: it is slow rather than cut off, and the next one would only repeat its work. */
+    long millisForTry(Patience patience) {
+        double stretch = currentStretch;
+        long millis = Math.clamp(
+                patience.waited().toMillis(),
+                LocalHealth.stretch(FIRST_TRY, stretch).toMillis(),
+                LocalHealth.stretch(LONGEST_TRY, stretch).toMillis());
         return Math.clamp(patience.left().toMillis(), 1, millis);
     }
 
@@ -241,6 +244,7 @@ final class Nodes implements AutoCloseable {
                 }
                 current = chosen.node();
                 currentSite = chosen.pong().getSite();
+                currentStretch = chosen.pong().getTimeoutStretch();
                 saw(chosen.pong().getVersion());
                 sinceChosen.restart();
                 currentAnswers = true;

@@ -190,7 +190,7 @@ public final class TrixelClient implements AutoCloseable {
                 patience,
                 node -> node.stream(
                         ClientsGrpc.getAlterDatasetMethod(),
-                        request.setTimeoutMillis(Nodes.millisForTry(patience)).build(),
+                        request.setTimeoutMillis(nodes.millisForTry(patience)).build(),
                         reply -> {
                             patience.progressed();
                             progress.reached(reply.getFraction());

@@ -59,7 +59,19 @@ class NodesTest {
         Patience patience = new Patience(timeout);
         try (Nodes nodes = new Nodes(List.of("a:1"), dialer)) {
             nodes.withFailover(
-                    patience, _ -> assertThat(Nodes.millisForTry(patience)).isGreaterThan(1));
+                    patience, _ -> assertThat(nodes.millisForTry(patience)).isGreaterThan(1));
+        }
+    }
+
+    @Test
+    void aNodeThatSaysItIsStarvedGetsALongerTryButNotBeyondTheTimeout() {
+        Dialer dialer = (_, _) -> new ScriptedLine(
+                _ -> Pong.newBuilder().setReady(true).setTimeoutStretch(2).build());
+        try (Nodes nodes = new Nodes(List.of("a:1"), dialer)) {
+            Patience patience = new Patience(Duration.ofMinutes(1));
+            nodes.withFailover(
+                    patience, _ -> assertThat(nodes.millisForTry(patience)).isGreaterThanOrEqualTo(8000));
+            assertThat(nodes.millisForTry(new Patience(Duration.ofSeconds(5)))).isLessThanOrEqualTo(5000);
         }
     }
 

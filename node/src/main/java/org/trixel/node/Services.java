@@ -153,6 +153,7 @@ public final class Services implements AutoCloseable {
                         .setSite(network.self().site())
                         .setVersion(catalog.view().version())
                         .setLagNanos(network.lag().toNanos())
+                        .setTimeoutStretch((float) network.health().factor())
                         .setLargeJobsWaiting(cpu.largeJobsWaiting())
                         .build());
         routes.unary(ClientsGrpc.getStatusMethod(), _ -> census.status());
@@ -224,7 +225,14 @@ public final class Services implements AutoCloseable {
         routes.duplex(
                 ClientsGrpc.getIngestMethod(),
                 new StreamingIngestService(
-                        catalog, datasets, replicator, committer, cpu, memory, sweeping.renewalPeriod())::serve);
+                        catalog,
+                        datasets,
+                        replicator,
+                        committer,
+                        cpu,
+                        memory,
+                        network.health(),
+                        sweeping.renewalPeriod())::serve);
         routes.unary(
                 ClientsGrpc.getDeleteMethod(),
                 request -> committed(catalog.delete(request, Duration.ofMillis(request.getTimeoutMillis()))));

@@ -1,5 +1,6 @@
 package org.trixel.catalog.peer;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Channel;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
@@ -110,12 +111,13 @@ public final class Peers {
         return answer.getAskerHasLeft() && (founding.isEmpty() || founding.equals(answer.getFoundingId()));
     }
 
-    /** The timeout is stretched on a starved machine. Cancelling the result cancels the call. */
+    /** The timeout is stretched on a starved machine. The result completes on a socket's thread; cancelling it cancels the call. */
     <R> CompletableFuture<R> call(
             Member member, Duration timeout, BiConsumer<CatalogPeerGrpc.CatalogPeerStub, StreamObserver<R>> method) {
         CompletableFuture<R> result = new CompletableFuture<>();
-        CatalogPeerGrpc.CatalogPeerStub stub =
-                CatalogPeerGrpc.newStub(channel(member)).withDeadlineAfter(health.stretch(timeout));
+        CatalogPeerGrpc.CatalogPeerStub stub = CatalogPeerGrpc.newStub(channel(member))
+                .withExecutor(MoreExecutors.directExecutor())
+                .withDeadlineAfter(health.stretch(timeout));
         method.accept(stub, new ClientResponseObserver<Object, R>() {
             @Override
             public void beforeStart(ClientCallStreamObserver<Object> call) {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.UUID;
 import org.trixel.catalog.Catalog;
 import org.trixel.ingest.IngestCalls;
+import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.IngestManifest;
@@ -18,11 +19,13 @@ final class NodeIngestCalls implements IngestCalls {
     private final Catalog catalog;
     private final Replicator replicator;
     private final Committer committer;
+    private final LocalHealth health;
     private final Duration timeout;
     private final Stopwatch age = new Stopwatch();
     private long seenVersion;
 
-    NodeIngestCalls(Catalog catalog, Replicator replicator, Committer committer, Duration timeout) {
+    NodeIngestCalls(Catalog catalog, Replicator replicator, Committer committer, LocalHealth health, Duration timeout) {
+        this.health = health;
         this.catalog = catalog;
         this.replicator = replicator;
         this.committer = committer;
@@ -34,7 +37,7 @@ final class NodeIngestCalls implements IngestCalls {
      * over sends every cell again, so an attempt waits for as long as it has run, up to the client's timeout.
      */
     Duration maxWait() {
-        return Comparators.min(timeout, Comparators.max(MIN_WAIT, age.elapsed()));
+        return Comparators.min(timeout, Comparators.max(health.stretch(MIN_WAIT), age.elapsed()));
     }
 
     /** The next commit may replace only what was written up to this version. */

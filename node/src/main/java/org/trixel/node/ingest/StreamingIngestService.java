@@ -14,6 +14,7 @@ import org.trixel.node.data.Datasets;
 import org.trixel.node.net.Duplex;
 import org.trixel.node.work.Cpu;
 import org.trixel.node.work.IngestMemory;
+import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.IngestReply;
 import org.trixel.protocol.v1.IngestRequest;
@@ -36,6 +37,7 @@ public final class StreamingIngestService {
     private final Committer committer;
     private final Cpu cpu;
     private final IngestMemory memory;
+    private final LocalHealth health;
     private final Duration renewalPeriod;
 
     public StreamingIngestService(
@@ -45,7 +47,9 @@ public final class StreamingIngestService {
             Committer committer,
             Cpu cpu,
             IngestMemory memory,
+            LocalHealth health,
             Duration renewalPeriod) {
+        this.health = health;
         this.catalog = catalog;
         this.datasets = datasets;
         this.replicator = replicator;
@@ -59,8 +63,8 @@ public final class StreamingIngestService {
         IngestRequest first = call.poll(START_WAIT)
                 .orElseThrow(() -> new TrixelException(ErrorCode.NODE_UNREACHABLE, "An ingest did not start in time."));
         IngestRequest.Start start = expect(first, StepCase.START).getStart();
-        NodeIngestCalls calls =
-                new NodeIngestCalls(catalog, replicator, committer, Duration.ofMillis(start.getTimeoutMillis()));
+        NodeIngestCalls calls = new NodeIngestCalls(
+                catalog, replicator, committer, health, Duration.ofMillis(start.getTimeoutMillis()));
         Committed outcome = settleEarlierAttempt(start, calls).orElseGet(() -> attempt(start, call, calls));
         call.reply(IngestReply.newBuilder()
                 .setCommitted(IngestReply.Committed.newBuilder()

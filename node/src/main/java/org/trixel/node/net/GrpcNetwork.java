@@ -20,6 +20,7 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.Connection;
 import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.Waits;
 
 /**
@@ -77,6 +78,11 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     @Override
     public Duration lag() {
         return lanes.lag();
+    }
+
+    @Override
+    public LocalHealth health() {
+        return LocalHealth.ofProcess();
     }
 
     @Override

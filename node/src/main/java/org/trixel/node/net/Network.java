@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.LocalHealth;
 
 /** How one node reaches the others, and itself. Thread-safe. */
 public interface Network {
@@ -23,6 +24,11 @@ public interface Network {
     /** What a shortage of processors at this node adds to a round trip, of late. */
     default Duration lag() {
         return Duration.ZERO;
+    }
+
+    /** Stretches the waits after which this node gives up on others. */
+    default LocalHealth health() {
+        return new LocalHealth();
     }
 
     default <Q, R> R call(Member to, MethodDescriptor<Q, R> method, Q request) {

@@ -152,7 +152,10 @@ public final class Scatter<T> {
 
     private void hedge(Crew crew) {
         for (Attempt attempt : List.copyOf(running)) {
-            Duration quiet = attempt.quiet.elapsed();
+            // A starved node hears everyone late, and a second copy of the work would only starve it more.
+            Duration quiet = attempt.quiet
+                    .elapsed()
+                    .dividedBy(Math.round(network.health().factor()));
             if (pace != null && pace.isLate(quiet)) {
                 boolean mayCross = pace.isLate(quiet.dividedBy(PATIENCE_BEFORE_CROSSING));
                 List<Item> late = attempt.items.stream()

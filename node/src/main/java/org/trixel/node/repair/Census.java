@@ -99,7 +99,7 @@ public final class Census {
 
     private boolean catchUp() {
         try {
-            catalog.sync(CATALOG_WAIT);
+            catalog.sync(network.health().stretch(CATALOG_WAIT));
             return true;
         } catch (TrixelException _) {
             return false;

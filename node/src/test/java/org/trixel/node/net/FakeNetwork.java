@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.LocalHealth;
 
 /** Three sites of two nodes, seen from the first. Calls go straight to the routes, whoever they are for. */
 public final class FakeNetwork implements Network {
@@ -15,6 +16,7 @@ public final class FakeNetwork implements Network {
 
     public final Routes routes = new Routes();
     public final Set<Member> suspects = ConcurrentHashMap.newKeySet();
+    final LocalHealth health = new LocalHealth();
 
     private final LinkBudget linkBudget;
 
@@ -38,6 +40,11 @@ public final class FakeNetwork implements Network {
     @Override
     public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
         routes.handlerOf(method).handle(self(), request, replies);
+    }
+
+    @Override
+    public LocalHealth health() {
+        return health;
     }
 
     @Override

@@ -26,6 +26,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.rpc.Waits;
 import org.trixel.testing.Search;
 
@@ -131,6 +132,19 @@ class ScatterTest {
                 }))
                 .isEmpty();
         assertThat(used).containsExactlyInAnyOrderElementsOf(ITEMS);
+    }
+
+    @Test
+    void aStarvedNodeWaitsLongerBeforeItHasWorkDoneTwice() {
+        for (int sample = 0; sample < 200; sample++) {
+            network.health.timerWasLate(Duration.ofMillis(10));
+        }
+        Stopwatch waited = new Stopwatch();
+        run(Duration.ZERO, (node, items, answers) -> {
+            Waits.sleep(node.equals(A1) ? Duration.ofDays(1) : Duration.ZERO);
+            answer(items, items.size(), answers);
+        });
+        assertThat(waited.elapsed()).isGreaterThan(Duration.ofSeconds(6));
     }
 
     @Test

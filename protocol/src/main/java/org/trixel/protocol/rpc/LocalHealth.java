@@ -46,9 +46,18 @@ public final class LocalHealth {
         return meanLatenessNanos > TOLERATED_LATENESS.toNanos();
     }
 
+    /** By how much timeouts are stretched: 1 while healthy. */
+    public double factor() {
+        return Math.clamp((double) meanLatenessNanos / TOLERATED_LATENESS.toNanos(), 1, MAX_STRETCH);
+    }
+
     public Duration stretch(Duration timeout) {
-        double factor = Math.clamp((double) meanLatenessNanos / TOLERATED_LATENESS.toNanos(), 1, MAX_STRETCH);
-        return Duration.ofMillis(Math.round(timeout.toMillis() * factor));
+        return stretch(timeout, factor());
+    }
+
+    /** By another process's {@link #factor}, kept within the same limits. */
+    public static Duration stretch(Duration timeout, double factor) {
+        return Duration.ofMillis(Math.round(timeout.toMillis() * Math.clamp(factor, 1, MAX_STRETCH)));
     }
 
     public synchronized void timerWasLate(Duration lateness) {
