@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.catalog.FakeLeader.TERM;
 import static org.trixel.catalog.TestFederation.PATIENCE;
 import static org.trixel.catalog.TestFederation.await;
+import static org.trixel.catalog.TestFederation.each;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -69,6 +72,29 @@ class StarvedVotersTest {
             }
             nodes.stop(nodes.allBut(leader, slow.node()).getFirst());
             assertThat(nodes.ingest(slow.node(), 20)).isEqualTo(21);
+        }
+    }
+
+    /** The quick newcomer's first answer makes Ratis look at the slow one, which must not count as silent yet. */
+    @Test
+    void aStarvedLeaderSeatsNewcomersThoughOneIsSlowToAnswer() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 5)) {
+            nodes.found();
+            nodes.names().forEach(name -> starve(nodes.node(name).health));
+            String leader = nodes.leaderKnownTo("a1");
+            List<String> wiped = nodes.allBut(leader).subList(0, 2);
+            each(wiped, nodes::stop);
+            each(wiped, nodes::wipe);
+            try (RatisHook _ = new RatisHook(RatisHook.SENDING, seatOf(nodes, leader), arguments -> {
+                var request = ((AppendEntriesRequestProto) arguments[0]).getServerRequest();
+                if (request.getCallId() == 0
+                        && request.getReplyId().toStringUtf8().startsWith(wiped.getFirst())) {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+                }
+            })) {
+                each(wiped, nodes::start);
+                each(wiped, nodes::awaitSeated);
+            }
         }
     }
 

@@ -55,7 +55,7 @@ public final class Membership implements AutoCloseable {
         this.health = settings.health();
         this.founder = new Founder(node, permit);
         this.keeper = new VoterKeeper(node, settings, logFolder, makeRoom);
-        this.seating = new Seating(node, peers, settings.longestSilence());
+        this.seating = new Seating(node, peers, settings.longestSilence(), health);
         this.watchdog = new Watchdog(node.replica());
         node.identity().founding().ifPresent(founding -> {
             founder.checkFederation(founding);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import org.trixel.catalog.placement.Seat;
+import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.Patience;
 
 /**
@@ -25,9 +26,12 @@ final class SeatChange {
     private final List<Seat> newcomers;
     private final long committedAtStart;
     private final Patience catchUp;
+    private final LocalHealth health;
 
     /** @param newcomers the seats that it would add, which have {@code maxCatchUp} to catch up */
-    SeatChange(Future<?> outcome, List<Seat> newcomers, long committedAtStart, Duration maxCatchUp) {
+    SeatChange(
+            Future<?> outcome, List<Seat> newcomers, long committedAtStart, Duration maxCatchUp, LocalHealth health) {
+        this.health = health;
         this.outcome = outcome;
         this.newcomers = newcomers;
         this.committedAtStart = committedAtStart;
@@ -35,7 +39,7 @@ final class SeatChange {
     }
 
     static SeatChange withoutNewcomers(Future<?> outcome) {
-        return new SeatChange(outcome, List.of(), 0, Duration.ZERO);
+        return new SeatChange(outcome, List.of(), 0, Duration.ZERO, new LocalHealth());
     }
 
     boolean isDone() {
@@ -52,8 +56,9 @@ final class SeatChange {
     }
 
     private List<Seat> silent(Map<Seat, Duration> silences) {
+        Duration maxSilence = health.stretch(MAX_NEWCOMER_SILENCE);
         return newcomers.stream()
-                .filter(seat -> silences.getOrDefault(seat, Duration.ZERO).compareTo(MAX_NEWCOMER_SILENCE) > 0)
+                .filter(seat -> silences.getOrDefault(seat, Duration.ZERO).compareTo(maxSilence) > 0)
                 .toList();
     }
 

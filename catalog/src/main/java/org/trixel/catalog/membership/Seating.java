@@ -23,6 +23,7 @@ import org.trixel.catalog.raft.Voter;
 import org.trixel.catalog.v1.Description;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.LocalHealth;
 
 /**
  * The leader's task of keeping the seats filled. A seat goes to its node's new disk, or, after a long silence, to a
@@ -42,9 +43,11 @@ final class Seating {
     private final LocalNode node;
     private final Peers peers;
     private final Duration longestSilence;
+    private final LocalHealth health;
     private SeatChange change = SeatChange.withoutNewcomers(CompletableFuture.completedFuture(null));
 
-    Seating(LocalNode node, Peers peers, Duration longestSilence) {
+    Seating(LocalNode node, Peers peers, Duration longestSilence, LocalHealth health) {
+        this.health = health;
         this.node = node;
         this.peers = peers;
         this.longestSilence = longestSilence;
@@ -65,7 +68,8 @@ final class Seating {
                 leader.changeSeats(next),
                 next.stream().filter(seat -> !seats.contains(seat)).toList(),
                 committed,
-                longestSilence.multipliedBy(MAX_SILENCES_TO_CATCH_UP));
+                longestSilence.multipliedBy(MAX_SILENCES_TO_CATCH_UP),
+                health);
     }
 
     /** Only stepping down ends Ratis's wait. The newcomers are told first, or the next leader would choose them again. */

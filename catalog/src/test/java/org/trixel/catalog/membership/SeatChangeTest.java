@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.trixel.catalog.placement.Seat;
+import org.trixel.protocol.rpc.LocalHealth;
 
 class SeatChangeTest {
     private static final Seat A6 = new Seat("a6", "disk");
@@ -19,7 +20,7 @@ class SeatChangeTest {
     private static final Duration FOR_EVER = Duration.ofDays(1);
 
     private static SeatChange changeWithin(Duration maxCatchUp) {
-        return new SeatChange(new CompletableFuture<>(), List.of(A6, B6), COMMITTED, maxCatchUp);
+        return new SeatChange(new CompletableFuture<>(), List.of(A6, B6), COMMITTED, maxCatchUp, new LocalHealth());
     }
 
     private static List<Seat> blamed(SeatChange change, Map<Seat, Duration> silences, Map<String, Long> acknowledged)
