@@ -107,15 +107,18 @@ public final class MemoryBudget {
         int units = unitsOf(expectedBytes);
         boolean isDemoted = false;
         while (true) {
-            try (Reservation reservation = new Reservation(share, units, isDemoted);
+            Reservation reservation = new Reservation(share, units, isDemoted);
+            try (reservation;
                     CacheAllowance caches = new CacheAllowance(freeCacheBytes)) {
                 reservation.await();
                 MemoryAccount account =
                         new MemoryAccount((long) common.capacity() * UNIT_BYTES, reservation::growTo, caches);
                 return work.apply(account, reservation);
             } catch (NoRoom noRoom) {
+                noRoom.rethrowUnlessFor(reservation);
                 units = unitsForRetry(share, noRoom.units);
             } catch (Preempted preempted) {
+                preempted.rethrowUnlessFor(reservation);
                 units = preempted.units;
                 isDemoted = preempted.isDemoted;
             }
@@ -148,21 +151,41 @@ public final class MemoryBudget {
         return common.waiting() + reserve.waiting();
     }
 
-    private static final class NoRoom extends RuntimeException {
+    /** Unwinds one task, to begin it again. */
+    private abstract static class TaskRestart extends RuntimeException {
+        private final Reservation task;
+
+        TaskRestart(Reservation task, String reason) {
+            super(reason);
+            this.task = task;
+        }
+
+        /**
+         * A node that calls itself takes each reply inside the task that sends it. If that task caught its caller's restart,
+         * it would send for ever to a caller that has failed.
+         */
+        void rethrowUnlessFor(Reservation catcher) {
+            if (!task.equals(catcher)) {
+                throw this;
+            }
+        }
+    }
+
+    private static final class NoRoom extends TaskRestart {
         final int units;
 
-        NoRoom(int units) {
-            super("The memory budget has no room for " + units + " MiB");
+        NoRoom(Reservation task, int units) {
+            super(task, "The memory budget has no room for " + units + " MiB");
             this.units = units;
         }
     }
 
-    private static final class Preempted extends RuntimeException {
+    private static final class Preempted extends TaskRestart {
         final int units;
         final boolean isDemoted;
 
-        Preempted(int units, boolean isDemoted) {
-            super("Other tasks have waited too long for this one's memory");
+        Preempted(Reservation task, int units, boolean isDemoted) {
+            super(task, "Other tasks have waited too long for this one's memory");
             this.units = units;
             this.isDemoted = isDemoted;
         }
@@ -210,13 +233,13 @@ public final class MemoryBudget {
         @Override
         public void check() {
             if (units > 0 && child.mustGiveWay()) {
-                throw new Preempted(units, isDemoted);
+                throw new Preempted(this, units, isDemoted);
             }
             long now = System.nanoTime();
             workedNanos += Math.min(now - checkedAt, MAX_CHECK_GAP_NANOS);
             checkedAt = now;
             if (!isDemoted && workedNanos > QUANTUM.toNanos() && isInTheWay()) {
-                throw new Preempted(units, /* isDemoted= */ true);
+                throw new Preempted(this, units, /* isDemoted= */ true);
             }
         }
 
@@ -228,7 +251,7 @@ public final class MemoryBudget {
         @Override
         public void atSavePoint() {
             if (isInTheWay()) {
-                throw new Preempted(units, /* isDemoted= */ false);
+                throw new Preempted(this, units, /* isDemoted= */ false);
             }
         }
 
@@ -254,7 +277,7 @@ public final class MemoryBudget {
                 boolean isInBudget =
                         (share.isSmall() && !isDemoted && inReserve.tryGrow(more)) || inCommon.tryGrow(more);
                 if (!isInBudget || !inParent.tryGrow((long) more * UNIT_BYTES)) {
-                    throw new NoRoom(units + more);
+                    throw new NoRoom(this, units + more);
                 }
                 units += more;
             }

@@ -6,6 +6,7 @@ import static org.trixel.node.work.Threads.LARGE;
 
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.error.ErrorCode;
@@ -65,6 +66,30 @@ class MemoryAccountingTest {
         threads.awaitAll();
         assertThat(finished).hasValue(2);
         assertThat(attempts).hasValueBetween(3, 4);
+    }
+
+    /** As when a node gathers a rim from itself: the cutter hands over each part, and the gatherer charges it. */
+    @Test
+    void aTaskWithoutRoomIsBegunAgainItselfAndNotTheTaskThatAnswersIt() {
+        AtomicLong catalogBytes = new AtomicLong(1 << 30);
+        ParentBudget parent = new ParentBudget(1 << 30, catalogBytes::get);
+        MemoryBudget gatherers = MemoryBudget.forUpkeep(100 * MIB, parent, ParentBudget.Role.HOLDER);
+        AtomicInteger gatherings = new AtomicInteger();
+        AtomicInteger cuts = new AtomicInteger();
+
+        gatherers.withAccount(share, 0, gathered -> {
+            int attempt = gatherings.incrementAndGet();
+            memory.withAccount(share, 0, _ -> {
+                assertThat(cuts.incrementAndGet()).isEqualTo(attempt);
+                try {
+                    gathered.add(MemoryUse.HALOS, 40 * MIB);
+                } finally {
+                    catalogBytes.set(0);
+                }
+            });
+        });
+
+        assertThat(gatherings).hasValue(2);
     }
 
     @Test
