@@ -93,6 +93,8 @@ remove_old_builds() {
 
 # Records the classes that a rehearsal of the common commands loads (JEP 483). Without them Trixel is only slower.
 # It cannot hold the Vector API's. The rehearsal starts a second JVM, which records the clients' cache.
+# The cache also keeps how far each method was compiled (JEP 515), and every node would optimise at once whatever the
+# rehearsal had. So the rehearsal stops at the quick compiler's code without counters, and nodes start from that.
 make_startup_cache() {
     [[ -f $jvm_options ]] && return
     local cache=${jvm_options%.options}.aot log=$root/.build/rehearsal.log
@@ -100,6 +102,7 @@ make_startup_cache() {
     cp "$root/scripts/jvm.options" "$jvm_options.new"
     echo "\"-Djava.library.path=$build/lib/META-INF/native\"" >>"$jvm_options.new"
     JAVA_TOOL_OPTIONS='' JDK_JAVA_OPTIONS='' "$JAVA_HOME/bin/java" "@$jvm_options.new" -Xmx1g -XX:+UseG1GC \
+        -XX:TieredStopAtLevel=2 -XX:Tier3InvocationThreshold=100 \
         -Dtrixel.vectors=never "-XX:AOTCacheOutput=$cache" -cp "$build/trixel.jar" org.trixel.cli.Rehearsal \
         "$jvm_options.new" "$client_cache" >"$log" 2>&1 ||
         say "commands may start slowly, since the rehearsal failed; see $log"

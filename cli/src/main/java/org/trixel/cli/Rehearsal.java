@@ -20,15 +20,19 @@ import org.trixel.cluster.LocalCluster;
 import org.trixel.cluster.LocalNode;
 import org.trixel.cluster.process.Concurrently;
 import org.trixel.cluster.process.Logging;
+import org.trixel.model.tile.Tiling;
 import org.trixel.node.Node;
 
 /**
- * Goes through the common commands against three nodes in this JVM. The launcher runs it after each build and has the
+ * Goes through the common commands against six nodes in this JVM. The launcher runs it after each build and has the
  * JVM record the classes that it loads, so that nodes start from those, ready linked. A second JVM does the same for
  * clients, as a {@link ClientRehearsal}.
  */
 final class Rehearsal {
     private static final Duration LONGEST = Duration.ofMinutes(3);
+    /** Neighbours and other sites, a node to spare for a drain, and few tiles. */
+    private static final ClusterSpec SPEC =
+            ClusterSpec.of(2, 3).withTiling(new Tiling(0, Tiling.DEFAULT.bucketMillis()));
 
     private final Path folder;
     private final LocalCluster cluster;
@@ -37,7 +41,7 @@ final class Rehearsal {
 
     private Rehearsal(Path folder, String jvmOptionsFile, String clientCache) {
         this.folder = folder;
-        this.cluster = LocalCluster.prepare(folder.resolve("cluster"), ClusterSpec.of(3, 1));
+        this.cluster = LocalCluster.prepare(folder.resolve("cluster"), SPEC);
         this.jvmOptionsFile = jvmOptionsFile;
         this.clientCache = clientCache;
     }
@@ -74,6 +78,7 @@ final class Rehearsal {
             }
             Process client = startClient();
             commands.perform();
+            new NodeRehearsal(folder, cluster, commands).perform();
             checkState(client.onExit().join().exitValue() == 0, "The clients' rehearsal failed");
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -2,6 +2,7 @@ package org.trixel.cluster;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -67,10 +68,21 @@ final class Processes {
         List<String> networkOptions =
                 spec.wan().needsEmulator() ? List.of("-Djdk.net.hosts.file=" + folder.hosts(member.site())) : List.of();
         List<String> options = new ArrayList<>(jvmOptions(spec));
+        options.addAll(compilerOptions());
         options.addAll(networkOptions);
         options.add(CrashReportProcess.hookOption(folder.config(member.name()), networkOptions));
         return folder.daemon(member.name())
                 .start(options, NodeProcess.class, folder.config(member.name()).toString());
+    }
+
+    /** As the launcher gives to {@code trixel node}. Without the launcher there are none. */
+    private static List<String> compilerOptions() {
+        String home = System.getProperty("trixel.home");
+        return home == null
+                ? List.of()
+                : List.of(
+                        "@" + Path.of(home, "scripts", "node.options"),
+                        "-XX:CompilerDirectivesFile=" + Path.of(home, "scripts", "node-directives.json"));
     }
 
     /** Left alone, every JVM would size its heap and its thread pools as if the machine were its own. */
