@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -35,27 +36,30 @@ final class StoredBytes implements PieceBytes {
 
     private final Segments segments;
     private final Inventory inventory;
-    private volatile RecordHeader record;
+    /** Shared by all that were reopened from one, so that only the first of them has to follow a move. */
+    private final AtomicReference<RecordHeader> latest;
+
     private volatile Parts parts;
     /** Counts may be lost between threads, which does no harm. */
     private int reads;
 
     private volatile long askedAt = System.nanoTime();
 
-    private StoredBytes(Segments segments, Inventory inventory, RecordHeader record) {
+    private StoredBytes(Segments segments, Inventory inventory, AtomicReference<RecordHeader> latest) {
         this.segments = segments;
         this.inventory = inventory;
-        this.record = record;
-        this.parts = new Parts(record.location(), 0, 0, null);
+        this.latest = latest;
+        this.parts = new Parts(latest.get().location(), 0, 0, null);
     }
 
     static Optional<PieceBytes> open(Segments segments, Inventory inventory, byte[] key) {
-        return locate(segments, inventory, key).map(record -> new StoredBytes(segments, inventory, record));
+        return locate(segments, inventory, key)
+                .map(record -> new StoredBytes(segments, inventory, new AtomicReference<>(record)));
     }
 
     @Override
     public int length() {
-        return record.location().length();
+        return latest.get().location().length();
     }
 
     @Override
@@ -65,22 +69,23 @@ final class StoredBytes implements PieceBytes {
             return;
         }
         while (true) {
+            RecordHeader record = latest.get();
             Location location = record.location();
             if (readUnlessMoved(segments, location, RecordHeader.BYTES + offset, length, into)) {
                 return;
             }
             // A rim that was built again may have the same cells in another order.
-            record = locate(segments, inventory, record.key())
+            latest.set(locate(segments, inventory, record.key())
                     .filter(moved -> moved.pieceChecksum() == record.pieceChecksum()
                             && moved.location().length() == location.length())
                     .orElseThrow(() ->
-                            new TrixelException(ErrorCode.DATA_UNAVAILABLE, "A piece was removed while it was read."));
+                            new TrixelException(ErrorCode.DATA_UNAVAILABLE, "A piece was removed while it was read.")));
         }
     }
 
     @Override
     public PieceBytes reopen() {
-        StoredBytes fresh = new StoredBytes(segments, inventory, record);
+        StoredBytes fresh = new StoredBytes(segments, inventory, latest);
         // It will likely be read as it was before.
         fresh.reads = reads > READS_BEFORE_MAPPING ? READS_BEFORE_MAPPING : 0;
         return fresh;
