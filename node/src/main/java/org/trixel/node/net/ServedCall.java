@@ -22,12 +22,12 @@ public final class ServedCall<Q, R> extends ServerCall.Listener<Q> {
     private final Member caller;
     private final Semaphore becameReady = new Semaphore(0);
     private @Nullable Thread thread;
+    private boolean hasReplied;
 
     public ServedCall(ServerCall<Q, R> call, Member caller, Routes.Handler<Q, R> handler) {
         this.caller = caller;
         this.call = call;
         this.handler = handler;
-        call.sendHeaders(new Metadata());
         call.request(1);
     }
 
@@ -74,6 +74,11 @@ public final class ServedCall<Q, R> extends ServerCall.Listener<Q> {
     private void reply(R message) {
         while (!call.isReady()) {
             Waits.acquire(becameReady, 1);
+        }
+        if (!hasReplied) {
+            // Sent at the start, they would take a packet of their own, and wake the caller for nothing.
+            hasReplied = true;
+            call.sendHeaders(new Metadata());
         }
         call.sendMessage(message);
     }

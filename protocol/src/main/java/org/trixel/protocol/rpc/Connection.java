@@ -1,5 +1,6 @@
 package org.trixel.protocol.rpc;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -82,7 +83,7 @@ public final class Connection implements AutoCloseable {
         try {
             exchange.drain(replies, whenQuiet);
         } finally {
-            exchange.call.cancel("The caller is done", null);
+            exchange.cancel();
         }
     }
 
@@ -160,8 +161,12 @@ public final class Connection implements AutoCloseable {
         private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
         private final ClientCall<Q, R> call;
 
+        /** Cancelling or asking for more would then only wake the socket's thread. */
+        private volatile boolean hasEnded;
+
         Exchange(Channel channel, MethodDescriptor<Q, R> method, Q request) {
-            call = channel.newCall(method, CallOptions.DEFAULT);
+            // Replies are only queued, which needs no thread in between.
+            call = channel.newCall(method, CallOptions.DEFAULT.withExecutor(MoreExecutors.directExecutor()));
             call.start(this, new Metadata());
             call.request(REPLIES_AHEAD);
             call.sendMessage(request);
@@ -176,7 +181,14 @@ public final class Connection implements AutoCloseable {
 
         @Override
         public void onClose(Status status, Metadata trailers) {
+            hasEnded = true;
             events.add(new Closed<>(status, trailers));
+        }
+
+        void cancel() {
+            if (!hasEnded) {
+                call.cancel("The caller is done", null);
+            }
         }
 
         void drain(Consumer<R> replies, Runnable whenQuiet) {
@@ -185,7 +197,9 @@ public final class Connection implements AutoCloseable {
                     case null -> whenQuiet.run();
                     case Reply<R>(R message) -> {
                         replies.accept(message);
-                        call.request(1);
+                        if (!hasEnded) {
+                            call.request(1);
+                        }
                     }
                     case Closed<R>(Status status, Metadata trailers) -> {
                         if (status.isOk()) {

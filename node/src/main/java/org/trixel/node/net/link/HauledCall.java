@@ -14,7 +14,8 @@ final class HauledCall<Q, R> extends ClientCall<Q, R> {
     private final MethodDescriptor<Q, R> method;
     private final ClientCall<Slice, Slice> haul;
     private final Lane lane;
-    private boolean cancelled;
+    /** Also if the callee has refused the request, which is then sent no further. */
+    private volatile boolean ended;
 
     HauledCall(MethodDescriptor<Q, R> method, ClientCall<Slice, Slice> haul, Lane lane) {
         this.method = method;
@@ -41,6 +42,7 @@ final class HauledCall<Q, R> extends ClientCall<Q, R> {
 
                     @Override
                     public void onClose(Status status, Metadata trailers) {
+                        ended = true;
                         listener.onClose(status, trailers);
                     }
                 },
@@ -65,7 +67,7 @@ final class HauledCall<Q, R> extends ClientCall<Q, R> {
     }
 
     private synchronized void send(Slice.Builder slice) {
-        if (cancelled) {
+        if (ended) {
             throw TrixelException.interrupted();
         }
         haul.sendMessage(slice.setMethod(method.getFullMethodName()).build());
@@ -80,7 +82,7 @@ final class HauledCall<Q, R> extends ClientCall<Q, R> {
 
     @Override
     public synchronized void cancel(@Nullable String message, @Nullable Throwable cause) {
-        cancelled = true;
+        ended = true;
         haul.cancel(message, cause);
     }
 }
