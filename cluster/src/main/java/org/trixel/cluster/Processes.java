@@ -69,6 +69,7 @@ final class Processes {
                 spec.wan().needsEmulator() ? List.of("-Djdk.net.hosts.file=" + folder.hosts(member.site())) : List.of();
         List<String> options = new ArrayList<>(jvmOptions(spec));
         options.addAll(compilerOptions());
+        options.addAll(sharingOptions());
         options.addAll(networkOptions);
         options.add(CrashReportProcess.hookOption(folder.config(member.name()), networkOptions));
         return folder.daemon(member.name())
@@ -83,6 +84,19 @@ final class Processes {
                 : List.of(
                         "@" + Path.of(home, "scripts", "node.options"),
                         "-XX:CompilerDirectivesFile=" + Path.of(home, "scripts", "node-directives.json"));
+    }
+
+    /**
+     * JVMs that take turns on a core keep losing its caches. Mapped where it was recorded, the start-up cache is one copy
+     * for them all. That gives up its random address, which a node that listens beyond loopback keeps.
+     */
+    private static List<String> sharingOptions() {
+        List<String> options =
+                new ArrayList<>(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
+        if (System.getProperty("os.name").equals("Linux")) {
+            options.add("-XX:+UseTransparentHugePages");
+        }
+        return options;
     }
 
     /** Left alone, every JVM would size its heap and its thread pools as if the machine were its own. */
