@@ -28,9 +28,11 @@ import org.trixel.node.heat.Gauge;
 import org.trixel.node.heat.ScanLoad;
 import org.trixel.node.ingest.Committer;
 import org.trixel.node.ingest.LoaderService;
+import org.trixel.node.ingest.ParcelVerifier;
 import org.trixel.node.ingest.Replicator;
 import org.trixel.node.ingest.SiteRelay;
 import org.trixel.node.ingest.StreamingIngestService;
+import org.trixel.node.ingest.VerifierWarmUp;
 import org.trixel.node.job.Admission;
 import org.trixel.node.job.Coordinator;
 import org.trixel.node.job.KeptChunks;
@@ -68,6 +70,7 @@ import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.LeaseRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Pong;
+import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.SubmitRequest;
 import org.trixel.storage.disk.PieceStore;
 
@@ -208,11 +211,21 @@ public final class Services implements AutoCloseable {
         SiteRelay relay =
                 new SiteRelay(network, catalog, pieces, Runtime.getRuntime().maxMemory() / 8);
         Replicator replicator = new Replicator(network, catalog.view(), datasets, pieceWork);
-        LoaderService loaders = new LoaderService(catalog, datasets, replicator, cpu, heap, sealKey);
+        ParcelVerifier verifier = new ParcelVerifier(catalog.view().federation().tiling(), cpu, heap);
+        VerifierWarmUp warmUp = new VerifierWarmUp(
+                sample -> catalog.view()
+                        .datasetById(sample.getVerifiedCut().getDataset())
+                        .ifPresent(dataset -> verifier.rehearse(sample, dataset)),
+                Thread::startVirtualThread);
+        LoaderService loaders = new LoaderService(catalog, datasets, verifier, replicator, cpu, heap, sealKey);
         routes.unary(ClientsGrpc.getReplicateMethod(), loaders::replicate);
         routes.unary(ClientsGrpc.getMergeSealsMethod(), loaders::merge);
         routes.unary(PeersGrpc.getRelayMethod(), relay::relay);
-        routes.unary(PeersGrpc.getStoreMethod(), relay::store);
+        routes.unary(PeersGrpc.getStoreMethod(), parcel -> {
+            Receipt receipt = relay.store(parcel);
+            warmUp.offer(parcel);
+            return receipt;
+        });
         Committer committer = new Committer(network, catalog);
         routes.unary(ClientsGrpc.getCommitMethod(), request -> {
             loaders.withManifest(

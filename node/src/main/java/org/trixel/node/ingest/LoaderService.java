@@ -1,8 +1,6 @@
 package org.trixel.node.ingest;
 
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.Custody;
@@ -11,12 +9,10 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.BatchId;
-import org.trixel.model.tile.Tiling;
 import org.trixel.node.data.Datasets;
 import org.trixel.node.work.Cpu;
 import org.trixel.node.work.ParentBudget;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.security.SealKey;
 import org.trixel.protocol.v1.CommitRequest;
 import org.trixel.protocol.v1.CutProto;
@@ -25,8 +21,6 @@ import org.trixel.protocol.v1.Parcel;
 import org.trixel.protocol.v1.Receipts;
 import org.trixel.protocol.v1.ReplicateRequest;
 import org.trixel.protocol.v1.SealList;
-import org.trixel.protocol.v1.TilePiece;
-import org.trixel.storage.cut.CellOwners;
 import org.trixel.storage.verify.BatchContents;
 import org.trixel.storage.verify.PieceVerifier;
 
@@ -35,31 +29,29 @@ import org.trixel.storage.verify.PieceVerifier;
  * their callers. Each parcel is verified once, here, and what was found is sealed for the commit. Thread-safe.
  */
 public final class LoaderService {
-    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-
     private final Catalog catalog;
     private final Datasets datasets;
     private final Replicator replicator;
     private final Cpu cpu;
     private final Seals seals;
-    private final Tiling tiling;
-    private final CellOwners owners;
+    private final ParcelVerifier verifier;
     private final ParentBudget.Child memory;
 
-    /** A usual parcel needs under a hundredth of what is allowed for here. */
-    private final Semaphore verifiers =
-            new Semaphore(Math.clamp(HEAP_BYTES / 7 / PieceVerifier.MAX_HEAP_BYTES, 1, Integer.MAX_VALUE), true);
-
     public LoaderService(
-            Catalog catalog, Datasets datasets, Replicator replicator, Cpu cpu, ParentBudget parent, SealKey key) {
+            Catalog catalog,
+            Datasets datasets,
+            ParcelVerifier verifier,
+            Replicator replicator,
+            Cpu cpu,
+            ParentBudget parent,
+            SealKey key) {
         this.catalog = catalog;
         this.datasets = datasets;
         this.replicator = replicator;
         this.cpu = cpu;
         this.memory = parent.newChild(ParentBudget.Role.WORKER, 0);
         this.seals = new Seals(key);
-        this.tiling = catalog.view().federation().tiling();
-        this.owners = new CellOwners(tiling.level(), HEAP_BYTES / 48);
+        this.verifier = verifier;
     }
 
     public Receipts replicate(ReplicateRequest request) {
@@ -73,7 +65,7 @@ public final class LoaderService {
         if (catalog.custody().fateOf(batch.ingest()) instanceof Custody.Committed) {
             throw WriteOnceStore.committedAlready(batch);
         }
-        BatchContents contents = verify(parcel, datasetOf(request.getCut(), timeout), request.getCut());
+        BatchContents contents = verifier.verify(parcel, datasetOf(request.getCut(), timeout), request.getCut());
         Receipts receipts = replicateOrAbort(request, batch, timeout);
         SealStatementBuilder statement =
                 new SealStatementBuilder(request.getCut(), contents).addReceipts(receipts.getReceiptsList());
@@ -123,29 +115,12 @@ public final class LoaderService {
         return dataset;
     }
 
-    private BatchContents verify(Parcel parcel, Dataset dataset, CutProto cut) {
-        List<ReceivedBytes> pieces = parcel.getPiecesList().stream()
-                .map(piece -> new ReceivedBytes(piece.getPiece()))
-                .toList();
-        Waits.acquire(verifiers, 1);
-        try (ParentBudget.Lease lease = memory.newLease()) {
-            lease.grow(PieceVerifier.maxHeapBytes(dataset, pieces));
-            return cpu.compute(cpu.verification(), () -> {
-                PieceVerifier verifier = new PieceVerifier(dataset, ModelWire.decode(cut.getHalo()), tiling, owners);
-                for (TilePiece piece : parcel.getPiecesList()) {
-                    verifier.verify(ModelWire.decode(piece.getTile()), new ReceivedBytes(piece.getPiece()));
-                }
-                return verifier.contents();
-            });
-        } finally {
-            verifiers.release();
-        }
-    }
-
     /** Once two different pieces have been sent under one key, holders may differ. So neither may ever commit. */
     private Receipts replicateOrAbort(ReplicateRequest request, BatchId batch, Duration timeout) {
+        ReplicateRequest.Builder verified = request.toBuilder();
+        verified.getParcelBuilder().setVerifiedCut(request.getCut());
         try {
-            return replicator.replicate(request);
+            return replicator.replicate(verified.build());
         } catch (TrixelException e) {
             if (e.code() == ErrorCode.BAD_PIECE) {
                 catalog.custody().abandon(batch.ingest(), timeout);

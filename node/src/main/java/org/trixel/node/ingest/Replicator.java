@@ -117,8 +117,8 @@ public final class Replicator {
 
     private RelayRequest request(
             Parcel parcel, List<TilePiece> pieces, String site, Set<String> failing, Copies copies) {
-        RelayRequest.Builder request = RelayRequest.newBuilder();
-        request.getParcelBuilder().setBatch(parcel.getBatch());
+        RelayRequest.Builder request =
+                RelayRequest.newBuilder().setParcel(parcel.toBuilder().clearPieces());
         for (TilePiece piece : pieces) {
             int wanted = wantedAt(site, tileOf(piece), failing);
             if (copies.of(tileOf(piece)).stream()

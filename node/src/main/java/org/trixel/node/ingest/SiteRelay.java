@@ -92,9 +92,7 @@ public final class SiteRelay {
                     .filter(node -> !have.contains(node) && !failed.contains(node) && !network.isSuspect(node))
                     .limit(Math.max(0, request.getCopies(index) - have.size()))
                     .forEach(node -> shares.computeIfAbsent(
-                                    node,
-                                    _ -> Parcel.newBuilder()
-                                            .setBatch(request.getParcel().getBatch()))
+                                    node, _ -> request.getParcel().toBuilder().clearPieces())
                             .addPieces(piece));
         }
         return shares;

@@ -113,8 +113,8 @@ class SealsTest {
                     UUID.randomUUID(),
                     new Dataset(DATASET.name(), SwathCatalog.SWATH.schema(), Halo.NONE, Map.of()),
                     Duration.ZERO);
-            LoaderService loaders =
-                    new LoaderService(catalog, new Datasets(catalog), null, null, heap, new SealKey(new byte[32]));
+            LoaderService loaders = new LoaderService(
+                    catalog, new Datasets(catalog), null, null, null, heap, new SealKey(new byte[32]));
             CommitRequest request = CommitRequest.newBuilder()
                     .setManifest(GIVEN)
                     .addSeals(seal(0, TILES, 1000))

@@ -8,6 +8,7 @@ import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.work.Pause;
 import org.trixel.storage.piece.GridPatch;
 
 /**
@@ -27,6 +28,7 @@ public final class CellOwners {
     private record SizedMap(GridMap map, int bytes) {}
 
     private final int level;
+    private final long maxPrefetchedRectangles;
     /** Extents are compared by identity, which spares hashing a whole grid for each piece. */
     private final Cache<GridExtents, SizedMap> maps;
 
@@ -34,6 +36,7 @@ public final class CellOwners {
 
     public CellOwners(int level, long maxBytes) {
         this.level = level;
+        this.maxPrefetchedRectangles = maxBytes / 8 / BYTES_PER_TRIXEL;
         this.rectangles = CacheBuilder.newBuilder()
                 .maximumWeight(maxBytes / 2)
                 .<Rectangle, Map<Trixel, long[]>>weigher((_, owners) -> owners.size() * BYTES_PER_TRIXEL)
@@ -49,14 +52,34 @@ public final class CellOwners {
 
     /** For one piece, on one thread. */
     public Lookup of(RectilinearGrid grid, Trixel trixel) {
+        GridMap map = mapOf(grid);
+        return patch -> ownersIn(new Rectangle(map, patch.firstRow(), patch.firstColumn()))
+                .getOrDefault(trixel, NO_CELLS);
+    }
+
+    /** Fills the cache for a whole grid, unless that would take much of it. Offers a {@link Pause} as it goes. */
+    public void prefetch(RectilinearGrid grid) {
+        long count = (long) Math.ceilDiv(grid.rows(), GridPatch.ROWS) * Math.ceilDiv(grid.columns(), GridPatch.COLUMNS);
+        if (count > maxPrefetchedRectangles) {
+            return;
+        }
+        GridMap map = mapOf(grid);
+        for (int row = 0; row < grid.rows(); row += GridPatch.ROWS) {
+            for (int column = 0; column < grid.columns(); column += GridPatch.COLUMNS) {
+                Pause.offer();
+                ownersIn(new Rectangle(map, row, column));
+            }
+        }
+    }
+
+    private GridMap mapOf(RectilinearGrid grid) {
         SizedMap sized = maps.asMap()
                 .computeIfAbsent(
                         GridExtents.of(grid),
                         _ -> new SizedMap(
                                 new GridMap(grid, new HaloRule(Halo.NONE), level),
                                 Ints.saturatedCast(((long) grid.rows() + grid.columns()) * BYTES_PER_LINE)));
-        return patch -> ownersIn(new Rectangle(sized.map(), patch.firstRow(), patch.firstColumn()))
-                .getOrDefault(trixel, NO_CELLS);
+        return sized.map();
     }
 
     public interface Lookup {

@@ -16,8 +16,9 @@ import org.trixel.storage.codec.Damage;
  * The start of a piece, which lists its patches. {@code docs/storage-format.md} describes it field by field.
  *
  * @param isWhole false if patches that its reader did not need may have been left out
+ * @param bytesHeld roughly, in the heap; summed as it is read, since every scan of the piece asks
  */
-record Header(List<Steps> stepLists, List<PatchEntry> patches, boolean isWhole) {
+record Header(List<Steps> stepLists, List<PatchEntry> patches, boolean isWhole, long bytesHeld) {
     /** The magic, the version, the length of the rest, and its checksum. */
     static final int PREFIX_BYTES = 4 * Integer.BYTES;
 
@@ -30,6 +31,7 @@ record Header(List<Steps> stepLists, List<PatchEntry> patches, boolean isWhole) 
     private static final int MAX_BYTES_READ_WHOLE = 256 << 10;
 
     private static final int ENTRIES_PER_CHARGE = 256;
+    private static final int BYTES_PER_HEADER = 600;
     private static final int BYTES_PER_PATCH = 400;
     private static final int BYTES_PER_STEP = 100;
 
@@ -82,14 +84,7 @@ record Header(List<Steps> stepLists, List<PatchEntry> patches, boolean isWhole) 
             chargeAtTimes(++read, held);
         }
         Damage.check(end == bytes.length(), "it is longer than its header says");
-        return new Header(stepLists, patches, patches.size() == read);
-    }
-
-    /** Roughly, in the heap. */
-    long bytesHeld() {
-        return 600
-                + stepLists.stream().mapToLong(Header::bytesOf).sum()
-                + patches.stream().mapToLong(Header::bytesOf).sum();
+        return new Header(stepLists, patches, patches.size() == read, BYTES_PER_HEADER + held - body.length);
     }
 
     private static long bytesOf(Steps steps) {

@@ -1,0 +1,67 @@
+package org.trixel.node.ingest;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.v1.Parcel;
+
+/**
+ * Warms up a holder's verifier in the background, on one parcel of each dataset that loaders are feeding. Any node may be
+ * a loader's next entry node, and a cold verifier takes thirty times as long (journal/verifying-loaders.md). Nothing
+ * depends on the outcome. Thread-safe.
+ */
+public final class VerifierWarmUp {
+    private static final Logger LOG = LoggerFactory.getLogger(VerifierWarmUp.class);
+
+    /** A federation that is sent only smaller parcels would gain less than the warm-up costs. */
+    static final int MIN_SAMPLE_BYTES = 256 << 10;
+
+    /** In a node's life. By then the code is compiled, and more grids would only evict each other from the cache. */
+    static final int MAX_DATASETS = 16;
+
+    private final Consumer<Parcel> rehearsal;
+    private final Executor background;
+    private final Set<String> sampledDatasets = new HashSet<>();
+    private boolean isBusy;
+
+    public VerifierWarmUp(Consumer<Parcel> rehearsal, Executor background) {
+        this.rehearsal = rehearsal;
+        this.background = background;
+    }
+
+    /** For each parcel that this node has stored. Never waits, and keeps one parcel at most. */
+    public void offer(Parcel parcel) {
+        if (parcel.hasVerifiedCut()
+                && parcel.getSerializedSize() >= MIN_SAMPLE_BYTES
+                && tryBegin(parcel.getVerifiedCut().getDataset())) {
+            background.execute(() -> rehearse(parcel));
+        }
+    }
+
+    private void rehearse(Parcel sample) {
+        try {
+            rehearsal.accept(sample);
+        } catch (TrixelException e) {
+            // Memory may be short, and the pieces of split tiles are not as a loader sends them.
+            LOG.debug("The verifier's warm-up ended early: {}", e.getMessage());
+        } finally {
+            end();
+        }
+    }
+
+    private synchronized boolean tryBegin(String dataset) {
+        if (isBusy || sampledDatasets.size() == MAX_DATASETS || !sampledDatasets.add(dataset)) {
+            return false;
+        }
+        isBusy = true;
+        return true;
+    }
+
+    private synchronized void end() {
+        isBusy = false;
+    }
+}
