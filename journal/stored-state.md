@@ -59,12 +59,44 @@ Charging the pages to the parent budget was the other choice. A backfill would t
 which can deadlock. Sharing one walk among equal requests would not help against halos that differ by a millimetre. The price of the
 semaphore is that three long widenings make a fourth wait. `BackfillsTest` fails without the semaphore, the limit on bytes, or either check.
 
+## Every call and background task
+
+Each attack so far found one more case of the same thing. So we walked every client's call and every background task, and asked what bounds it in the worst
+state that valid requests can build. Three findings stopped a lone node of 1 GiB on four cores, with the ordinary token. The state was swaths with one point in
+each of 8,000 buckets: a record of about 1 MB, for a request of under 200 KB. These are single runs, and the later ones had the larger state.
+
+| attack | cause | before | after |
+|---|---|---|---|
+| 60 jobs over six datasets of 50 such swaths | Listing a chunk's tiles loaded up to 64 MiB of records, for any number of chunks at once | Out of memory in 43 s | At most 341 MB live |
+| 16 splits of 32 tiles each | Weighing a tile listed all its batches, for all 512 at once | Out of memory after the calls had ended | At most 119 MB live |
+| Two ingests of one cell beside 950 such swaths, with `--quiet 0` | Compaction loaded every batch that overlaps the bucket before it chose the small ones | Out of memory, with no call open | It merged the two |
+
+The first had been documented as a limit of 64 MiB. We had not asked how many could hold that much at once.
+
+| what | its bound now | shown by |
+|---|---|---|
+| Listing a chunk's tiles, and their distinct trixels | Charged to the merges' budget. Only a small listing is kept while the merge waits; a larger one is made again. | a real node, tests |
+| Planning inline | Abandoned at 4 MiB, and begun again under a budget | a test |
+| Weighing tiles | Four at once, and one record at a time, in two passes | a real node, a test |
+| Compaction | 4 MiB of candidates, and the bucket stays due; 262,144 leaves | a real node, a test of the first |
+| Walks of the catalog | Pages of 4 MiB that may end within an ingest; serials in a bitmap of 2 MiB | a test of the first |
+| A wiped node's gaps | 16,384 listed, and one sum for each 16,384 entries of the log | a test of the sums, not of the heap |
+| Hand-back | 16,384 leaves at a time | a test |
+| A loader's commit | Its parsed seals borrow from the parent budget | a test |
+| A log entry | 320 MiB, less what datasets and splits take beyond 88. That leaves it 120 MiB at least. | a test |
+| The sweep's ingests, leases and loans | 65,536 of each; beyond that it looks at all ingests | reading only |
+| Leaves that a survey remembers | 65,536 | reading only |
+| Reports of heat; reads of a job's record | Two of each at once. A race of 600 small submissions with one of 15 MB did not stop a node before. | reading only |
+| The log | Two files of 32 MiB | a test |
+
+Upkeep has fixed limits rather than leases, for the reason given above: it would hold one while it waits for more. For gaps we first thought of listing only the oldest, and
+walking the rest again when those were filled. That takes time in the square of their number, and a move would look stalled meanwhile. For the sum of 1.2 GiB, one
+lower limit on datasets and splits together was the other choice. But splits are never undone, so a client could then have shut out new datasets for good. For the log, a limit
+on its rate would have let a client drown real warnings, and still grown without end.
+
 ## What is left
 
-- A page holds at least one whole ingest, however many batches that has, and a backfill lists 8 bytes for each batch of its dataset. Neither is charged.
-- The refill's limit of 16 MiB of records has no test of its own.
-- `Gaps` keeps 80 to 200 bytes for each batch that a wiped node lacks, so some millions of batches that cannot be merged would fill its heap.
-- A hand-back lists the leaves of 2,048 lent tiles at once: 8 million, if each was split 4,096-fold while it was on loan.
-- Finding a rim's sources takes time in proportion to its batch's periods, so a survey of the batch above takes minutes.
-- By their limits, large jobs may keep 8 GiB in the catalog, which is more than the disk's reserve. This was not tried.
-- The log is not limited. A rim that cannot be gathered adds a line at each round of repair.
+- The catalog may use the disk's reserve. Large jobs may keep 8 GiB there, and small jobs and ids have no limit. This was not tried.
+- Time is bounded less well than memory. Finding a rim's sources takes time in proportion to its batch's periods, so a survey of the batches above takes minutes. Compaction
+  reads 4 MiB of records a second, and took between four and seven minutes to reach the two cells. Every request that names a large job reads its whole record, and others wait behind it.
+- A scan's request is charged as it came, and takes several times that once its tiles are decoded. Only the mergers' budgets bound how many there are.

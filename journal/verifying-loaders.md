@@ -84,7 +84,8 @@ A holder claims a parcel's keys, compares them with what it has or is writing, a
 have committed. A refusal is passed back, where any other failure would bring in a stand-in, and the entry node abandons the ingest.
 
 Our first plan acknowledged an identical repeat without writing it. But a cancelled put stays in the disk's queue after it has given up its claim, and could
-then land on top of a piece that had just been given a receipt. So repeats are written, behind it.
+then land on top of a piece that had just been given a receipt. So repeats were written, behind it. That filled disks with dead space while an ingest waited for a missing copy. Now they are
+written only from a cancelled put until the next put has landed, which shows that the queue is past it. The sender also backs off, from 0.5 s to 4 s.
 
 That leaves a holder which missed the sealed piece, and is given another before it hears of the commit. We first thought that this took a
 fault, but a split or a move between the two parcels makes such holders too.
@@ -105,3 +106,19 @@ It takes a loader that means harm, and such a loader can already send halos that
 - **A true halo copy in two batches counts twice.** An honest granule can span batches that share a tile, so nodes could tell only by comparing
   cells' indexes across batches. Seals would have to carry those, and grow with the cells. A count would not do, since nobody knows how many
   copies to expect without cutting again. It is stated as trust.
+
+## Why a doubled halo copy stays trust
+
+A doubled copy is one case of a halo that disagrees with the cells that other tiles own. A check for doubling alone would not stop a loader that means harm. It can give the
+second copy another index in its swath, which makes it an invented cell with the same effect, or change the first copy's value.
+
+| option | verdict |
+|---|---|
+| Seals carry a digest of each halo patch, and the commit refuses a repeat | It catches only identical patches. Another index, or another division into patches, passes. |
+| Count a grid's copies against its map | It misses wrong values, and a swath has no map. |
+| Scans skip a partner whose unit and index they have met | A set in the inner loop of every join, and invented cells pass. |
+| A multiset hash in each seal: add each owned cell once for every tile that should have a copy, and subtract each copy | Sound, and of fixed size. But it decodes and hashes every value, and finds every cell's halo tiles, which is most of cutting. |
+| Throw a loader's halos away, and gather rims | Sound. It is cutting again too, with calls between nodes, and joins would be slow until it was done. |
+
+We built neither of the sound ones. Cutting costs an entry node [10 to 20 ms more for each MB](streaming-ingest.md), where verifying a grid costs 1 or less, and makes an ingest take 1.15 to 1.5
+times as long. An operator who will pay that has it already: give nobody the loader's token.

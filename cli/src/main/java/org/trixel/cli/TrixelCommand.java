@@ -56,6 +56,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "  TRIXEL_LOADER_TOKEN  A bulk loader's second token, to cut pieces in the client.",
             "  TRIXEL_HEAP   This command's heap (default: 1g).",
             "  TRIXEL_LOG    Logs to standard error at this level: warn, info or debug.",
+            "  TRIXEL_LOG_FILE  A node logs to this file instead, and rotates it.",
             "",
             "Exit status: 0 done; 2 bad input or refused; 3 needed data or the catalog",
             "unreachable within the timeout; 1 anything else."
