@@ -25,7 +25,7 @@ public final class LocalNode {
     private final Identity identity;
     private final Replica replica;
     private final SeatOffer offer;
-    private final ProposalQueue proposals;
+    private final ProposalLanes proposals;
     private volatile @Nullable Voter voter;
 
     public LocalNode(
@@ -35,7 +35,7 @@ public final class LocalNode {
         this.identity = identity;
         this.replica = replica;
         this.offer = offer;
-        this.proposals = new ProposalQueue(this::append, threads);
+        this.proposals = new ProposalLanes(this::append, replica::lastApplyTime, threads);
     }
 
     public Configured configured() {

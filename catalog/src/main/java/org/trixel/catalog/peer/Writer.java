@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.trixel.catalog.state.Proposals;
+import org.trixel.catalog.state.CostClasses;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.ProposeReply;
@@ -44,8 +44,18 @@ public final class Writer {
 
     /** Returns the command's value, or throws its refusal. */
     public long write(Command command, Duration timeout) {
-        Proposal proposal = Proposals.pack(command);
+        Proposal proposal = CostClasses.firstTry(command);
         Patience patience = new Patience(timeout);
+        while (true) {
+            try {
+                return write(proposal, patience);
+            } catch (CostClasses.ClassExceeded _) {
+                proposal = CostClasses.nextTry(proposal);
+            }
+        }
+    }
+
+    private long write(Proposal proposal, Patience patience) {
         CatalogTimeout failure = new CatalogTimeout(node.replica()::index);
         CompletableFuture<Long> outcome = node.replica().expect(proposal);
         try {
@@ -63,7 +73,7 @@ public final class Writer {
             }
             return outcome.get();
         } catch (ExecutionException e) {
-            throw (TrixelException) e.getCause();
+            throw (RuntimeException) e.getCause();
         } catch (InterruptedException e) {
             throw TrixelException.interrupted();
         } finally {

@@ -1,6 +1,7 @@
 package org.trixel.catalog.state;
 
 import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.CostClass;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
@@ -27,6 +28,7 @@ final class EntryBudget {
     private static final int UPKEEP_SHARE = 16;
 
     private final long maxHeapBytes;
+    private long classSteps = MAX_STEPS;
     private Command.KindCase kind = Command.KindCase.KIND_NOT_SET;
     private long steps;
     /** One thread charges, and any may read. */
@@ -42,10 +44,14 @@ final class EntryBudget {
         kind = known;
     }
 
+    void setCostClass(CostClass declared) {
+        classSteps = CostClasses.maxSteps(declared);
+    }
+
     void chargeSteps(long more) {
         steps += more;
-        if (steps > MAX_STEPS) {
-            throw exceeded("work");
+        if (steps > classSteps) {
+            throw classSteps < MAX_STEPS ? new CostClasses.ClassExceeded() : exceeded("work");
         }
     }
 
@@ -76,7 +82,7 @@ final class EntryBudget {
      * refused, the next entry would meet the same rows and be refused too.
      */
     boolean isUpkeepShareSpent() {
-        return steps > MAX_STEPS / UPKEEP_SHARE || heapBytes > MAX_HEAP_BYTES / UPKEEP_SHARE;
+        return steps > Math.min(MAX_STEPS / UPKEEP_SHARE, classSteps / 2) || heapBytes > MAX_HEAP_BYTES / UPKEEP_SHARE;
     }
 
     /** What to do about a command that is too large in any way. */

@@ -20,6 +20,7 @@ import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.store.RocksStore;
 import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.CostClass;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.Proposal;
@@ -28,6 +29,7 @@ import org.trixel.catalog.v1.StatePage;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
+import org.trixel.protocol.rpc.Stopwatch;
 
 /**
  * One node's copy of the catalog's state, on disk. It is fed committed entries by Raft, by a peer, or by both at once:
@@ -40,6 +42,7 @@ public final class Replica implements AutoCloseable {
     private final RecentEntries recent;
     private final Runnable onChange;
     private final Map<ByteString, CompletableFuture<Long>> expected = new ConcurrentHashMap<>();
+    private final Map<CostClass, Duration> lastApplyTimes = new ConcurrentHashMap<>();
     private final List<Custody.Listener> releaseListeners = new CopyOnWriteArrayList<>();
     /** Replaced each time the state moves on. Waiting for it takes no lock that a long command could hold. */
     private volatile CountDownLatch moved = new CountDownLatch(1);
@@ -104,6 +107,7 @@ public final class Replica implements AutoCloseable {
             return;
         }
         checkState(entry.getIndex() == index() + 1, "Entry %s cannot follow entry %s", entry.getIndex(), index());
+        Stopwatch applying = new Stopwatch();
         Rules.Outcome outcome = view.whileApplying(budget -> write(entry, budget));
         if (!outcome.head().getSeatsList().equals(head().getSeatsList())) {
             // After a loss of power, this is how a node knows that its vote is needed.
@@ -115,6 +119,9 @@ public final class Replica implements AutoCloseable {
             default -> view.publish(outcome.head(), outcome.map());
         }
         releaseListeners.forEach(listener -> outcome.released().forEach(listener::released));
+        if (entry.hasProposal()) {
+            lastApplyTimes.put(entry.getProposal().getCostClass(), applying.elapsed());
+        }
         CompletableFuture<Long> waiter = expected.get(entry.getProposal().getId());
         if (waiter != null && outcome.refusal() != null) {
             waiter.completeExceptionally(outcome.refusal());
@@ -135,6 +142,11 @@ public final class Replica implements AutoCloseable {
             store.write(outcome.changes());
         }
         return outcome;
+    }
+
+    /** How long the latest entry of a class took here. It paces the leader, and has no say in the state. */
+    public Duration lastApplyTime(CostClass costClass) {
+        return lastApplyTimes.getOrDefault(costClass, Duration.ZERO);
     }
 
     /** Completes when this replica applies the proposal, which it does not if a copied state holds it. Cancel it then. */

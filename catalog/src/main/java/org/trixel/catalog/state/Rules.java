@@ -29,6 +29,7 @@ final class Rules {
     /**
      * @param value what the command returns, such as a version, unless it was refused
      * @param kind what may have changed: nothing after a refusal
+     * @param refusal a {@link TrixelException}, or {@link CostClasses.ClassExceeded}
      */
     record Outcome(
             Head head,
@@ -38,7 +39,7 @@ final class Rules {
             Optional<String> changedDataset,
             Command.KindCase kind,
             long value,
-            @Nullable TrixelException refusal) {}
+            @Nullable RuntimeException refusal) {}
 
     private final Store store;
 
@@ -53,6 +54,7 @@ final class Rules {
         if (!entry.hasProposal()) {
             return unchanged(head, map, new Changes(), null);
         }
+        budget.setCostClass(entry.getProposal().getCostClass());
         Transition transition = new Transition(store, budget, head.toBuilder(), map, before.copyRule());
         Command command = Command.getDefaultInstance();
         try {
@@ -70,6 +72,8 @@ final class Rules {
                     null);
         } catch (StoreFailure e) {
             throw e;
+        } catch (CostClasses.ClassExceeded e) {
+            return unchanged(head, map, new Changes(), e);
         } catch (TrixelException e) {
             return unchanged(head, map, Refusals.record(command, e), e);
         } catch (RuntimeException e) {
@@ -127,7 +131,7 @@ final class Rules {
         return lagging.stream().filter(seats::contains).toList();
     }
 
-    private static Outcome unchanged(Head head, TileMap map, Changes traces, @Nullable TrixelException refusal) {
+    private static Outcome unchanged(Head head, TileMap map, Changes traces, @Nullable RuntimeException refusal) {
         return new Outcome(head, map, traces, Set.of(), Optional.empty(), Command.KindCase.KIND_NOT_SET, 0, refusal);
     }
 

@@ -3,6 +3,7 @@ package org.trixel.catalog.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,8 @@ class ProposalQueueTest {
     private final Queue<Runnable> threads = new ArrayDeque<>();
     private final List<String> log = new ArrayList<>();
     private CompletableFuture<ProposeReply> commit = new CompletableFuture<>();
-    private final ProposalQueue queue = new ProposalQueue(this::append, threads::add);
+    private final ProposalQueue queue =
+            new ProposalQueue(this::append, threads::add, ProposalLanes.MAX_SMALL_UNAPPLIED, () -> Duration.ZERO);
 
     @Test
     void copiesOfAnUncommittedProposalShareOneEntry() {
