@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.catalog.FakeLeader.TERM;
 import static org.trixel.catalog.TestFederation.PATIENCE;
 import static org.trixel.catalog.TestFederation.await;
-import static org.trixel.catalog.TestFederation.each;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
@@ -15,7 +14,6 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -39,7 +37,7 @@ class StarvedVotersTest {
     void aStarvedVoterStaysLongerWithASilentLeader() throws Exception {
         try (FakeLeader leader =
                 new FakeLeader(root, new Seat("a1", UUID.randomUUID().toString()))) {
-            starve(leader.health);
+            starve(leader.health, Duration.ofSeconds(1));
             // Until it has heard of a leader, its timeout is a shorter one.
             leader.append(0, 0, TERM).join();
             Stopwatch silence = new Stopwatch();
@@ -53,7 +51,7 @@ class StarvedVotersTest {
     void aStarvedLeaderSendsAVoterOneAppendAtATime() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 3)) {
             nodes.found();
-            nodes.names().forEach(name -> starve(nodes.node(name).health));
+            nodes.names().forEach(name -> starve(nodes.node(name).health, Duration.ofSeconds(1)));
             String leader = nodes.leaderKnownTo("a1");
             Seat slow = seatOf(nodes, nodes.allBut(leader).getFirst());
             nodes.catalog(slow.node()).sync(PATIENCE);
@@ -75,25 +73,21 @@ class StarvedVotersTest {
         }
     }
 
-    /** The quick newcomer's first answer makes Ratis look at the slow one, which must not count as silent yet. */
+    /** With timeouts twice as long, Ratis first looks at a newcomer after 4 s, and takes it to have been silent for 8. */
     @Test
-    void aStarvedLeaderSeatsNewcomersThoughOneIsSlowToAnswer() throws Exception {
-        try (TestFederation nodes = new TestFederation(root, 5)) {
+    void aStarvedLeaderSeatsANewcomerThatIsSlowToAnswer() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
             nodes.found();
-            nodes.names().forEach(name -> starve(nodes.node(name).health));
-            String leader = nodes.leaderKnownTo("a1");
-            List<String> wiped = nodes.allBut(leader).subList(0, 2);
-            each(wiped, nodes::stop);
-            each(wiped, nodes::wipe);
-            try (RatisHook _ = new RatisHook(RatisHook.SENDING, seatOf(nodes, leader), arguments -> {
-                var request = ((AppendEntriesRequestProto) arguments[0]).getServerRequest();
-                if (request.getCallId() == 0
-                        && request.getReplyId().toStringUtf8().startsWith(wiped.getFirst())) {
-                    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
-                }
-            })) {
-                each(wiped, nodes::start);
-                each(wiped, nodes::awaitSeated);
+            String wiped = nodes.allBut(nodes.leaderKnownTo("a1")).getFirst();
+            nodes.allBut(wiped).forEach(name -> starve(nodes.node(name).health, Duration.ofMillis(10)));
+            nodes.stop(wiped);
+            nodes.wipe(wiped);
+            nodes.start(wiped);
+            try (RatisHook _ = new RatisHook(
+                    RatisHook.INSTALLING,
+                    seatOf(nodes, wiped),
+                    _ -> Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(6)))) {
+                nodes.awaitSeated(wiped);
             }
         }
     }
@@ -137,9 +131,9 @@ class StarvedVotersTest {
         return new Seat(name, nodes.catalog(name).disk());
     }
 
-    private static void starve(LocalHealth health) {
-        for (int sample = 0; sample < 100; sample++) {
-            health.timerWasLate(Duration.ofSeconds(1));
+    private static void starve(LocalHealth health, Duration lateness) {
+        for (int sample = 0; sample < 200; sample++) {
+            health.timerWasLate(lateness);
         }
     }
 }

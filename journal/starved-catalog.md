@@ -1,0 +1,70 @@
+# A catalog whose voters are alive but starved
+
+## The problem
+
+On [four cores](small-machines.md), and on 180 busy one-core machines, commands failed with `CATALOG_UNAVAILABLE`, "most of its voters are down",
+while every node was running. We ran the chaos test's faults on 4 pinned cores of a busy 32-core machine, with a temporary log line for each
+write, and read each thread's time on the run queue from `/proc`. Every figure is from a single run.
+
+## What really happened
+
+- **The load is tiny**: about two writes a second, one for each command and a third of them only to read linearizably. Raft is 9% of the nodes' processor time.
+- **The leader's cost is in messages.** Ratis sends each voter two appends for a write, and doubles its heartbeats while they go unanswered. That is 7% of a core,
+  of the 20% that the leader's process got. It all passed two Netty threads, which shared that with 20 to 35 runnable others and were runnable 60 to 86% of the time.
+  So writes queued: for 30 s with no fault, most took 4 to 7 s.
+- **A slow write became several.** A client gives its first node 4 s, then shuns that site, shakes hands with another node and starts again. The writer sent its
+  proposal again every 3 s. A scan that was quiet for 3 s was started on a second node, in 5 of 25 jobs with no fault.
+- **A node with an empty disk replayed the whole log**, for over 60 s, and failed its site's clients meanwhile. It now copies the state.
+- **Most warnings were true.** Nearly every "does not answer" named a frozen or cut-off node. The false ones came from a node that had just started, whose own
+  handshakes were late. "Timed out gracefully shutting down" is `Reconnector` replacing a connection to a silent voter.
+  In our first run the leader was lost only at the founding, twice, and when its site was muted.
+
+## What we chose
+
+**Local health awareness** (Lifeguard: Dadgar, Phillips and Currey, 2018). `LocalHealth` averages how late a 200 ms timer is, which was 10 to 14 ms in these runs.
+Above 5 ms it stretches timeouts in proportion, at most three times. A node tells clients its factor in each pong.
+
+| option for timeouts | why not, or why |
+|---|---|
+| Longer ones for all | Slows every fail-over on a healthy machine. |
+| Phi-accrual on arrival times | Ratis sends no heartbeats while entries flow, and peers are pinged only during calls, so there is no steady series. A new client has no history. |
+| The client's own timers, for its first try | Tried in run 3: 267 of 354 tries still had 4 s. A client's process has few threads, and is less late than the node. |
+| Wait on while the log moves | Would outlast the user's `--timeout`. |
+| **The process's own timers** | No message, and no change where the machine keeps up. It does not help a healthy node to judge a starved one. |
+
+| option for the leader | why not, or why |
+|---|---|
+| A higher priority for Raft's threads | `nice -10` cut their wait for a core from 5.3 to 2.3 ms, but needs root. Lowering the others' is inherited by every thread that they start. |
+| A short scheduler slice (`sched_setattr`), which needs no root | No gain: 5.6 ms. |
+| Heartbeats on the appends' connection | Half the handshakes, but a large entry on a slow link would depose the leader. Not tried. |
+| No commit entries; committed entries in the proposal's reply | Would about halve the messages, but needs another way to tell all voters of a commit. Not built. |
+| **Nagle's algorithm while starved (`PacedAppender`), and seven Netty threads** | One append in flight to each voter, and no doubled heartbeats. The busiest of those threads was then runnable 30 to 46% of the time. |
+
+Also: a proposal is sent again only when the leader changes or fails it, with backoff. The leader's backlog is bounded, and proposals and surveys take no thread
+of their own. A timeout no longer blames the voters if the log moved meanwhile (`CatalogTimeout`).
+
+**Check this again with every new Ratis**: `AdaptiveTimeouts` replaces a private field, since Ratis has no way to change its timeouts while it runs.
+
+## Every run
+
+Times are from the start. No run but the last was checked.
+
+| run | code | writes: median, 90th percentile | faults began at | |
+|---|---|---|---|---|
+| 1 | As it was | not logged | 108, 228, 321, 505 s | Stopped at 510 s. |
+| 2 | Stretched timeouts | 1.3 s, 5.0 s | 151, 251 s | 30 of the first 98 writes failed or were refused, in the stall above. Stopped at 420 s. |
+| 3 | Also the paced leader | 1.4 s, 5.0 s | 104, 196, 358, 549 s | None of the first 87 failed, but there was a stall of 4 to 8 s later. No leader was lost. Stopped at 900 s. |
+RUN4
+
+## What went wrong
+
+- **Stretching broke changes of seats.** Ratis counts a newcomer as silent for one longest timeout from the start, and gives up after three unstretched ones.
+  In run 3 the wiped voters got their seats only at the fifth try, 30 s late. Newcomers now have 12 s. Our first two tests of that passed without the fix.
+- We expected lost leaders and false suspicions to be the main cost. They were rare; latency and repeated work were not.
+
+## Limits
+
+- On a starved machine a dead leader is replaced after 3 to 6 s rather than 1 to 2, a frozen node is noticed after 8 s or more rather than 3, and a client stays 12 s
+  rather than 4 with a node that is cut off. How late the timers of a busy one-core machine are has not been measured, and none of this has run on 180.
+- A write passes some 25 threads, and each waits its turn. That is why it still takes a second or two.
+- Each node pings each suspect every 2 s, which grows with the size of a dead site.
