@@ -82,7 +82,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
 
     @Override
     public LocalHealth health() {
-        return LocalHealth.ofProcess();
+        return dialer.health();
     }
 
     @Override

@@ -46,7 +46,7 @@ public final class Connection implements AutoCloseable {
 
     /** @param onDoubt told when the node is slow to answer a ping, before it is given up on */
     public Connection(String node, String host, int port, Dialer dialer, Runnable onDoubt) {
-        this(node, host, port, dialer, onDoubt, LocalHealth.ofProcess());
+        this(node, host, port, dialer, onDoubt, dialer.health());
     }
 
     Connection(String node, String host, int port, Dialer dialer, Runnable onDoubt, LocalHealth health) {

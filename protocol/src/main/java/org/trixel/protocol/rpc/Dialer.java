@@ -15,9 +15,24 @@ public interface Dialer extends AutoCloseable {
 
     Line dial(String host, int port);
 
+    /** By which calls over these sockets stretch their timeouts. Simulated sockets never wait for a processor. */
+    default LocalHealth health() {
+        return new LocalHealth();
+    }
+
     /** On gRPC's shared threads. */
     static Dialer with(ChannelCredentials credentials) {
-        return (host, port) -> new EagerChannel(NettyChannelBuilder.forAddress(host, port, credentials));
+        return new Dialer() {
+            @Override
+            public Line dial(String host, int port) {
+                return new EagerChannel(NettyChannelBuilder.forAddress(host, port, credentials));
+            }
+
+            @Override
+            public LocalHealth health() {
+                return LocalHealth.ofProcess();
+            }
+        };
     }
 
     @Override

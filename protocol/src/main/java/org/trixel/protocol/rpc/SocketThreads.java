@@ -41,6 +41,11 @@ public final class SocketThreads implements Dialer {
                 .withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITTEN_AT_ONCE));
     }
 
+    @Override
+    public LocalHealth health() {
+        return LocalHealth.ofProcess();
+    }
+
     /** Close the connections first. */
     @Override
     public void close() {
