@@ -49,3 +49,27 @@ names. Two at once, in space and in time, cost the slower one a second backfill.
 
 We first reported a cancelled widening as `CANCELLED`. Clients take that from a node to mean that it is stopping, so `alter` tried
 other nodes for a minute, and then blamed the catalog. It has a code of its own.
+
+## Rims of compacted batches
+
+One `alter --halo-km 20000 --force` on a swath that had been compacted into one batch of 341 MB ran all three nodes of 1 GiB out of memory.
+Our first guess was that rims were not charged. They were, and a heap dump showed only 162 MB of them. But 608 MB lay in `AnswerBuffer`s, which should hold 32 KiB.
+
+A node that gathers from itself takes each part on the thread that cuts it. Four rims at once outgrew their budget, which unwinds a task to begin it again.
+The cutter's budget caught that signal first, took it for its own, and cut the next part, for a gatherer that had already failed. Every unsent part stayed in the buffer.
+Scans that fetch rims, and merges that scan at their own node, nest in the same way.
+
+| option | verdict |
+|---|---|
+| Clear the buffer when sending fails | It ends the growth, but the cutter would still retry for a dead caller. |
+| Take local replies on another thread | A thread switch for every reply, and the exception would still have to cross. |
+| **A restart names its task, and other tasks let it pass** | Chosen. It covers every nesting. The same `alter` is now refused and cancelled in 3 s. |
+
+Reading on from there, we found four more faults. None had been seen to kill a node.
+
+| fault | remedy | why not otherwise |
+|---|---|---|
+| Widening first and compacting afterwards could make a rim too large ever to be gathered, under a halo that cannot be taken back. | Such batches are merged only up to 32 MiB, and the catalog refuses a merge that a widening overtook. | Neighbours times the largest piece would allow larger merges, but is no bound once tiles are split. Storing a rim in parts would lift the limit, but changes keys, repair and scans. |
+| A backfill that was short of memory skipped the rim, and the halo became usable unchecked. | For a batch of over 64 MiB, `alter` fails and the widening stays pending. | Failing for every batch would let one busy node block harmless widenings. |
+| A copy reserved for two pieces, but gRPC read four ahead, and a rim may be four times the largest piece. | The window shrinks for large pieces, and is reserved. Rims of over 16 MiB are gathered instead of copied. | Reserving for four of the largest would exceed repair's guaranteed 36 MiB. |
+| The scrub, and every scan that met damage, read a whole rim uncharged. | Pieces of over 1 MiB are verified a block at a time. | |

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.LongStream;
@@ -148,7 +149,7 @@ final class History implements AutoCloseable {
                     .toList();
             Receipt receipt =
                     signature.toBuilder().setTiles(TileSetWire.encode(leaves)).build();
-            catalog.compactions().commit(UUID.randomUUID(), sources, List.of(receipt), NO_WAIT);
+            catalog.compactions().commit(UUID.randomUUID(), Optional.empty(), sources, List.of(receipt), NO_WAIT);
         }
     }
 

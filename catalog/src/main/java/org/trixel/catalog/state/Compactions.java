@@ -3,6 +3,7 @@ package org.trixel.catalog.state;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -10,6 +11,8 @@ import org.trixel.catalog.StoredBatch;
 import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.CompactionState;
 import org.trixel.protocol.v1.MergeSource;
@@ -66,11 +69,16 @@ public final class Compactions {
 
     /**
      * Puts batch 0 of an id in the place of its sources, and so releases their pieces. Refuses with {@code STALE_INGEST}
-     * if the id was barred, a source has gone, or the receipts fall short of the copy rule. A repeat does nothing.
+     * if the id was barred, a source has gone, the halo was widened, or the receipts fall short of the copy rule. A repeat
+     * does nothing.
+     *
+     * @param ingestHalo the dataset's when the sources were chosen. The rewrite of a single batch needs none: no rim grows.
      */
-    public void commit(UUID id, List<MergeSource> sources, List<Receipt> receipts, Duration timeout) {
+    public void commit(
+            UUID id, Optional<Halo> ingestHalo, List<MergeSource> sources, List<Receipt> receipts, Duration timeout) {
         Command.Compact.Builder compact =
                 Command.Compact.newBuilder().setId(id.toString()).addAllReceipts(receipts);
+        ingestHalo.map(ModelWire::encode).ifPresent(compact::setIngestHalo);
         sources.forEach(source -> compact.addSources(source.toBuilder().clearFootprint()));
         log.write(Command.newBuilder().setCompact(compact).build(), timeout);
     }

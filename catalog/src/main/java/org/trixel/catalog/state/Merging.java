@@ -13,6 +13,7 @@ import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.IngestRecord;
+import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.BatchId;
@@ -38,6 +39,8 @@ record Merging(Transition transition, Datasets datasets) {
         }
         Leases.end(transition, id);
         List<BatchRecord> sources = sources(compact.getSourcesList());
+        Dataset dataset = datasets.current(sources.getFirst().getDataset());
+        checkNotWidened(dataset, compact);
         MergedRecord union = new MergedRecord(sources.getFirst());
         Streams.forEachPair(
                 sources.stream(), compact.getSourcesList().stream(), (batch, source) -> add(union, batch, source));
@@ -46,9 +49,17 @@ record Merging(Transition transition, Datasets datasets) {
                 .setSerial(transition.head().getIndex())
                 .addAllStandIns(new ReceiptCheck(transition).check(union.footprint(), compact.getReceiptsList()))
                 .build();
-        Units.replace(transition, datasets.current(merged.getDataset()), sources, merged);
+        Units.replace(transition, dataset, sources, merged);
         note(id, sources, merged);
         return transition.head().getVersion();
+    }
+
+    private static void checkNotWidened(Dataset dataset, Command.Compact compact) {
+        if (compact.hasIngestHalo()
+                && !ModelWire.decode(compact.getIngestHalo()).covers(dataset.ingestHalo())) {
+            throw new TrixelException(
+                    ErrorCode.STALE_INGEST, "The halo of dataset '%s' was widened during the merge.", dataset.name());
+        }
     }
 
     static long configure(Transition transition, CompactionSettings change) {

@@ -32,6 +32,7 @@ import org.trixel.catalog.CatalogView;
 import org.trixel.catalog.Samples;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.catalog.v1.Command;
+import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.Tile;
@@ -54,7 +55,7 @@ class MergingTest {
 
     private record Cells(long hour, long version, int band) {}
 
-    private record Planned(UUID id, List<MergeSource> sources, List<Receipt> receipts) {}
+    private record Planned(UUID id, Halo ingestHalo, List<MergeSource> sources, List<Receipt> receipts) {}
 
     @BeforeEach
     void start(@TempDir Path folder) {
@@ -159,6 +160,18 @@ class MergingTest {
 
         assertRefused(ErrorCode.STALE_INGEST, () -> commit(second));
         assertThat(allBatches()).map(StoredBatch::id).containsExactly(new BatchId(first.id(), 0));
+    }
+
+    @Test
+    void aMergeThatWasPlannedBeforeAWideningMustBePlannedAgain() {
+        ingest(1, 0);
+        ingest(1, 1);
+        Planned unaware = plan(allBatches(), 0);
+        log.beginWidening(unaware.ingestHalo().union(new Halo(500_000_000, 0)));
+
+        assertRefused(ErrorCode.STALE_INGEST, () -> commit(unaware));
+        commit(plan(allBatches(), 0));
+        assertThat(allBatches()).hasSize(1);
     }
 
     @Test
@@ -268,13 +281,14 @@ class MergingTest {
                 .toList();
         return new Planned(
                 id,
+                log.view.dataset("rain").orElseThrow().ingestHalo(),
                 sources,
                 Samples.batch(log.view, TimeRange.ALWAYS, tiles, IntStream.empty())
                         .getReceiptsList());
     }
 
     private void commit(Planned merge) {
-        compactions.commit(merge.id(), merge.sources(), merge.receipts(), SOON);
+        compactions.commit(merge.id(), Optional.of(merge.ingestHalo()), merge.sources(), merge.receipts(), SOON);
     }
 
     private List<StoredBatch> allBatches() {

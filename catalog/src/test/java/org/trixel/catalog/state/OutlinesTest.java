@@ -7,6 +7,7 @@ import static org.trixel.catalog.Samples.HOUR;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -101,6 +102,7 @@ class OutlinesTest {
                     .compactions((command, _) -> log.append(command.toBuilder()))
                     .commit(
                             UUID.randomUUID(),
+                            Optional.empty(),
                             sources,
                             Samples.batch(log.view, times, tiles, IntStream.empty())
                                     .getReceiptsList(),

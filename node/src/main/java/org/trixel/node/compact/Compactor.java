@@ -3,10 +3,13 @@ package org.trixel.node.compact;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.StoredBatch;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.TrixelException;
 import org.trixel.node.net.Network;
 import org.trixel.node.work.Chore;
@@ -60,8 +63,11 @@ public final class Compactor implements AutoCloseable {
         }
         for (Backlog.Due due : backlog.due(settings())) {
             Backlog.Candidates candidates = backlog.candidatesOf(due.group());
-            List<List<StoredBatch>> merges = Tiers.merges(candidates.batches(), Tiers.Size::of, due.isQuiet());
-            if (!merges.stream().allMatch(this::attempt)) {
+            Halo ingestHalo = ingestHaloOf(due.group().dataset());
+            long maxBytes = Tiers.maxMergedBytes(due.group().halo(), ingestHalo);
+            List<List<StoredBatch>> merges =
+                    Tiers.merges(candidates.batches(), Tiers.Size::of, maxBytes, due.isQuiet());
+            if (!merges.stream().allMatch(batches -> attempt(batches, Optional.of(ingestHalo)))) {
                 backlog.postpone(due);
                 return;
             }
@@ -73,17 +79,19 @@ public final class Compactor implements AutoCloseable {
 
     private void rewriteWasteful() {
         if (isActive()) {
-            catalog.compactions().wasteful(REWRITES_A_ROUND).forEach(batch -> attempt(List.of(batch)));
+            catalog.compactions()
+                    .wasteful(REWRITES_A_ROUND)
+                    .forEach(batch -> attempt(List.of(batch), Optional.empty()));
         }
     }
 
-    private boolean attempt(List<StoredBatch> batches) {
+    private boolean attempt(List<StoredBatch> batches, Optional<Halo> ingestHalo) {
         Waits.sleep(rest);
         if (!isActive()) {
             return false;
         }
         try {
-            new Merge(network, catalog, batches).run(renewalPeriod);
+            new Merge(network, catalog, batches, ingestHalo).run(renewalPeriod);
             rest = Duration.ZERO;
             return true;
         } catch (TrixelException e) {
@@ -91,6 +99,11 @@ public final class Compactor implements AutoCloseable {
             rest = Comparators.min(LONGEST_REST, rest.plus(rest.dividedBy(2)).plus(PAUSE));
             return false;
         }
+    }
+
+    /** A merge in a dataset that has been dropped is refused in any case. */
+    private Halo ingestHaloOf(String dataset) {
+        return catalog.view().datasetById(dataset).map(Dataset::ingestHalo).orElse(Halo.NONE);
     }
 
     private boolean isActive() {

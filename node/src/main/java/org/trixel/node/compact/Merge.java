@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
@@ -12,6 +13,7 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.StoredBatch;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -38,10 +40,15 @@ final class Merge {
     private final Network network;
     private final Catalog catalog;
     private final List<StoredBatch> batches;
+    private final Optional<Halo> ingestHalo;
     private final UUID id = UUID.randomUUID();
 
-    /** @param batches of one dataset and halo */
-    Merge(Network network, Catalog catalog, List<StoredBatch> batches) {
+    /**
+     * @param batches of one dataset and halo
+     * @param ingestHalo the dataset's when they were chosen, if that bore on the choice
+     */
+    Merge(Network network, Catalog catalog, List<StoredBatch> batches, Optional<Halo> ingestHalo) {
+        this.ingestHalo = ingestHalo;
         this.network = network;
         this.catalog = catalog;
         this.batches = batches;
@@ -51,7 +58,7 @@ final class Merge {
         List<MergeSource> sources = batches.stream().map(this::sourceOf).toList();
         Map<Member, List<Tile>> shares = shares();
         try (var _ = new Chore("merge-lease", renewalPeriod, this::renew)) {
-            catalog.compactions().commit(id, sources, build(sources, shares), CATALOG_WAIT);
+            catalog.compactions().commit(id, ingestHalo, sources, build(sources, shares), CATALOG_WAIT);
         } catch (TrixelException e) {
             // Harmless if the commit went through after all. If this fails too, the lease runs out.
             catalog.custody().abandon(id, CATALOG_WAIT);

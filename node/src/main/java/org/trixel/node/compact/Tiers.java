@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.trixel.catalog.StoredBatch;
+import org.trixel.model.dataset.Halo;
+import org.trixel.node.data.RimExchange;
 
 /**
  * Chooses which of a bucket's batches to merge. A batch is only rewritten together with enough others to grow by a good
@@ -14,6 +16,9 @@ final class Tiers {
     private static final long PIECE_BYTES = 8 << 20;
 
     private static final long BATCH_BYTES = 1 << 30;
+
+    /** One rim may take every cell of its batch, encoded again, and must stay small enough to be gathered. */
+    private static final long MAX_BYTES_WITH_RIMS = RimExchange.LARGEST_RIM_BYTES / 2;
     /** A batch's record lists its units, and is written again whenever one is hidden. */
     private static final int UNITS = 4096;
     /** Such a batch is what a bulk ingest makes. */
@@ -40,15 +45,20 @@ final class Tiers {
             return new Size(bytes + other.bytes, largestPiece + other.largestPiece, units + other.units);
         }
 
-        private boolean fits() {
-            return bytes <= BATCH_BYTES && largestPiece <= PIECE_BYTES && units <= UNITS;
+        private boolean fits(long maxBytes) {
+            return bytes <= maxBytes && largestPiece <= PIECE_BYTES && units <= UNITS;
         }
     }
 
     private Tiers() {}
 
+    /** For a merge of batches that were cut with one halo, in a dataset whose ingests now store another. */
+    static long maxMergedBytes(Halo cutWith, Halo ingestHalo) {
+        return cutWith.covers(ingestHalo) ? BATCH_BYTES : MAX_BYTES_WITH_RIMS;
+    }
+
     /** Each merge has two or more of the batches, in the order in which they are given. */
-    static <T> List<List<T>> merges(List<T> batches, Function<T, Size> sizeOf, boolean isQuiet) {
+    static <T> List<List<T>> merges(List<T> batches, Function<T, Size> sizeOf, long maxBytes, boolean isQuiet) {
         List<T> small =
                 batches.stream().filter(batch -> sizeOf.apply(batch).isSmall()).toList();
         long mostBytes = mostBytes(small.stream().map(sizeOf).toList(), isQuiet ? ONCE_QUIET : WHILE_BUSY);
@@ -57,7 +67,7 @@ final class Tiers {
         for (T batch : small) {
             Size size = sizeOf.apply(batch);
             if (size.bytes() <= mostBytes) {
-                if (merges.isEmpty() || !sum.plus(size).fits()) {
+                if (merges.isEmpty() || !sum.plus(size).fits(maxBytes)) {
                     merges.add(new ArrayList<>());
                     sum = Size.NOTHING;
                 }

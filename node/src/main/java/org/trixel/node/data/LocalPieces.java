@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.model.error.ErrorCode;
@@ -20,6 +21,9 @@ import org.trixel.storage.piece.PieceBytes;
 /** This node's pieces. One that is absent or damaged fails whoever needs it: it never reads as empty. */
 public final class LocalPieces {
     private static final Logger LOG = LoggerFactory.getLogger(LocalPieces.class);
+
+    /** A longer piece is verified a block at a time, since no budget is charged for it. */
+    private static final int MAX_BYTES_VERIFIED_WHOLE = 1 << 20;
 
     private final PieceStore store;
     private final KnownPieces known = new KnownPieces();
@@ -53,7 +57,7 @@ public final class LocalPieces {
         }
     }
 
-    /** Verifies the header. Whoever meets damage further in must call {@link #readIntact}, so that it is repaired. */
+    /** Verifies the header. Whoever meets damage further in must call {@link #verify}, so that it is repaired. */
     public Piece open(PieceKey key) {
         return open(key, Piece::open);
     }
@@ -77,14 +81,25 @@ public final class LocalPieces {
         known.forget(key);
     }
 
-    /** The whole piece, if it is here and passes every check. A damaged one is discarded. */
-    public Optional<byte[]> readIntact(PieceKey key) {
-        return readIntact(key, _ -> {});
+    /** The piece's length, if it is here and passes every check. A damaged one is discarded. */
+    public Optional<Integer> verify(PieceKey key) {
+        return unlessLost(
+                key,
+                () -> store.open(key).map(stored -> {
+                    Piece.verify(
+                            stored.length() <= MAX_BYTES_VERIFIED_WHOLE ? PieceBytes.of(stored.readAll()) : stored);
+                    return stored.length();
+                }));
     }
 
-    private Optional<byte[]> readIntact(PieceKey key, IntConsumer beforeReading) {
+    /** As {@link #verify}, but gives the whole piece. */
+    public Optional<byte[]> readIntact(PieceKey key) {
+        return readIntact(key, Integer.MAX_VALUE, _ -> {});
+    }
+
+    private Optional<byte[]> readIntact(PieceKey key, int maxBytes, IntConsumer beforeReading) {
         try {
-            Optional<PieceBytes> stored = store.open(key);
+            Optional<PieceBytes> stored = store.open(key).filter(piece -> piece.length() <= maxBytes);
             stored.map(PieceBytes::length).ifPresent(beforeReading::accept);
             Optional<byte[]> bytes = stored.map(PieceBytes::readAll);
             bytes.ifPresent(Piece::verify);
@@ -99,13 +114,22 @@ public final class LocalPieces {
 
     /** As {@link #readIntact}, for a piece that is kept: it is first charged to the current account. */
     public Optional<byte[]> readCharged(PieceKey key) {
-        return readIntact(key, length -> MemoryAccount.current().add(MemoryUse.PIECES, length));
+        return readCharged(key, Integer.MAX_VALUE);
+    }
+
+    /** Likewise, but a longer piece is not read, and counts as absent. */
+    public Optional<byte[]> readCharged(PieceKey key, int maxBytes) {
+        return readIntact(key, maxBytes, length -> MemoryAccount.current().add(MemoryUse.PIECES, length));
     }
 
     /** Works on a piece without reading all of it. Empty if it is absent, or damaged where it was read. */
     public <T> Optional<T> read(PieceKey key, Function<Piece, T> work) {
+        return unlessLost(key, () -> store.open(key).map(Piece::open).map(work));
+    }
+
+    private <T> Optional<T> unlessLost(PieceKey key, Supplier<Optional<T>> reading) {
         try {
-            return store.open(key).map(Piece::open).map(work);
+            return reading.get();
         } catch (TrixelException e) {
             if (e.code() != ErrorCode.DATA_UNAVAILABLE && !discardIfDamaged(key, e)) {
                 throw e;

@@ -92,6 +92,12 @@ public final class GrpcNetwork implements Network, AutoCloseable {
 
     @Override
     public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        stream(to, method, request, Connection.REPLIES_AHEAD, replies);
+    }
+
+    @Override
+    public <Q, R> void stream(
+            Member to, MethodDescriptor<Q, R> method, Q request, int repliesAhead, Consumer<R> replies) {
         if (to.equals(self)) {
             routes.handlerOf(method).handle(self, request, replies);
             return;
@@ -100,7 +106,8 @@ public final class GrpcNetwork implements Network, AutoCloseable {
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s has left the federation.", to);
         }
         try {
-            connection(to).stream(lanes.channelFor(to, method).orElse(channel(to)), method, request, replies);
+            connection(to).stream(
+                    lanes.channelFor(to, method).orElse(channel(to)), method, request, repliesAhead, replies);
             suspects.remove(to);
         } catch (TrixelException e) {
             if (e.code() == ErrorCode.NODE_UNREACHABLE) {

@@ -16,6 +16,12 @@ public interface Network {
     /** Blocks until the last reply. Fails with {@link ErrorCode#NODE_UNREACHABLE} if the node dies or freezes. */
     <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies);
 
+    /** Likewise, for replies that may be large: at most so many are in this node's heap at once. */
+    default <Q, R> void stream(
+            Member to, MethodDescriptor<Q, R> method, Q request, int repliesAhead, Consumer<R> replies) {
+        stream(to, method, request, replies);
+    }
+
     /** Whether the node has lately failed to answer. Only a hint: a wrong guess may cost time, never an answer. */
     boolean isSuspect(Member member);
 

@@ -6,7 +6,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -46,16 +45,19 @@ import org.trixel.protocol.v1.CopyRequest;
 import org.trixel.protocol.v1.CutProto;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.storage.cut.Batch;
 import org.trixel.storage.cut.Recut;
 import org.trixel.storage.cut.Rims;
 
 /** Brings pieces and rims onto this node from the others, from its own site where it can, and serves theirs. */
 public final class Refill {
     private static final Logger LOG = LoggerFactory.getLogger(Refill.class);
-    private static final int BYTES_A_SYNC = 4 << 20;
     private static final int RIMS_AT_ONCE = 4;
     /** A larger rim is gathered within the site, to spare the link. */
     private static final int LARGEST_CROSSING_RIM_BYTES = 8 << 10;
+
+    /** A larger rim is gathered by each holder, which charges its parts as they come. */
+    private static final int MAX_COPIED_RIM_BYTES = Batch.MAX_PIECE_BYTES;
 
     /** Room for the largest rim, in parts and joined, with its headers. */
     private static final long MIN_ARRIVING_BYTES = 5 * RimExchange.LARGEST_RIM_BYTES / 2;
@@ -129,6 +131,7 @@ public final class Refill {
 
     /**
      * Stores those rims of a widening whose round has come: see {@link RimDonors}. What its donor does not give is gathered.
+     * Fails with {@link ErrorCode#DATA_UNAVAILABLE} if it cannot tell whether one is too large.
      *
      * @param onOversized as for {@link #gather}
      */
@@ -141,6 +144,22 @@ public final class Refill {
                 .filter(rim -> donors.roundOf(rim.key().tile()) <= round)
                 .toList();
         gather(copyAll(due, donors, /* waitsForTwins= */ false), onOversized);
+        due.forEach(this::checkNotInDoubt);
+    }
+
+    /** Only gathering a rim of a large batch shows that it can be gathered, and a usable halo cannot be taken back. */
+    private void checkNotInDoubt(Duties.Duty rim) {
+        if (rim.batch().bytes() > RimExchange.LARGEST_RIM_BYTES
+                && !pieces.has(rim.key())
+                && pieces.hasRoom()
+                && isWanted(rim.dataset().id(), rim.key().rim())) {
+            throw new TrixelException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    "Node %s cannot gather the wider halo of a large batch of '%s' now: it is short of memory, or nodes are"
+                            + " down. The widening stays pending. Run the same 'alter' again later, or cancel it with --cancel.",
+                    network.self(),
+                    rim.dataset().name());
+        }
     }
 
     /** Returns those that no source gave. */
@@ -185,22 +204,24 @@ public final class Refill {
         List<PieceKey> fromAfar = near
                 ? List.of()
                 : asked.stream().map(index -> duties.get(index).key()).toList();
+        CopyWindow window = CopyWindow.of(
+                asked.stream().map(duties::get).mapToLong(this::maxCopyBytes).summaryStatistics());
         crossing.addAll(fromAfar);
         try {
-            arriving.with(cpu.upkeep(), heapBytesToCopy(duties), () -> copy(node, duties, asked, answers));
+            arriving.with(cpu.upkeep(), window.heapBytes(), () -> copy(node, duties, asked, window, answers));
         } finally {
             fromAfar.forEach(crossing::remove);
         }
     }
 
-    /** One piece as a message and as an array, and those that await a sync. */
-    private static long heapBytesToCopy(List<Duties.Duty> duties) {
-        LongSummaryStatistics sizes =
-                duties.stream().mapToLong(duty -> duty.batch().largestPiece()).summaryStatistics();
-        return 2 * sizes.getMax() + Math.min(sizes.getSum(), BYTES_A_SYNC);
+    private long maxCopyBytes(Duties.Duty duty) {
+        return duty.isRim()
+                ? Math.min(maxRimBytes(duty), MAX_COPIED_RIM_BYTES)
+                : duty.batch().largestPiece();
     }
 
-    private void copy(Member node, List<Duties.Duty> duties, List<Integer> asked, Scatter.Answers answers) {
+    private void copy(
+            Member node, List<Duties.Duty> duties, List<Integer> asked, CopyWindow window, Scatter.Answers answers) {
         CopyRequest.Builder request = CopyRequest.newBuilder();
         asked.stream()
                 .map(duties::get)
@@ -210,7 +231,7 @@ public final class Refill {
                         .setHalo(ModelWire.encode(duty.batch().halo())));
         Map<PieceKey, byte[]> unsynced = new LinkedHashMap<>();
         AtomicLong bytes = new AtomicLong();
-        network.stream(node, PeersGrpc.getCopyMethod(), request.build(), copy -> {
+        network.stream(node, PeersGrpc.getCopyMethod(), request.build(), window.repliesAhead(), copy -> {
             int index = asked.get(copy.getItem());
             if (copy.getOnItsWay()) {
                 answers.accept(List.of(index), () -> {});
@@ -224,7 +245,7 @@ public final class Refill {
                         .addAndGet(copy.getPiece().size());
             }
             copied.incrementAndGet();
-            if (bytes.addAndGet(copy.getPiece().size()) >= BYTES_A_SYNC) {
+            if (bytes.addAndGet(copy.getPiece().size()) >= CopyWindow.BYTES_A_SYNC) {
                 pieces.put(unsynced);
                 unsynced.clear();
                 bytes.set(0);
@@ -366,7 +387,7 @@ public final class Refill {
         boolean onItsWay = near && crossing.contains(key);
         Optional<byte[]> held = key.rim().equals(Halo.NONE)
                 ? pieces.readCharged(key).or(() -> cut(key, cut))
-                : pieces.readCharged(key).filter(rim -> near || rim.length <= LARGEST_CROSSING_RIM_BYTES);
+                : pieces.readCharged(key, near ? MAX_COPIED_RIM_BYTES : LARGEST_CROSSING_RIM_BYTES);
         return held.map(piece -> CopiedPiece.newBuilder().setPiece(UnsafeByteOperations.unsafeWrap(piece)))
                 .or(() -> onItsWay ? Optional.of(CopiedPiece.newBuilder().setOnItsWay(true)) : Optional.empty());
     }

@@ -56,12 +56,12 @@ final class Scrubber {
     }
 
     private boolean isIntact(Duties.Duty duty) {
-        Optional<byte[]> intact = pieces.readIntact(duty.key());
-        bytesSincePause += SEEK_BYTES + intact.map(piece -> piece.length).orElse(0);
+        Optional<Integer> length = pieces.verify(duty.key());
+        bytesSincePause += SEEK_BYTES + length.orElse(0);
         if (bytesSincePause >= MIN_BYTES_BETWEEN_PAUSES) {
             Waits.sleep(Duration.ofSeconds(bytesSincePause).dividedBy(BYTES_A_SECOND));
             bytesSincePause = 0;
         }
-        return intact.isPresent();
+        return length.isPresent();
     }
 }

@@ -187,7 +187,7 @@ public final class Widening {
             network.call(member, PeersGrpc.getBackfillMethod(), request);
             return true;
         } catch (TrixelException e) {
-            if (e.code() == ErrorCode.LIMIT_EXCEEDED) {
+            if (e.code() == ErrorCode.LIMIT_EXCEEDED || e.code() == ErrorCode.DATA_UNAVAILABLE) {
                 throw e;
             }
             LOG.info("Node {} will build its rims for '{}' later: {}", member, request.getDataset(), e.getMessage());

@@ -128,7 +128,7 @@ final class TileReading {
             }
             if (e.code() == ErrorCode.CORRUPT_DATA) {
                 // Finds the damaged piece, so that it is copied again.
-                opened.forEach(pieces::readIntact);
+                opened.forEach(pieces::verify);
             } else if (e.code() != ErrorCode.DATA_UNAVAILABLE) {
                 throw e;
             }

@@ -8,6 +8,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.trixel.model.dataset.Halo;
+import org.trixel.node.data.RimExchange;
 
 class TiersTest {
     private static final int MANY = 64;
@@ -34,8 +36,9 @@ class TiersTest {
         Tiers.Size bucket = new Tiers.Size(96_000, 960, 96);
         Tiers.Size hour = new Tiers.Size(1000, 10, 1);
 
-        assertThat(Tiers.merges(List.of(bucket, hour), size -> size, true)).isEmpty();
-        assertThat(Tiers.merges(List.of(hour, bucket, hour), size -> size, true))
+        assertThat(Tiers.merges(List.of(bucket, hour), size -> size, Long.MAX_VALUE, true))
+                .isEmpty();
+        assertThat(Tiers.merges(List.of(hour, bucket, hour), size -> size, Long.MAX_VALUE, true))
                 .containsExactly(List.of(hour, hour));
     }
 
@@ -48,10 +51,23 @@ class TiersTest {
         assertThat(compact(batches, true)).isZero();
     }
 
-    /** Returns the bytes written. */
+    @Test
+    void noMergeMakesARimTooLargeToGather() {
+        List<Tiers.Size> batches = new ArrayList<>(Collections.nCopies(36, new Tiers.Size(9 << 20, 80_000, 1)));
+        compact(batches, new Halo(2_000_000_000, 0), true);
+
+        assertThat(batches).hasSize(12).allMatch(batch -> batch.bytes() < RimExchange.LARGEST_RIM_BYTES);
+    }
+
     private static long compact(List<Tiers.Size> batches, boolean isQuiet) {
+        return compact(batches, Halo.NONE, isQuiet);
+    }
+
+    /** Returns the bytes written. The batches were cut with no halo. */
+    private static long compact(List<Tiers.Size> batches, Halo ingestHalo, boolean isQuiet) {
+        long maxBytes = Tiers.maxMergedBytes(Halo.NONE, ingestHalo);
         long written = 0;
-        for (List<Tiers.Size> merge : Tiers.merges(batches, size -> size, isQuiet)) {
+        for (List<Tiers.Size> merge : Tiers.merges(batches, size -> size, maxBytes, isQuiet)) {
             merge.forEach(batches::remove);
             batches.add(merge.stream().reduce(Tiers.Size::plus).orElseThrow());
             written += batches.getLast().bytes();

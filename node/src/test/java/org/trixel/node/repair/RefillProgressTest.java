@@ -1,6 +1,7 @@
 package org.trixel.node.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.node.net.FakeNetwork.A1;
 
 import com.google.common.reflect.Reflection;
@@ -137,6 +138,16 @@ class RefillProgressTest {
         });
 
         assertThat(gather(1, 128, 175, 223)).containsExactly(tile(128), tile(223));
+    }
+
+    @Test
+    void aBackfillLeavesARimForLaterOnlyIfItCannotBeTooLarge() {
+        isUnreadable = _ -> true;
+        PieceKey rim = new PieceKey(BATCH, tile(128), WIDER);
+
+        refill.backfill(List.of(dutyOf(rim, 1)), 0, () -> {});
+        assertThatThrownBy(() -> refill.backfill(List.of(dutyOf(rim, 8 << 20)), 0, () -> {}))
+                .hasMessageContaining("stays pending");
     }
 
     /** Returns the tiles whose rims were stored. */

@@ -8,6 +8,7 @@ import static org.trixel.node.net.FakeNetwork.B2;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -34,6 +35,7 @@ import org.trixel.protocol.v1.CopyRequest;
 import org.trixel.protocol.v1.CutProto;
 import org.trixel.storage.disk.DiskPieceStore;
 import org.trixel.storage.disk.PieceStore;
+import org.trixel.storage.piece.Piece;
 
 class RefillTest {
     private static final byte[] PIECE = SamplePiece.bytes();
@@ -74,13 +76,14 @@ class RefillTest {
     }
 
     @Test
-    void aRimIsServedOnlyUnderItsOwnHalo(@TempDir Path folder) {
+    void aRimIsServedOnlyUnderItsOwnHaloAndNoLargerThanItsReceiverReserves(@TempDir Path folder) {
         Federation federation = new Federation(List.of(A1, A2, B1, B2), Tiling.DEFAULT);
         BatchId batch = new BatchId(UUID.randomUUID(), 0);
         Tile tile = new Tile(new Trixel(128), Tiling.DEFAULT.bucketOf(0));
         PieceKey held = new PieceKey(batch, tile, new Halo(1000, 0));
+        PieceKey large = new PieceKey(batch, tile, new Halo(3000, 0));
         CopyRequest.Builder request = CopyRequest.newBuilder();
-        for (PieceKey key : List.of(new PieceKey(batch, tile, new Halo(2000, 0)), held)) {
+        for (PieceKey key : List.of(new PieceKey(batch, tile, new Halo(2000, 0)), held, large)) {
             request.addKeys(ModelWire.encode(key)).addCuts(CutProto.getDefaultInstance());
         }
         List<CopiedPiece> copies = new ArrayList<>();
@@ -88,6 +91,8 @@ class RefillTest {
                 Replica replica = new Replica(folder.resolve("catalog"), federation, 100, () -> {});
                 Cpu cpu = new Cpu(1)) {
             store.put(Map.of(new PieceKey(batch, tile), PIECE, held, PIECE));
+            byte[] part = Piece.concatenate(Collections.nCopies(1000, PIECE));
+            store.put(Map.of(large, Piece.concatenate(Collections.nCopies((17 << 20) / part.length, part))));
             Refill refill = new Refill(
                     new FakeNetwork(new LinkBudget(() -> 1e9)),
                     replica.view(),

@@ -108,6 +108,16 @@ class WideningTest implements Network {
     }
 
     @Test
+    void aHaloWhoseRimsMayBeTooLargeStaysPending() {
+        duringNextBackfill = () -> {
+            throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "A rim is in doubt.");
+        };
+
+        assertThatThrownBy(() -> widen(kilometres(5))).hasMessageContaining("in doubt");
+        assertHalos(Halo.DEFAULT, haloOf(5));
+    }
+
+    @Test
     void aNarrowerHaloReplacesThePendingOne() {
         leavePending(haloOf(5000));
 

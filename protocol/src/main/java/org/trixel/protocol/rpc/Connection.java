@@ -28,7 +28,9 @@ public final class Connection implements AutoCloseable {
     public static final int LARGEST_MESSAGE_BYTES = 64 << 20;
     public static final int LARGEST_HEADERS_BYTES = 64 << 10;
 
-    private static final int REPLIES_AHEAD = 4;
+    /** How many replies of a call are in the caller's heap at most, unless it asks for fewer. */
+    public static final int REPLIES_AHEAD = 4;
+
     static final Duration QUIET = Duration.ofMillis(500);
     private static final Duration PING_DEADLINE = Duration.ofMillis(2500);
 
@@ -67,19 +69,18 @@ public final class Connection implements AutoCloseable {
      * is interrupted, the call is cancelled at the other end too.
      */
     public <Q, R> void stream(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
-        stream(calls, method, request, replies);
+        stream(calls, method, request, REPLIES_AHEAD, replies);
     }
 
-    /** Likewise, over another channel to the same node. */
-    public <Q, R> void stream(Channel channel, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+    /** Likewise, over any channel to the same node, and with at most so many replies in the heap. */
+    public <Q, R> void stream(
+            Channel channel, MethodDescriptor<Q, R> method, Q request, int repliesAhead, Consumer<R> replies) {
         // Starting a call serialises its request, which a cancelled loop must not do for node after node.
         TrixelException.throwIfInterrupted();
-        exchange(channel, method, request, replies, new Watch());
+        exchange(new Exchange<>(channel, method, request, repliesAhead), replies, new Watch());
     }
 
-    private <Q, R> void exchange(
-            Channel channel, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies, Runnable whenQuiet) {
-        Exchange<Q, R> exchange = new Exchange<>(channel, method, request);
+    private <Q, R> void exchange(Exchange<Q, R> exchange, Consumer<R> replies, Runnable whenQuiet) {
         try {
             exchange.drain(replies, whenQuiet);
         } finally {
@@ -110,7 +111,9 @@ public final class Connection implements AutoCloseable {
     private void sendPing(CompletableFuture<Pong> answer) {
         Stopwatch roundTrip = new Stopwatch();
         try {
-            exchange(pings, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), answer::complete, () -> {
+            Exchange<Empty, Pong> call =
+                    new Exchange<>(pings, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), REPLIES_AHEAD);
+            exchange(call, answer::complete, () -> {
                 giveUpIfOverdue(roundTrip.elapsed());
                 onDoubt.run();
             });
@@ -164,11 +167,11 @@ public final class Connection implements AutoCloseable {
         /** Cancelling or asking for more would then only wake the socket's thread. */
         private volatile boolean hasEnded;
 
-        Exchange(Channel channel, MethodDescriptor<Q, R> method, Q request) {
+        Exchange(Channel channel, MethodDescriptor<Q, R> method, Q request, int repliesAhead) {
             // Replies are only queued, which needs no thread in between.
             call = channel.newCall(method, CallOptions.DEFAULT.withExecutor(MoreExecutors.directExecutor()));
             call.start(this, new Metadata());
-            call.request(REPLIES_AHEAD);
+            call.request(repliesAhead);
             call.sendMessage(request);
             call.halfClose();
         }

@@ -72,7 +72,11 @@ public final class Piece {
 
     /** Checks every checksum and every bound. It holds one patch at a time, since a rim may have millions. */
     public static void verify(byte[] bytes) {
-        PieceBytes piece = PieceBytes.of(bytes);
+        verify(PieceBytes.of(bytes));
+    }
+
+    /** Likewise, reading a block at a time. */
+    public static void verify(PieceBytes piece) {
         Header.forEachPatch(piece, (entry, steps) -> verify(piece, entry, steps));
     }
 

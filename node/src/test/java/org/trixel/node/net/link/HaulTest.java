@@ -145,7 +145,8 @@ class HaulTest {
 
     private void scan(ByteString question) {
         ScanRequest request = ScanRequest.newBuilder().setQuestion(question).build();
-        connection.stream(links.channelFor(far, SCAN).orElseThrow(), SCAN, request, replies::add);
+        connection.stream(
+                links.channelFor(far, SCAN).orElseThrow(), SCAN, request, Connection.REPLIES_AHEAD, replies::add);
     }
 
     private <T extends AutoCloseable> T own(T part) {
