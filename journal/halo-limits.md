@@ -65,11 +65,13 @@ Scans that fetch rims, and merges that scan at their own node, nest in the same 
 | Take local replies on another thread | A thread switch for every reply, and the exception would still have to cross. |
 | **A restart names its task, and other tasks let it pass** | Chosen. It covers every nesting. The same `alter` is now refused and cancelled in 3 s. |
 
-Reading on from there, we found four more faults. None had been seen to kill a node.
+Reading on from there, we found five more faults. None had been seen to kill a node. We reproduced the first on a real node: after a merge of 117 MB
+under a halo of 4,600 km, a job that had worked was refused, and repair went on failing.
 
 | fault | remedy | why not otherwise |
 |---|---|---|
 | Widening first and compacting afterwards could make a rim too large ever to be gathered, under a halo that cannot be taken back. | Such batches are merged only up to 32 MiB, and the catalog refuses a merge that a widening overtook. | Neighbours times the largest piece would allow larger merges, but is no bound once tiles are split. Storing a rim in parts would lift the limit, but changes keys, repair and scans. |
+| Until a merged batch's rims were stored, a job within the halo fetched them, and was refused if they came to over 64 MiB. | It tries another holder, or waits. | |
 | A backfill that was short of memory skipped the rim, and the halo became usable unchecked. | For a batch of over 64 MiB, `alter` fails and the widening stays pending. | Failing for every batch would let one busy node block harmless widenings. |
 | A copy reserved for two pieces, but gRPC read four ahead, and a rim may be four times the largest piece. | The window shrinks for large pieces, and is reserved. Rims of over 16 MiB are gathered instead of copied. | Reserving for four of the largest would exceed repair's guaranteed 36 MiB. |
 | The scrub, and every scan that met damage, read a whole rim uncharged. | Pieces of over 1 MiB are verified a block at a time. | |

@@ -100,12 +100,24 @@ public final class RimExchange {
                         || source.period().widenedBy(halo.millis()).overlaps(target.period()));
     }
 
-    /** Returns each batch's rim in parts, or fails with {@link ErrorCode#DATA_UNAVAILABLE}. */
+    /**
+     * Returns each batch's rim in parts, or fails with {@link ErrorCode#DATA_UNAVAILABLE}. So it does if the rims are too
+     * large to hold together but are within the dataset's halo: repair is storing them, and another holder may have them.
+     */
     public Map<BatchId, List<byte[]>> gather(
             Dataset dataset, List<StoredBatch> batches, Tile target, Halo halo, Meter meter) {
-        return gatherAll(dataset, List.of(new Target(target, batches)), halo, meter)
-                .get(target)
-                .parts();
+        try {
+            return gatherAll(dataset, List.of(new Target(target, batches)), halo, meter)
+                    .get(target)
+                    .parts();
+        } catch (TrixelException e) {
+            if (e.code() == ErrorCode.LIMIT_EXCEEDED && dataset.halo().covers(halo)) {
+                throw new TrixelException(
+                                ErrorCode.DATA_UNAVAILABLE, "This node has yet to store the rims of %s.", target)
+                        .causedBy(e);
+            }
+            throw e;
+        }
     }
 
     /** As {@link #gather}, for tiles that share their calls. One whose cells cannot be had does not fail the others. */

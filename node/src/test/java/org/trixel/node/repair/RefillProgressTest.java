@@ -2,10 +2,12 @@ package org.trixel.node.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.trixel.node.net.FakeNetwork.A1;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -40,11 +42,15 @@ import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.RimExchange;
 import org.trixel.node.data.SamplePiece;
 import org.trixel.node.net.FakeNetwork;
+import org.trixel.node.net.Meter;
 import org.trixel.node.work.Cpu;
 import org.trixel.node.work.ParentBudget;
 import org.trixel.node.work.PieceWork;
 import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.Answer;
+import org.trixel.protocol.v1.Answers;
 import org.trixel.protocol.v1.CopiedPiece;
+import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.storage.cut.Batch;
 import org.trixel.storage.disk.DiskPieceStore;
@@ -148,6 +154,29 @@ class RefillProgressTest {
         refill.backfill(List.of(dutyOf(rim, 1)), 0, () -> {});
         assertThatThrownBy(() -> refill.backfill(List.of(dutyOf(rim, 8 << 20)), 0, () -> {}))
                 .hasMessageContaining("stays pending");
+    }
+
+    @Test
+    void aJobWithinTheHaloWaitsForRimsThatAreTooLargeToFetch() {
+        Answer tooLarge = Answer.newBuilder()
+                .addItems(0)
+                .setContent(UnsafeByteOperations.unsafeWrap(new byte[(int) RimExchange.LARGEST_RIM_BYTES + 1]))
+                .build();
+        network.routes.unary(
+                PeersGrpc.getExtractMethod(),
+                _ -> JobFrame.newBuilder()
+                        .setHalo(Answers.newBuilder().addAnswers(tooLarge))
+                        .build());
+
+        assertThat(failureToFetch(WIDER)).isEqualTo(ErrorCode.DATA_UNAVAILABLE);
+        assertThat(failureToFetch(new Halo(2000, 0))).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+    }
+
+    private ErrorCode failureToFetch(Halo reach) {
+        return catchThrowableOfType(
+                        TrixelException.class,
+                        () -> exchange.gather(DATASET, List.of(batchOf(1)), tile(128), reach, new Meter(network)))
+                .code();
     }
 
     /** Returns the tiles whose rims were stored. */
