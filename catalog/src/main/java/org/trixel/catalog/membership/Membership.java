@@ -56,7 +56,7 @@ public final class Membership implements AutoCloseable {
         this.founder = new Founder(node, permit);
         this.keeper = new VoterKeeper(node, settings, logFolder, makeRoom);
         this.seating = new Seating(node, peers, settings.longestSilence(), health);
-        this.watchdog = new Watchdog(node.replica());
+        this.watchdog = new Watchdog(node.replica()::index, health);
         node.identity().founding().ifPresent(founding -> {
             founder.checkFederation(founding);
             permit.withdraw();
@@ -114,7 +114,7 @@ public final class Membership implements AutoCloseable {
             keeper.close();
             return;
         }
-        if (!voter.isAlive() || watchdog.findsStuck(voter)) {
+        if (!voter.isAlive() || watchdog.findsStuck(voter.progress(), voter.expectsEntries())) {
             LOG.warn("Ratis has stopped, or takes no more entries, on {}. Starting it again.", node.self());
             keeper.close();
             return;

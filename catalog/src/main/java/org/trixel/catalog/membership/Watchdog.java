@@ -1,7 +1,8 @@
 package org.trixel.catalog.membership;
 
+import java.util.function.LongSupplier;
 import org.trixel.catalog.raft.Voter;
-import org.trixel.catalog.state.Replica;
+import org.trixel.protocol.rpc.LocalHealth;
 
 /**
  * Notices a Ratis that hears its leader and yet takes no entries, whatever the cause. The replica shows that there are
@@ -11,21 +12,23 @@ final class Watchdog {
     /** Ten seconds or more. Checks are counted rather than timed, so that a pause of the process is not held against it. */
     private static final int MOST_CHECKS = 20;
 
-    private final Replica replica;
+    private final LongSupplier replicaIndex;
+    private final LocalHealth health;
     private Voter.Progress last = new Voter.Progress(-1, -1);
     private int checks;
 
-    Watchdog(Replica replica) {
-        this.replica = replica;
+    /** @param health gives a starved voter longer: its first append is the whole log, and a restart would only lose that */
+    Watchdog(LongSupplier replicaIndex, LocalHealth health) {
+        this.replicaIndex = replicaIndex;
+        this.health = health;
     }
 
     /** To be called about twice a second, by one thread. */
-    boolean findsStuck(Voter voter) {
-        Voter.Progress now = voter.progress();
-        if (!now.equals(last) || now.committed() >= replica.index()) {
+    boolean findsStuck(Voter.Progress now, boolean expectsEntries) {
+        if (!now.equals(last) || now.committed() >= replicaIndex.getAsLong()) {
             last = now;
             checks = 0;
-        } else if (voter.expectsEntries() && ++checks >= MOST_CHECKS) {
+        } else if (expectsEntries && ++checks >= MOST_CHECKS * health.factor()) {
             checks = 0;
             return true;
         }
