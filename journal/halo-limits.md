@@ -75,3 +75,6 @@ under a halo of 4,600 km, a job that had worked was refused, and repair went on 
 | A backfill that was short of memory skipped the rim, and the halo became usable unchecked. | For a batch of over 64 MiB, `alter` fails and the widening stays pending. | Failing for every batch would let one busy node block harmless widenings. |
 | A copy reserved for two pieces, but gRPC read four ahead, and a rim may be four times the largest piece. | The window shrinks for large pieces, and is reserved. Rims of over 16 MiB are gathered instead of copied. | Reserving for four of the largest would exceed repair's guaranteed 36 MiB. |
 | The scrub, and every scan that met damage, read a whole rim uncharged. | Pieces of over 1 MiB are verified a block at a time. | |
+
+With these remedies, that merge made four batches, and the job gave its old answer again. But rebuilding 3 GB of rims on one node of a busy machine took over
+a minute, and a job that came meanwhile timed out after 30 s. Merging stored rims, instead of gathering them again, would close that gap.
