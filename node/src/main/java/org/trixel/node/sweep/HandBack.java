@@ -44,14 +44,6 @@ final class HandBack {
         this.custody = custody;
     }
 
-    /** A drain that has moved every slot waits only for this. */
-    void runIfDrained() {
-        TileMap map = catalog.tileMap();
-        if (!map.federation().isActive(network.self()) && !map.slotsKept().containsKey(network.self())) {
-            run();
-        }
-    }
-
     void run() {
         for (List<Custody.Loan> loans = custody.loansTo(network.self(), Optional.empty(), TILES_AN_ENTRY);
                 !loans.isEmpty();

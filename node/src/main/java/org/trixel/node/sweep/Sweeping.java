@@ -3,8 +3,10 @@ package org.trixel.node.sweep;
 import java.time.Duration;
 import java.util.List;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
 import org.trixel.model.time.Durations;
 import org.trixel.node.data.Removals;
 import org.trixel.node.net.Network;
@@ -23,7 +25,6 @@ public final class Sweeping implements AutoCloseable {
     private static final int RENEWALS = 5;
 
     private static final Duration SWEEP_PAUSE = Duration.ofSeconds(1);
-    private static final Duration DRAINED_PAUSE = Duration.ofSeconds(2);
     private static final int HAND_BACKS = 20;
 
     private final Duration patience;
@@ -38,12 +39,17 @@ public final class Sweeping implements AutoCloseable {
         store.listen(sweeper);
         catalog.custody().listen(sweeper);
         HandBack handBack = new HandBack(network, catalog.view(), catalog.custody());
-        HandBack lastHandBack = new HandBack(network, catalog.view(), catalog.custody());
+        HandBackPace pace = new HandBackPace(
+                () -> isDrained(network.self(), catalog.view().tileMap()), patience.dividedBy(HAND_BACKS));
+        catalog.onChange(pace::noteCatalogChange);
         chores = List.of(
-                new Chore("drained-hand-back", DRAINED_PAUSE, lastHandBack::runIfDrained),
                 new Chore("sweep", SWEEP_PAUSE, sweeper::sweep, silence::lookIfDue),
-                new Chore("tidy", SWEEP_PAUSE, store::tidy),
-                new Chore("hand-back", patience.dividedBy(HAND_BACKS), handBack::run, sweeper::recheckLoans));
+                new Chore("tidy", SWEEP_PAUSE, new TidyPace(store)::tidy),
+                new Chore("hand-back", pace::pause, List.of(handBack::run, sweeper::recheckLoans)));
+    }
+
+    private static boolean isDrained(Member node, TileMap map) {
+        return !map.federation().isActive(node) && !map.slotsKept().containsKey(node);
     }
 
     public static void checkPatience(Duration patience) {

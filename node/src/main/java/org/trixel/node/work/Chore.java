@@ -1,7 +1,7 @@
 package org.trixel.node.work;
 
 import java.time.Duration;
-import java.util.stream.Stream;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.model.error.TrixelException;
@@ -17,11 +17,16 @@ public final class Chore implements AutoCloseable {
     private String lastFailure = "";
 
     public Chore(String name, Duration pause, Runnable... steps) {
+        this(name, () -> Waits.sleep(pause), List.of(steps));
+    }
+
+    /** @param pause returns when the next round is due */
+    public Chore(String name, Runnable pause, List<Runnable> steps) {
         thread = Thread.ofPlatform().name(name).daemon().start(() -> {
             try {
                 while (true) {
-                    Stream.of(steps).forEach(step -> attempt(name, step));
-                    Waits.sleep(pause);
+                    steps.forEach(step -> attempt(name, step));
+                    pause.run();
                 }
             } catch (TrixelException _) {
                 // The node is stopping.

@@ -157,12 +157,21 @@ public final class DiskPieceStore implements PieceStore {
 
     @Override
     public void tidy() {
+        tidy(/* isThorough= */ true);
+    }
+
+    @Override
+    public void tidyIfWasteful() {
+        tidy(/* isThorough= */ false);
+    }
+
+    private void tidy(boolean isThorough) {
         try {
             if (inventory.shouldReload()) {
                 queue.run(inventory::load);
                 announceRebuilt();
             }
-            rewriter.run();
+            rewriter.run(isThorough);
         } catch (IOException e) {
             throw failure("tidy", folder, e);
         }

@@ -53,6 +53,11 @@ public interface PieceStore extends AutoCloseable {
     /** Mends what has failed, and gives back dead space. For one thread, to call often: it mostly has nothing to do. */
     void tidy();
 
+    /** As {@link #tidy}, but it leaves a little dead space for later, unless the disk is full. */
+    default void tidyIfWasteful() {
+        tidy();
+    }
+
     void listen(Listener listener);
 
     /** The bytes of each tile's pieces, as they are now. */

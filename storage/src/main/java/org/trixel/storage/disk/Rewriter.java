@@ -38,19 +38,28 @@ final class Rewriter {
         this.onLoss = onLoss;
     }
 
-    /** The emptiest first, since it makes room for the others. One that cannot be read does not hold up the rest. */
-    void run() throws IOException {
-        int share = room.fitsPieces(0) ? DEAD_SHARE : DEAD_SHARE_WHEN_FULL;
+    /** A segment is rewritten once one part in {@code deadShare} is dead; or any, if at most {@code cheapBytes} are live. */
+    private record Threshold(int deadShare, long cheapBytes) {}
+
+    /**
+     * The emptiest first, since it makes room for the others. One that cannot be read does not hold up the rest.
+     *
+     * @param isThorough whether a small segment is rewritten for a single dead byte
+     */
+    void run(boolean isThorough) throws IOException {
+        Threshold threshold = room.fitsPieces(0)
+                ? new Threshold(DEAD_SHARE, isThorough ? room.cheapRewriteBytes() : 0)
+                : new Threshold(DEAD_SHARE_WHEN_FULL, room.cheapRewriteBytes());
         Map<Integer, Long> wasteful = new TreeMap<>();
         segments.lengths().keySet().stream()
-                .filter(segment -> isWasteful(segment, share))
+                .filter(segment -> isWasteful(segment, threshold))
                 .forEach(segment -> wasteful.put(segment, inventory.liveBytes(segment)));
         IOException failure = null;
         for (int segment : wasteful.keySet().stream()
                 .sorted(Comparator.comparing(wasteful::get))
                 .toList()) {
             try {
-                rewriteIfWasteful(segment, share);
+                rewriteIfWasteful(segment, threshold);
             } catch (IOException e) {
                 failure = e;
             }
@@ -60,15 +69,15 @@ final class Rewriter {
         }
     }
 
-    private boolean isWasteful(int segment, int share) {
+    private boolean isWasteful(int segment, Threshold threshold) {
         long live = inventory.liveBytes(segment);
         long dead = segments.lengths().getOrDefault(segment, 0L) - live;
-        boolean isWorthIt = dead * share >= dead + live || (dead > 0 && live <= room.cheapRewriteBytes());
+        boolean isWorthIt = dead * threshold.deadShare() >= dead + live || (dead > 0 && live <= threshold.cheapBytes());
         return live == 0 || (isWorthIt && room.fitsRewrite(live));
     }
 
-    private void rewriteIfWasteful(int segment, int share) throws IOException {
-        if (!queue.call(() -> sealIfWasteful(segment, share))) {
+    private void rewriteIfWasteful(int segment, Threshold threshold) throws IOException {
+        if (!queue.call(() -> sealIfWasteful(segment, threshold))) {
             return;
         }
         if (inventory.liveBytes(segment) > 0) {
@@ -82,9 +91,9 @@ final class Rewriter {
     }
 
     /** On the writing thread, since to any other the records that are synced but not yet indexed look dead. */
-    private boolean sealIfWasteful(int segment, int share) throws IOException {
+    private boolean sealIfWasteful(int segment, Threshold threshold) throws IOException {
         inventory.checkLoaded();
-        boolean wasteful = isWasteful(segment, share);
+        boolean wasteful = isWasteful(segment, threshold);
         if (wasteful) {
             appender.leave(segment);
         }

@@ -103,6 +103,21 @@ class ReclaimTest {
     }
 
     @Test
+    void aLightPassLeavesALittleDeadSpaceButNotMuch() {
+        Room room = Room.of(disk.reportedFreeBytes::get, 96 << 20);
+        try (PieceStore store = DiskPieceStore.open(folder, disk, room, room.segmentBytes(), 4)) {
+            put(store, 0, 100);
+            store.remove(keys(99, 100));
+            store.tidyIfWasteful();
+            assertThat(store.bytesStored()).isEqualTo(size(0, 100));
+
+            store.remove(keys(50, 99));
+            store.tidyIfWasteful();
+            assertThat(store.bytesStored()).isEqualTo(size(0, 50));
+        }
+    }
+
+    @Test
     void aCrashAtAnyStepOfARewriteLosesNothing(@TempDir Path synced, @TempDir Path deleted) throws IOException {
         try (PieceStore store = open(folder)) {
             put(store, 0, 100);
