@@ -34,13 +34,20 @@ public record MembersDesk(Network network, Catalog catalog, Prover prover) {
             case WEIGHT -> enrolment.restand(nodes, old -> new Standing(request.getWeight(), old.draining()), timeout);
             case DRAINING -> {
                 // A drain is repeated to wait for it, and then needs no second write.
-                if (!request.getDraining() || !nodes.stream().allMatch(this::isDraining)) {
+                if (!request.getDraining()
+                        || nodes.stream().anyMatch(catalog.view().federation()::isActive)) {
                     enrolment.restand(nodes, old -> new Standing(old.weight(), request.getDraining()), timeout);
                 }
             }
-            case LEAVE ->
-                enrolment.leave(
-                        nodes, prover.ask(catalog.view().federation().active()).set(), timeout);
+            case LEAVE -> {
+                // Leaving is final, so a repeat needs no proofs.
+                if (!nodes.stream().allMatch(catalog.view().federation()::hasLeft)) {
+                    enrolment.leave(
+                            nodes,
+                            prover.ask(catalog.view().federation().active()).set(),
+                            timeout);
+                }
+            }
             case CHANGE_NOT_SET -> {}
         }
         TileMap map = catalog.view().tileMap();
@@ -82,11 +89,6 @@ public record MembersDesk(Network network, Catalog catalog, Prover prover) {
                         ErrorCode.BAD_ARGUMENT,
                         "The federation has no node or site '%s'. 'trixel status' lists them.",
                         name));
-    }
-
-    private boolean isDraining(Member node) {
-        Federation federation = catalog.view().federation();
-        return !federation.hasLeft(node) && federation.standing(node).draining();
     }
 
     private boolean isUp(Member node) {
