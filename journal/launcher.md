@@ -39,5 +39,5 @@ showed three other things:
 C1 alone nearly halved the CPU time but not the wall time, and would slow ingests, so only the short commands use it. Picocli's classes
 were not cached, and cost about 0.13 s; only the command that was named is given to it.
 
-The cache is recorded from a rehearsal with three nodes and the common commands, and serves clients and nodes alike. It
+The cache is recorded from a rehearsal of the common commands, which now also [decides how nodes compile](node-warm-up.md). It
 fits one JDK and one path, so a copied checkout rehearses again on its first command (24 s at load 80), without Maven.
