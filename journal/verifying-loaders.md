@@ -62,6 +62,24 @@ That does not explain all of the 2.9 s.
 [Timed again](../docs/performance.md#timed-again), with a warm-up of 30 s, the median hour took 1.07, 0.91 and 0.96 s, against 1.29, 0.72 and 0.86. So **the 0.1 s is not won back**. With later
 bounds on memory it [grew to 0.3 s](../docs/performance.md#with-the-parent-memory-budget).
 
+## Warming up the verifier
+
+We logged each ingest's steps in the mix again, three runs of each commit. Cutting and committing took as long as at `42d8abd`, and the path has no more round trips.
+**Verifying an hour of rain took 0.34 to 0.64 s, and 1.1 to 1.6 s in the first hour.** Warm, its 3 MB take a few milliseconds. Each hour enters at another node, whose
+verifier is still interpreted and whose maps of owners are empty. The rain is cut last, so it also waits while the other four datasets hold the two verifiers that a heap of 1 GiB allows.
+
+| option | verdict |
+|---|---|
+| Relay a parcel while it is verified | No. A holder could keep unverified bytes under a key that later commits. |
+| Smaller parcels | Not tried. They hide little of a cost that is paid once, and would use more far connections, which start slowly. |
+| Rehearse made-up pieces as a node starts | Every node would pay, even in a small federation that has no loader. It would fill no map of owners either. |
+| **A holder verifies the first large parcel of each dataset again, as upkeep, and fills that grid's map** | Chosen (`VerifierWarmUp`). |
+
+It is bounded: one parcel at a time, under a lease that it never waits for, some 8 MiB of verifying a dataset, and 16 datasets in a node's life. The entry node verifies as before.
+
+In three more runs the rain then took **0.05 to 0.17 s, and 0.14 to 0.36 s in the first hour**. [Against `42d8abd`](../docs/performance.md#with-warm-verifiers) the mean hour is level, and **the median
+still 0.1 s slower**, which is about what verification now takes. A node that has stored no loader's parcel of 256 KiB since it started is as cold as before.
+
 ## Receipts and manifests: seals
 
 The entry node returns a statement of what it found and of the receipts that it got, under an HMAC. The committing node builds the manifest's batches from
