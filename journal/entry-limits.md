@@ -73,7 +73,39 @@ that is 470 GiB. Both now also stop at 156 MiB, a mean of 8 KiB. Ordinary entrie
 
 The price is that a node which misses 20 of the largest entries copies the state. RocksDB frees the space of removed entries only as it compacts.
 
+## The log's backlog
+
+We had bounded one entry, and took many for ordinary overload, which ends when its client leaves. An attack showed otherwise. On a grid of 2.4 million steps, it sent 300 deletes
+of 100 bytes with a stale version, and gave each up after 3 s. Each was refused, but only after a walk of seconds over all the steps, and all were in the log by then. Three nodes
+of 1 GiB had not served again 13 minutes later, and restarting them did not help.
+
+| option | verdict |
+|---|---|
+| Check the version first, from the dataset's totals | They cannot tell whether the newer step is in the range. And a delete that exceeds the budget is as dear, and as repeatable. |
+| Try the command against the proposer's state | The state may change before its turn, so 300 can pass and all be dear. Twice the work and the heap for honest ones. |
+| One commit or delete in the log at a time | Bounds the backlog, but every small ingest waits behind all the dear ones. |
+| Drop an entry whose caller has left | Not once it is in the log: nodes would disagree. |
+| **A declared cost class, enforced by the meter, and a queue for each at the leader** | Chosen. It holds for every command and every state. |
+
+This is a multilevel feedback queue: a command starts in a small class and moves up when it runs out. Each class is at least sixteen times the last, so failed tries waste little
+work, but each costs a round of Raft. Only the count of steps decides an entry's outcome. The clock decides only how long the leader rests.
+
+The meter misses two costs: RocksDB's walk over the marks of removed rows, and the walk over all datasets when one changes. So range deletes and changes to datasets have a queue of their own,
+paced by the time that they really took. The price is that they go one to a round of Raft, federation-wide.
+
+The same state and nodes, on four cores shared with other work, where one such delete took 5 s, and once 20 s with its wait:
+
+| attack | outcome |
+|---|---|
+| The 300 abandoned deletes, twice | Jobs answered on all nodes 1 s and 8 s after the last request. |
+| The same, and all nodes killed at once | They were up again in 10 s, and answered. |
+| 300 deletes kept open for 50 s, beside five kinds of job on each node | No job failed, and the slowest took 6.8 s. Streamed ingests without retries did fail, on each node: a young attempt waits only 4 s. |
+| The same, beside `trixel ingest` | 18 of 18 succeeded, in 1.1 to 6.5 s. |
+
+`LoneCatalog` and the simulation propose everything in the largest class, so only tests with real Raft move between classes.
+
 ## Left open
 
+- The queues are not fair among clients, so a flood of large entries keeps other large ones out while it lasts.
 - Removing a node ends all its loans in one entry, which would be refused beyond about two million.
 - A batch of over about half a million units is too dear to merge, so its hidden units stay on disk until all are hidden.

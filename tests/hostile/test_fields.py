@@ -131,6 +131,12 @@ def test_a_jobs_id_is_a_uuid(bare, job_id):
     assert refusal(bare.clients.Fetch, client.FetchRequest(submission=request))[0] == "BAD_ARGUMENT"
 
 
+def test_a_fetch_cannot_name_one_job_and_submit_another(bare):
+    request = submission()
+    request.text = JOB.replace("target", "canary")
+    assert refusal(bare.clients.Fetch, client.FetchRequest(job=new_id(), submission=request))[0] == "BAD_ARGUMENT"
+
+
 @pytest.mark.parametrize("change", [{"user": "u" * 129}, {"timeout_millis": -1}, {"timeout_millis": 2**62}], ids=str)
 def test_users_and_timeouts_are_bounded(bare, change):
     request = submission()

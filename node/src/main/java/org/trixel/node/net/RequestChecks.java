@@ -169,6 +169,10 @@ final class RequestChecks {
         checkDuration("catalog_timeout_millis", request.getCatalogTimeoutMillis());
         if (request.hasSubmission()) {
             checkSubmission(request.getSubmission());
+            checkArgument(
+                    request.getJob().isEmpty()
+                            || request.getJob().equals(request.getSubmission().getId()),
+                    "'job' must be empty, or the id of the 'submission'");
         } else {
             checkId("job", request.getJob());
         }
