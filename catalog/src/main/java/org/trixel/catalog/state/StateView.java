@@ -439,6 +439,9 @@ final class StateView implements CatalogView {
             List<StoredBatch> found = new ArrayList<>(places.size());
             long heapBytes = FIXED_ANSWER_BYTES;
             for (Place place : places) {
+                // Records that outgrow the cache are parsed anew for each tile, by callers that may not look up
+                // between.
+                TrixelException.throwIfInterrupted();
                 LoadedBatch batch = load(place);
                 found.add(batch);
                 heapBytes += batch.heapBytes();
