@@ -89,3 +89,12 @@ The cache of answers was a loading cache, which hands one caller's exception to 
 Paging has a price. A chunk of over 16,384 tiles is listed again as it is scanned, and compaction can meanwhile add or remove tiles in which the job sees no
 cells, which would upset the counts of tiles. That could already happen beyond a grid's first 1,024 buckets. Each wave is now compared with a checksum
 from the first listing, and the chunk begins again if they differ (`TileListing`). No test races a real merge against it.
+
+## Granules that span thousands of buckets
+
+Five swaths of 56 granules, each with a cell in 25,000 buckets, have batch records of 3 MB. Before listings were charged, 120 sums over them ran their entry node of 1 GiB out of memory
+in 43 s, with 921 MB live. Since then the same attack keeps it at 270 to 300 MB for 150 s. But no such job ended: one alone did not in 40 s, as a dataset's 180 MB of records outgrow the cache and are
+parsed again for each bucket. Three of five small jobs at that node timed out meanwhile. Both are left open; a record should be loaded only as far as the times that are asked for.
+
+The node was also still busy four minutes after the clients had left. A merge asks for each tile's stand-ins, each a search of seconds, and did not look for its cancellation in between.
+A search now looks before each record.
