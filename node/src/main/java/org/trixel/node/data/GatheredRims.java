@@ -18,7 +18,7 @@ import org.trixel.model.work.MemoryUse;
 /** What a {@link RimExchange} has fetched for one tile. Not thread-safe. */
 public final class GatheredRims {
     /** Its array's header and its place in a list, and the objects of its header once it is opened. */
-    private static final int BYTES_PER_PART = 1024;
+    static final int BYTES_PER_PART = 1024;
 
     private final Dataset dataset;
     private final Tile target;
@@ -27,7 +27,7 @@ public final class GatheredRims {
     private long bytes;
     private @Nullable Tile lacking;
 
-    GatheredRims(Dataset dataset, Tile target, Halo halo) {
+    public GatheredRims(Dataset dataset, Tile target, Halo halo) {
         this.dataset = dataset;
         this.target = target;
         this.halo = halo;
@@ -52,6 +52,12 @@ public final class GatheredRims {
 
     void noteLacking(Tile source) {
         lacking = source;
+    }
+
+    /** As much as was charged for it. */
+    public long heapBytes() {
+        return bytes
+                + BYTES_PER_PART * parts.values().stream().mapToLong(List::size).sum();
     }
 
     public boolean isWhole() {

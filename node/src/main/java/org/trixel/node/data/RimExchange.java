@@ -20,7 +20,6 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
-import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
@@ -101,26 +100,33 @@ public final class RimExchange {
     }
 
     /**
-     * Returns each batch's rim in parts, or fails with {@link ErrorCode#DATA_UNAVAILABLE}. So it does if the rims are too
-     * large to hold together but are within the dataset's halo: repair is storing them, and another holder may have them.
+     * As {@link #gatherAll}, for a job. It fails with {@link ErrorCode#DATA_UNAVAILABLE} if the rims are too large to hold
+     * together but are within the dataset's halo: repair is storing them, and another holder may have them.
      */
-    public Map<BatchId, List<byte[]>> gather(
-            Dataset dataset, List<StoredBatch> batches, Tile target, Halo halo, Meter meter) {
+    public Map<Tile, GatheredRims> gather(Dataset dataset, List<Target> targets, Halo halo, Meter meter) {
         try {
-            return gatherAll(dataset, List.of(new Target(target, batches)), halo, meter)
-                    .get(target)
-                    .parts();
+            return gatherAll(dataset, targets, halo, meter);
         } catch (TrixelException e) {
             if (e.code() == ErrorCode.LIMIT_EXCEEDED && dataset.halo().covers(halo)) {
                 throw new TrixelException(
-                                ErrorCode.DATA_UNAVAILABLE, "This node has yet to store the rims of %s.", target)
+                                ErrorCode.DATA_UNAVAILABLE, "This node has yet to store the rims of %s.", targets.getFirst().tile())
                         .causedBy(e);
             }
             throw e;
         }
     }
 
-    /** As {@link #gather}, for tiles that share their calls. One whose cells cannot be had does not fail the others. */
+    /** What a target's rims are expected to take at most: the whole of every piece that they draw on. */
+    public long maxHeapBytes(Dataset dataset, Target target, Halo halo) {
+        Tiling tiling = catalog.tileMap().tiling();
+        return target.batches().stream()
+                .mapToLong(batch ->
+                        sources(dataset, batch, target.tile(), halo, tiling).count()
+                                * (batch.largestPiece() + GatheredRims.BYTES_PER_PART))
+                .sum();
+    }
+
+    /** The targets, whose tiles must differ, share their calls. One whose cells cannot be had does not fail the others. */
     public Map<Tile, GatheredRims> gatherAll(Dataset dataset, List<Target> targets, Halo halo, Meter meter) {
         Map<Tile, GatheredRims> rims = new HashMap<>();
         targets.forEach(target -> rims.put(target.tile(), new GatheredRims(dataset, target.tile(), halo)));

@@ -1,5 +1,7 @@
 package org.trixel.node.scan;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
@@ -7,9 +9,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.CatalogView;
@@ -20,6 +24,8 @@ import org.trixel.compute.TooManyGroups;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.join.Join;
 import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
@@ -55,6 +61,9 @@ public final class Scanner {
     private static final Duration PARTIAL_AGE = Duration.ofSeconds(2);
 
     private static final int LEAST_EARLY_GROUPS = 512;
+
+    /** The most that a lane takes ahead, so that their rims share calls. */
+    private static final int MAX_TILES_IN_HAND = 64;
 
     private static final MemoryUse[] OF_A_TILE = {
         MemoryUse.HEADER, MemoryUse.PATCHES, MemoryUse.PARTNERS, MemoryUse.SEARCH, MemoryUse.HALOS
@@ -146,6 +155,9 @@ public final class Scanner {
             /** Tiles that it has taken, and has not yet scanned to the end. */
             private final Deque<Integer> unfinished = new ArrayDeque<>();
 
+            /** By the join's alias. */
+            private final Map<String, RimPrefetch> prefetches = new HashMap<>();
+
             private @Nullable ChunkScan scan;
             private MemoryAccount account;
             private Preemption preemption;
@@ -159,9 +171,10 @@ public final class Scanner {
                         account.run(() -> scanTile(unfinished.getFirst()));
                         unfinished.removeFirst();
                         account.release(OF_A_TILE);
+                        prefetches.values().forEach(rims -> account.add(MemoryUse.HALOS, rims.heapBytes()));
                         account.caches().giveBack();
                         preemption.progressed();
-                        if (covered.isEmpty() && !queue.isEmpty()) {
+                        if (covered.isEmpty() && !(queue.isEmpty() && unfinished.isEmpty())) {
                             preemption.atSavePoint();
                         }
                     }
@@ -170,6 +183,7 @@ public final class Scanner {
                     }
                 } finally {
                     scan = null;
+                    prefetches.clear();
                     covered.stream()
                             .filter(item -> !unfinished.contains(item))
                             .toList()
@@ -220,7 +234,7 @@ public final class Scanner {
              */
             private boolean isDue() {
                 return age.isOver()
-                        || queue.isEmpty()
+                        || (queue.isEmpty() && unfinished.size() == 1)
                         || (isByTrixel
                                 && mayShareValues
                                 && scan.groupCount() >= LEAST_EARLY_GROUPS
@@ -247,32 +261,60 @@ public final class Scanner {
                 covered.clear();
                 age.progressed();
             }
-        }
 
-        private TileInput input(Tile tile, TileReading reading) {
-            List<Patch> driving = reading.driving(chunk);
-            Map<String, List<Patch>> partners = new HashMap<>();
-            Map<String, List<byte[]>> reduced = new HashMap<>();
-            for (Join join : plan.job().joins()) {
-                Optional<Trixel> coarse = Summaries.coarseTrixel(join, tile);
-                if (coarse.isPresent()) {
-                    TimeRange times = chunk.times().intersection(tile.period());
-                    reduced.put(
-                            join.alias(),
-                            driving.isEmpty() ? List.of() : summaries.gather(plan, join, coarse.get(), times, meter));
-                } else {
-                    partners.put(join.alias(), driving.isEmpty() ? List.of() : partners(join, reading));
+            private TileInput input(Tile tile, TileReading reading) {
+                List<Patch> driving = reading.driving(chunk);
+                Map<String, List<Patch>> partners = new HashMap<>();
+                Map<String, List<byte[]>> reduced = new HashMap<>();
+                for (Join join : plan.job().joins()) {
+                    Optional<Trixel> coarse = Summaries.coarseTrixel(join, tile);
+                    if (coarse.isPresent()) {
+                        TimeRange times = chunk.times().intersection(tile.period());
+                        reduced.put(
+                                join.alias(),
+                                driving.isEmpty()
+                                        ? List.of()
+                                        : summaries.gather(plan, join, coarse.get(), times, meter));
+                    } else {
+                        partners.put(join.alias(), driving.isEmpty() ? List.of() : partners(join, reading));
+                    }
                 }
+                return new TileInput(tile, driving, partners, reduced);
             }
-            return new TileInput(tile, driving, partners, reduced);
-        }
 
-        private List<Patch> partners(Join join, TileReading reading) {
-            return reading.within(
-                    join,
-                    catalog.datasetById(join.dataset().id()).orElse(join.dataset()),
-                    chunk.times(),
-                    (dataset, batches, target, halo) -> rims.gather(dataset, batches, target, halo, meter));
+            private List<Patch> partners(Join join, TileReading reading) {
+                Dataset dataset = catalog.datasetById(join.dataset().id()).orElse(join.dataset());
+                return reading.within(join, dataset, chunk.times(), wanted -> {
+                    Iterator<RimExchange.Target> upcoming = Iterators.transform(
+                            tilesAhead(),
+                            item -> new TileReading(plan, tiles.get(item), pieces)
+                                    .rimsToFetch(join, dataset, chunk.times()));
+                    return prefetches
+                            .computeIfAbsent(join.alias(), _ -> newPrefetch(dataset, plan.reach(join)))
+                            .take(wanted, upcoming)
+                            .parts();
+                });
+            }
+
+            private RimPrefetch newPrefetch(Dataset dataset, Halo reach) {
+                return new RimPrefetch(
+                        target -> rims.maxHeapBytes(dataset, target, reach),
+                        targets -> rims.gather(dataset, targets, reach, meter));
+            }
+
+            /** Those in hand, and then new ones, which it takes as they are asked for: up to one core's share. */
+            private Iterator<Integer> tilesAhead() {
+                int most = Math.min(MAX_TILES_IN_HAND, Math.ceilDiv(tiles.size(), cpu.cores()));
+                Iterator<Integer> taken = new AbstractIterator<>() {
+                    @Override
+                    protected Integer computeNext() {
+                        OptionalInt next = unfinished.size() < most ? cursor.next() : OptionalInt.empty();
+                        next.ifPresent(unfinished::add);
+                        return next.isPresent() ? unfinished.getLast() : endOfData();
+                    }
+                };
+                return Iterators.concat(unfinished.stream().skip(1).toList().iterator(), taken);
+            }
         }
     }
 }

@@ -58,9 +58,9 @@ final class TileReading {
 
     private record Wanted(Predicate<Unit> units, Box places) {}
 
-    /** Fetches the cells that other tiles own within a halo of a target: see {@link RimExchange#gather}. */
+    /** Fetches the cells that other tiles own within a halo of a target: see {@link RimExchange}. */
     interface RimSource {
-        Map<BatchId, List<byte[]>> gather(Dataset dataset, List<StoredBatch> batches, Tile target, Halo halo);
+        Map<BatchId, List<byte[]>> gather(RimExchange.Target target);
     }
 
     TileReading(Plan plan, Tile tile, LocalPieces pieces) {
@@ -87,10 +87,8 @@ final class TileReading {
      */
     List<Patch> within(Join join, Dataset dataset, TimeRange times, RimSource rims) {
         Halo reach = plan.reach(join);
-        Tile home = dataset.schema().isTimeless() ? timeless : tile;
-        TimeRange reached = dataset.schema().isTimeless()
-                ? TimeRange.ALWAYS
-                : times.intersection(tile.period()).widenedBy(reach.millis());
+        Tile home = homeIn(dataset);
+        TimeRange reached = timesReached(dataset, times, reach);
         Wanted wanted = new Wanted(served(join, home, reached), placesOf(join));
         List<Patch> patches = new ArrayList<>();
         List<StoredBatch> withoutRim = new ArrayList<>();
@@ -110,12 +108,34 @@ final class TileReading {
                             () -> withoutRim.add(batch));
         }
         Map<BatchId, List<byte[]>> fetched =
-                withoutRim.isEmpty() ? Map.of() : rims.gather(dataset, withoutRim, home, reach);
+                withoutRim.isEmpty() ? Map.of() : rims.gather(new RimExchange.Target(home, withoutRim));
         for (StoredBatch batch : withoutRim) {
             fetched.getOrDefault(batch.id(), List.of())
                     .forEach(rim -> patches.addAll(visible(Piece.open(PieceBytes.of(rim)), dataset, batch, wanted)));
         }
         return patches;
+    }
+
+    /** What {@link #within} would ask its source for now. It opens no piece. */
+    RimExchange.Target rimsToFetch(Join join, Dataset dataset, TimeRange times) {
+        Halo reach = plan.reach(join);
+        Tile home = homeIn(dataset);
+        return new RimExchange.Target(
+                home,
+                plan.batches(dataset, timesReached(dataset, times, reach)).stream()
+                        .filter(batch -> !batch.halo().covers(reach)
+                                && storedRim(dataset, batch, home, reach).isEmpty())
+                        .toList());
+    }
+
+    private Tile homeIn(Dataset dataset) {
+        return dataset.schema().isTimeless() ? timeless : tile;
+    }
+
+    private TimeRange timesReached(Dataset dataset, TimeRange times, Halo reach) {
+        return dataset.schema().isTimeless()
+                ? TimeRange.ALWAYS
+                : times.intersection(tile.period()).widenedBy(reach.millis());
     }
 
     /** Runs work that reads this tile. Empty if a piece is missing or damaged, which leaves the tile to another node. */
