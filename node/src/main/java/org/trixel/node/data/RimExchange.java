@@ -1,6 +1,7 @@
 package org.trixel.node.data;
 
 import com.google.common.collect.Iterators;
+import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -32,6 +33,7 @@ import org.trixel.node.work.PieceWork;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.v1.Answer;
+import org.trixel.protocol.v1.Answers;
 import org.trixel.protocol.v1.ExtractRequest;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.PeersGrpc;
@@ -195,12 +197,15 @@ public final class RimExchange {
                 .flatMap(target -> target.getSourcesList().stream()
                         .map(source -> new Extraction(ModelWire.decode(source), ModelWire.decode(target.getTile()))))
                 .toList();
-        AnswerBuffer answers =
-                new AnswerBuffer(some -> out.accept(JobFrame.newBuilder().setHalo(some)));
+        ReplyBuffer<Answer> answers = new ReplyBuffer<>(some ->
+                out.accept(JobFrame.newBuilder().setHalo(Answers.newBuilder().addAllAnswers(some))));
         work.runEach(
                 items.size(),
                 item -> tryToExtract(items.get(item), dataset, halo, tiling),
-                (rim, item) -> rim.ifPresent(bytes -> answers.add(item, bytes)));
+                (rim, item) -> rim.ifPresent(bytes -> answers.add(Answer.newBuilder()
+                        .addItems(item)
+                        .setContent(UnsafeByteOperations.unsafeWrap(bytes))
+                        .build())));
         answers.flush();
     }
 

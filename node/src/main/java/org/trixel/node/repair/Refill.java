@@ -27,6 +27,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.node.data.GatheredRims;
 import org.trixel.node.data.LocalPieces;
+import org.trixel.node.data.ReplyBuffer;
 import org.trixel.node.data.RimExchange;
 import org.trixel.node.net.Meter;
 import org.trixel.node.net.Network;
@@ -41,6 +42,7 @@ import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.v1.CopiedPiece;
+import org.trixel.protocol.v1.CopiedPieces;
 import org.trixel.protocol.v1.CopyRequest;
 import org.trixel.protocol.v1.CutProto;
 import org.trixel.protocol.v1.NodeStatus;
@@ -231,7 +233,7 @@ public final class Refill {
                         .setHalo(ModelWire.encode(duty.batch().halo())));
         Map<PieceKey, byte[]> unsynced = new LinkedHashMap<>();
         AtomicLong bytes = new AtomicLong();
-        network.stream(node, PeersGrpc.getCopyMethod(), request.build(), window.repliesAhead(), copy -> {
+        Consumer<CopiedPiece> receive = copy -> {
             int index = asked.get(copy.getItem());
             if (copy.getOnItsWay()) {
                 answers.accept(List.of(index), () -> {});
@@ -250,7 +252,12 @@ public final class Refill {
                 unsynced.clear();
                 bytes.set(0);
             }
-        });
+        };
+        network.stream(
+                node,
+                PeersGrpc.getCopyMethod(),
+                request.build(), window.repliesAhead(),
+                reply -> reply.getPiecesList().forEach(receive));
         pieces.put(unsynced);
     }
 
@@ -362,18 +369,22 @@ public final class Refill {
         }
     }
 
-    public void serve(Member caller, CopyRequest request, Consumer<CopiedPiece> replies) {
+    public void serve(Member caller, CopyRequest request, Consumer<CopiedPieces> replies) {
         boolean near = network.isAtThisSite(caller);
+        ReplyBuffer<CopiedPiece> copies = new ReplyBuffer<>(some -> {
+            if (!near) {
+                long bytes =
+                        some.stream().mapToLong(copy -> copy.getPiece().size()).sum();
+                Waits.sleep(network.linkBudget().reserve(caller.site(), bytes));
+            }
+            replies.accept(CopiedPieces.newBuilder().addAllPieces(some).build());
+        });
         work.runEach(
                 request.getKeysCount(),
                 item -> offer(ModelWire.decode(request.getKeys(item)), request.getCuts(item), near),
-                (offer, item) -> offer.ifPresent(copy -> {
-                    if (!near) {
-                        Waits.sleep(network.linkBudget()
-                                .reserve(caller.site(), copy.getPiece().size()));
-                    }
-                    replies.accept(copy.setItem(item).build());
-                }));
+                (offer, item) ->
+                        offer.ifPresent(copy -> copies.add(copy.setItem(item).build())));
+        copies.flush();
         request.getKeysList().stream()
                 .map(ModelWire::decode)
                 .filter(key -> uncuttable.getIfPresent(key) != null)

@@ -50,6 +50,7 @@ import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.Answer;
 import org.trixel.protocol.v1.Answers;
 import org.trixel.protocol.v1.CopiedPiece;
+import org.trixel.protocol.v1.CopiedPieces;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.storage.cut.Batch;
@@ -98,8 +99,8 @@ class RefillProgressTest {
     void theLargestCopyArrives() {
         network.routes.unary(
                 PeersGrpc.getCopyMethod(),
-                _ -> CopiedPiece.newBuilder()
-                        .setPiece(ByteString.copyFrom(SamplePiece.bytes()))
+                _ -> CopiedPieces.newBuilder()
+                        .addPieces(CopiedPiece.newBuilder().setPiece(ByteString.copyFrom(SamplePiece.bytes())))
                         .build());
         PieceKey key = new PieceKey(BATCH, tile(128));
 
@@ -175,7 +176,7 @@ class RefillProgressTest {
     private ErrorCode failureToFetch(Halo reach) {
         return catchThrowableOfType(
                         TrixelException.class,
-                        () -> exchange.gather(DATASET, List.of(batchOf(1)), tile(128), reach, new Meter(network)))
+                        () -> exchange.gather(DATASET, List.of(new RimExchange.Target(tile(128), List.of(batchOf(1)))), reach, new Meter(network)))
                 .code();
     }
 

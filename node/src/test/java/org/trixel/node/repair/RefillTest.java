@@ -31,6 +31,7 @@ import org.trixel.node.work.ParentBudget;
 import org.trixel.node.work.PieceWork;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.CopiedPiece;
+import org.trixel.protocol.v1.CopiedPieces;
 import org.trixel.protocol.v1.CopyRequest;
 import org.trixel.protocol.v1.CutProto;
 import org.trixel.storage.disk.DiskPieceStore;
@@ -53,7 +54,7 @@ class RefillTest {
                 .addKeys(ModelWire.encode(key))
                 .addCuts(CutProto.getDefaultInstance())
                 .build();
-        List<CopiedPiece> copies = new ArrayList<>();
+        List<CopiedPieces> copies = new ArrayList<>();
         try (PieceStore store = DiskPieceStore.open(folder.resolve("pieces"));
                 Replica replica = new Replica(folder.resolve("catalog"), federation, 100, () -> {});
                 Cpu cpu = new Cpu(1)) {
@@ -83,10 +84,10 @@ class RefillTest {
         PieceKey held = new PieceKey(batch, tile, new Halo(1000, 0));
         PieceKey large = new PieceKey(batch, tile, new Halo(3000, 0));
         CopyRequest.Builder request = CopyRequest.newBuilder();
-        for (PieceKey key : List.of(new PieceKey(batch, tile, new Halo(2000, 0)), held, large)) {
+        for (PieceKey key : List.of(new PieceKey(batch, tile, new Halo(2000, 0)), held, held, large)) {
             request.addKeys(ModelWire.encode(key)).addCuts(CutProto.getDefaultInstance());
         }
-        List<CopiedPiece> copies = new ArrayList<>();
+        List<CopiedPieces> copies = new ArrayList<>();
         try (PieceStore store = DiskPieceStore.open(folder.resolve("pieces"));
                 Replica replica = new Replica(folder.resolve("catalog"), federation, 100, () -> {});
                 Cpu cpu = new Cpu(1)) {
@@ -105,6 +106,10 @@ class RefillTest {
             refill.serve(A2, request.build(), copies::add);
             refill.serve(B1, request.build(), copies::add);
         }
-        assertThat(copies).extracting(CopiedPiece::getItem).containsExactly(1, 1);
+        assertThat(copies).as("one message for each call").hasSize(2);
+        assertThat(copies)
+                .flatExtracting(CopiedPieces::getPiecesList)
+                .extracting(CopiedPiece::getItem)
+                .containsExactly(1, 2, 1, 2);
     }
 }

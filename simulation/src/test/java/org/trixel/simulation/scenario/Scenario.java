@@ -8,7 +8,7 @@ import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.v1.CompactionSettings;
-import org.trixel.protocol.v1.CopiedPiece;
+import org.trixel.protocol.v1.CopiedPieces;
 import org.trixel.protocol.v1.SplittingProto;
 import org.trixel.simulation.machine.CatalogLog;
 import org.trixel.simulation.machine.Cluster;
@@ -120,7 +120,7 @@ final class Scenario {
     private void splitInPeace() {
         awaitOrder(false);
         Runnable untap = cluster.sockets().tap((from, to, _, message) -> {
-            if (message instanceof CopiedPiece) {
+            if (message instanceof CopiedPieces) {
                 world.check(from.site().equals(to.site()), "A split was filled from another site: %s to %s", from, to);
                 world.count("split filled within a site");
             }
