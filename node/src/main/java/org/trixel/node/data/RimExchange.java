@@ -111,7 +111,9 @@ public final class RimExchange {
         } catch (TrixelException e) {
             if (e.code() == ErrorCode.LIMIT_EXCEEDED && dataset.halo().covers(halo)) {
                 throw new TrixelException(
-                                ErrorCode.DATA_UNAVAILABLE, "This node has yet to store the rims of %s.", targets.getFirst().tile())
+                                ErrorCode.DATA_UNAVAILABLE,
+                                "This node has yet to store the rims of %s.",
+                                targets.getFirst().tile())
                         .causedBy(e);
             }
             throw e;

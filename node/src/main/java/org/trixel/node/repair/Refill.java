@@ -256,7 +256,8 @@ public final class Refill {
         network.stream(
                 node,
                 PeersGrpc.getCopyMethod(),
-                request.build(), window.repliesAhead(),
+                request.build(),
+                window.repliesAhead(),
                 reply -> reply.getPiecesList().forEach(receive));
         pieces.put(unsynced);
     }

@@ -176,7 +176,11 @@ class RefillProgressTest {
     private ErrorCode failureToFetch(Halo reach) {
         return catchThrowableOfType(
                         TrixelException.class,
-                        () -> exchange.gather(DATASET, List.of(new RimExchange.Target(tile(128), List.of(batchOf(1)))), reach, new Meter(network)))
+                        () -> exchange.gather(
+                                DATASET,
+                                List.of(new RimExchange.Target(tile(128), List.of(batchOf(1)))),
+                                reach,
+                                new Meter(network)))
                 .code();
     }
 

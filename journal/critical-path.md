@@ -1,0 +1,59 @@
+# What the chaos test waits for on four cores
+
+## The problem
+
+[The chaos test](small-machines.md) did not fit its 600 s on four cores. Its clients keep the cores full, so its length is that of one chain of waits. We read that
+chain from the run's history, and profiled nodes in its longest links. All runs had the test's faults and seed, on 4 pinned cores of a busy 32-core machine, once each.
+
+A fault waits for any `remove-node` and `add-node` under way, and those become due during each fault. So they are links of the chain, and a drain is not, until the end.
+
+| seconds | 1: as it was | 2 | 3 | 4 |
+|---|---|---|---|---|
+| `cluster up` | 41 | 56 | 29 | 46 |
+| Each `add-node` | 48, 75, about 55 | 46, 28 | 29, 30, 32 | 20, 33 |
+| Freeze: until whole after the thaw | 49 | 17 | 27 | 15 |
+| Partition: likewise | 28 | 59 | 17 | 14 |
+| Roll-back: `start-node`, then until whole | 53, 22 | 47, 75 | 54, 36 | 46, 33 |
+| Wipe: the slowest `start-node`, then until whole | 149, 87 | 56, **over 150** | 48, **not in 180** | 49, **not in 180** |
+| A widening | 10, 26, **hung at 180** | 25 to 60 | 38 to 49 | 25 to 50 |
+| The median job | 11 | 8.1 | 6.9 | 6.3 |
+| The whole run | About 1,060, with violations by that widening | Stopped at 840. **A drain hung**, across the partition and a stall of the catalog. | **Failed** to recover; stopped | **Failed** to recover, and **a job hung**; stopped |
+
+Run 2 had the first six changes below, and a first version of the work on a starved leader. Run 3 had all but the last, and the work on nodes' warm-up.
+Run 4 had all. So the columns do not show what each change gave alone.
+
+## What we changed
+
+| what was waited for | cause | change |
+|---|---|---|
+| Every command | Its own start | [A fifth to a third less](short-commands.md) |
+| `status` during a rebalancing: 25 s rather than 7 | It planned every remaining round, in a cold JVM, to count the copies | An estimate from the nodes' shares, within 2% in the test. It is 0 just when nothing is left. |
+| A drain and a newcomer's share: 12 rounds | At most 256 slots a round, though most were empty | 1,024, still within 32 MB |
+| A new or wiped node: up to 2 minutes from listening to ready | It replayed the log. 3,500 entries took 3.7 s on a core of their own, and copying the state 0.13 s. | A blank node copies the state if the log has over 100 entries. It tries that once. |
+| A widening | Each of six holders gathered each rim, from about 20 pieces | One gathers and five copy, in three rounds (`RimDonors`). On a restarted, idle federation that took 37 s of processor time for 49, compilers and idling included, and 9 s either way. |
+| Nothing, but 2% of the nodes' time | The scrubber slept after every piece | After every 256 KiB |
+| Nothing, but 3% | A few dead pieces had a node rewrite its whole small segment | A duty cycle for that rule alone (`TidyPace`). The one that we [took back](small-machines.md#what-we-took-back) also held up largely dead segments, and filled a disk. |
+| Jobs with `halo: exchange`, or whose rims are not stored yet | Calls for each tile | A lane fetches up to 4 MiB for its next 64 tiles at once (`RimPrefetch`). Not timed. |
+| The refill after the wipe: 50 pieces a second for a node | A message, and across sites a sleep, for each piece. On a busy machine each is a wait for a core. | Small pieces share messages of 32 KiB (`ReplyBuffer`). **That did not cure it**: see below. |
+
+Two small ones: a repeated removal gathers no proofs, and a drain wakes the one hand-back (`HandBackPace`), where a second polled on every node.
+
+**The price of gathering once** is that rims of up to 8 KiB now cross links during a widening, as they already did in repair. Larger ones are gathered once at each site.
+
+## Wrong guesses
+
+- That repair waited on timers, or on surveys. All upkeep together was under 15% of the nodes' time. Compilers were 30 to 40%.
+- That the refill was no problem, since run 1 needed 87 s for it. A quicker run ingests and widens more before the wipe. Run 3 lacked 7,000 to 13,000 pieces and rims on each wiped node.
+- That a quicker drain shortens the run. It only brings the next `add-node` forward.
+
+## Left to do
+
+- **The test still fails, in the refill after the wipe.** Run 4 began the wipe 300 s sooner than run 1, but 180 s after the restart four nodes still lacked 800 to 4,400 of 7,000 to 12,000 pieces and rims.
+  Copies came in bursts, with pauses of 40 s. In two thread dumps, the refill was waiting for a holder's reply, beside six or seven lanes that were exchanging rims. We infer, and have not shown,
+  that wiped nodes get their pieces first, then take jobs for which they lack the rims, and that those extractions crowd out the copying: both run as upkeep, in `PieceWork`.
+  A node could leave such a tile to a holder that has the rim stored.
+- In run 4, a job with a quantile and a reach of 1,200 km hung for 180 s during that refill. The slowest job of run 3 took 76 s, and of run 1, without `RimPrefetch`, 93 s. We have not ruled that change out.
+- In run 2, writes to the catalog twice stalled for 30 to 50 s while slots moved, and voters restarted Ratis. We did not find why, and saw no such stall in the first 450 s of run 3.
+- A busy node had 30 runnable threads in a quarter of a core, and Linux shares that equally among compilers, scans and Raft. We did not try thread priorities.
+- After a widening, each split, move and merge leaves rims to be gathered anew, and the federation is not `fully_replicated` meanwhile.
+- A cell that several tiles' rims need is still sent once for each.
