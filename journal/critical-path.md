@@ -28,7 +28,7 @@ Run 4 had all. So the columns do not show what each change gave alone.
 |---|---|---|
 | Every command | Its own start | [A fifth to a third less](short-commands.md) |
 | `status` during a rebalancing: 25 s rather than 7 | It planned every remaining round, in a cold JVM, to count the copies | An estimate from the nodes' shares, within 2% in the test. It is 0 just when nothing is left. |
-| A drain and a newcomer's share: 12 rounds | At most 256 slots a round, though most were empty | 1,024, still within 32 MB |
+| A drain and a newcomer's share: 12 rounds | At most 256 slots a round, though most were empty | 1,024 in runs 2 to 4. **Taken back**: it shortened no link, and a small drain became one round, so `test_members.py` could no longer strike in its middle. |
 | A new or wiped node: up to 2 minutes from listening to ready | It replayed the log. 3,500 entries took 3.7 s on a core of their own, and copying the state 0.13 s. | A blank node copies the state if the log has over 100 entries. It tries that once. |
 | A widening | Each of six holders gathered each rim, from about 20 pieces | One gathers and five copy, in three rounds (`RimDonors`). On a restarted, idle federation that took 37 s of processor time for 49, compilers and idling included, and 9 s either way. |
 | Nothing, but 2% of the nodes' time | The scrubber slept after every piece | After every 256 KiB |

@@ -24,8 +24,7 @@ public final class Rebalancer implements Planner {
     /** So that, however large slots are, several nodes share the sending. */
     private static final int FEWEST_ARRIVING_SLOTS = 4;
 
-    /** Every round makes nodes survey all that they hold, so small slots move in few rounds. */
-    private static final int MOST_ARRIVING_SLOTS = 1024;
+    private static final int MOST_ARRIVING_SLOTS = 256;
 
     /** After a round in which all that was due needed nodes that are down. They may be so for days. */
     private static final Duration PAUSE_IF_BLOCKED = Duration.ofSeconds(5);
