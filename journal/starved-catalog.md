@@ -47,19 +47,23 @@ of their own. A timeout no longer blames the voters if the log moved meanwhile (
 
 ## Every run
 
-Times are from the start. No run but the last was checked.
+Times are from the start. Only runs 4 and 5 were checked. The machine's other cores were heavily overloaded.
 
 | run | code | writes: median, 90th percentile | faults began at | |
 |---|---|---|---|---|
 | 1 | As it was | not logged | 108, 228, 321, 505 s | Stopped at 510 s. |
 | 2 | Stretched timeouts | 1.3 s, 5.0 s | 151, 251 s | 30 of the first 98 writes failed or were refused, in the stall above. Stopped at 420 s. |
 | 3 | Also the paced leader | 1.4 s, 5.0 s | 104, 196, 358, 549 s | None of the first 87 failed, but there was a stall of 4 to 8 s later. No leader was lost. Stopped at 900 s. |
-RUN4
+| 4 | Also longer tries and hedges, and newcomers' 12 s. With other work on commands, drains and rims | 0.85 s, 3.4 s | 96, 159, 302, 418 s | **Every promise held, but in 791 s.** No stall without a fault. One election after the founding, in the wipe. |
+| 5 | Also other work on nodes, and no added logging | not logged | 80, 129, 233, 400 s | 753 s, and **not whole 185 s after the wipe**: the seats were full after 70 s, but pieces were still missing. No patient job failed. |
 
 ## What went wrong
 
 - **Stretching broke changes of seats.** Ratis counts a newcomer as silent for one longest timeout from the start, and gives up after three unstretched ones.
   In run 3 the wiped voters got their seats only at the fifth try, 30 s late. Newcomers now have 12 s. Our first two tests of that passed without the fix.
+  **That is not the whole cause**: in runs 4 and 5 the change after the wipe still needed three tries. In run 4 `Watchdog` also restarted three slow newcomers.
+  It now waits longer on a starved machine, which no run has tried.
+- **The sampler's thread made the simulation diverge**, since it starts once for each process. Health now comes with the `Dialer`, and a simulated one has none.
 - We expected lost leaders and false suspicions to be the main cost. They were rare; latency and repeated work were not.
 
 ## Limits
