@@ -1,6 +1,8 @@
 """What nobody needs leaves the disks, and a full disk costs ingests but no answer and no data."""
 
+import base64
 import os
+import random
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import yaml
 
+from harness.bare import BareClient, client, error_code, grpc, new_id
 from harness.cluster import REPOSITORY, Cluster, eventually
 from harness.disks import MIB, SmallDisks
 from harness.mirror import Mirror
@@ -105,6 +108,34 @@ def test_full_disks_refuse_ingests_until_there_is_room(federation, disks, weathe
     assert not cluster.times_logged("Proposing to bar"), "one client abandoned its ingest, and the other kept its lease"
     federation.check(MAIN_JOB)
     cluster.await_full_replication()
+
+
+def test_jobs_cannot_use_up_the_reserve_of_full_disks(federation, disks, weather, seed):
+    cluster = federation.cluster
+    noise = random.Random(seed)
+
+    def padded(size):
+        return f"# {base64.b64encode(noise.randbytes(size * 3 // 4)).decode()}\n{yaml.safe_dump(MAIN_JOB)}"
+
+    def submit_until_refused(size):
+        with BareClient(cluster) as bare, pytest.raises(grpc.RpcError) as refused:
+            for _ in range(SmallDisks.SIZE // size):
+                bare.clients.Submit(client.SubmitRequest(id=new_id(), text=padded(size), timeout_millis=60_000))
+                # The reserve of these disks would be gone before their voters had said so. A real one is 40 times as large.
+                time.sleep(size / MIB)
+        assert not cluster.times_logged("It will not vote")
+        assert error_code(refused.value) == "DISK_FULL"
+
+    disks.fill(*cluster.names(), leave=SmallDisks.SIZE // 4)
+    submit_until_refused(100_000)
+    assert "Delete or drop" in cluster.call("submit", federation.write(padded(100_000)), timeout="1s").failed(3)
+    federation.check(MAIN_JOB)
+
+    submit_until_refused(30_000)
+    federation.delete("rain", time=["2016-01-05", "2016-01-06"])
+
+    disks.empty(*cluster.names())
+    federation.check(padded(100_000))
 
 
 def test_disks_that_another_program_fills_to_the_last_byte(federation, disks, weather):

@@ -71,12 +71,14 @@ public abstract class LoggedCatalog implements Catalog {
                 .setRecord(job.toBuilder().setSnapshot(snapshot.orElse(0)))
                 .setPinned(snapshot.isPresent())
                 .build();
+        replica().checkRoom(entry.getRecord());
         sharedWrites.write(Optional.of(entry), timeout);
         return view().job(job.getId()).orElseThrow(() -> {
-            keeping()
-                    .check(job.toBuilder()
-                            .setSnapshot(snapshot.orElseGet(view()::version))
-                            .build());
+            JobRecord refused = job.toBuilder()
+                    .setSnapshot(snapshot.orElseGet(view()::version))
+                    .build();
+            keeping().check(refused);
+            replica().checkRoom(refused);
             // It was refused by the log, and would not be now.
             return new TrixelException(
                     ErrorCode.UNKNOWN_SNAPSHOT, "The version did not exist yet when the job arrived. Submit it again.");

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.trixel.catalog.membership.DiskReporter;
 import org.trixel.catalog.membership.FoundingPermit;
 import org.trixel.catalog.membership.Membership;
 import org.trixel.catalog.peer.CatalogService;
@@ -81,6 +82,7 @@ public final class RatisCatalog extends LoggedCatalog {
             membership = new Membership(node, peers, writer, settings, permit, folder.resolve("raft"), makeRoom);
             background.repeat(follower::step);
             background.repeat(membership::step);
+            background.repeat(new DiskReporter(node, writer, folder)::step);
         } catch (RuntimeException e) {
             replica.close();
             throw e;

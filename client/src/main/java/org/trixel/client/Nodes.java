@@ -218,7 +218,8 @@ final class Nodes implements AutoCloseable {
         return code == ErrorCode.NODE_UNREACHABLE
                 || code == ErrorCode.CATALOG_UNAVAILABLE
                 || code == ErrorCode.OVERLOADED
-                || code == ErrorCode.TOO_FEW_COPIES;
+                || code == ErrorCode.TOO_FEW_COPIES
+                || code == ErrorCode.DISK_FULL;
     }
 
     /** Pings the nodes that are listed, all of them. */

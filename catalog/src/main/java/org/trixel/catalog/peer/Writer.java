@@ -44,6 +44,7 @@ public final class Writer {
 
     /** Returns the command's value, or throws its refusal. */
     public long write(Command command, Duration timeout) {
+        node.replica().checkRoom(command);
         Proposal proposal = CostClasses.firstTry(command);
         Patience patience = new Patience(timeout);
         while (true) {

@@ -33,7 +33,7 @@ final class Jobs {
     /** Every node stores every job. Those with large regions could otherwise fill all disks within their day. */
     static final long MAX_BYTES_OF_LARGE_JOBS = 8L << 30;
 
-    private static final int MIN_LARGE_JOB_BYTES = 32 << 10;
+    static final int MIN_LARGE_JOB_BYTES = 32 << 10;
 
     /** These two keep the cost of forgetting any one job small. */
     private static final int MAX_ID_CHARACTERS = 256;
@@ -75,7 +75,11 @@ final class Jobs {
     }
 
     private static long bytesIfLarge(JobRecord job) {
-        return job.getSerializedSize() >= MIN_LARGE_JOB_BYTES ? job.getSerializedSize() : 0;
+        return isLarge(job) ? job.getSerializedSize() : 0;
+    }
+
+    static boolean isLarge(JobRecord job) {
+        return job.getSerializedSize() >= MIN_LARGE_JOB_BYTES;
     }
 
     /** Leaves out a job that is refused, without harm to those that share its write. */
@@ -91,6 +95,7 @@ final class Jobs {
                     && isAllowed(transition, datasets, record)) {
                 transition.changes().put(Table.JOBS.key.and(record.getId()), record);
                 head.setBytesOfLargeJobs(head.getBytesOfLargeJobs() + bytesIfLarge(record));
+                ReserveQuotas.chargeJobs(head, ReserveQuotas.bytesOf(record));
                 pins(record).forEach(pin -> transition.changes().put(pin, new byte[0]));
                 queue(transition, record.getId(), head.getClockMillis(), named.size());
             }
@@ -166,9 +171,10 @@ final class Jobs {
     private static boolean isAllowed(Transition transition, Map<String, Dataset> datasets, JobRecord job) {
         try {
             check(transition.store(), transition.head(), datasets, job);
+            ReserveQuotas.checkJob(transition.head(), job);
             return true;
         } catch (TrixelException e) {
-            if (!e.code().isRefusal()) {
+            if (!e.code().isRefusal() && e.code() != ErrorCode.DISK_FULL) {
                 throw e;
             }
             return false;
@@ -188,6 +194,7 @@ final class Jobs {
     private static void forget(Transition transition, String id) {
         named(transition.store(), id).ifPresent(job -> {
             pins(job).forEach(transition.changes()::remove);
+            ReserveQuotas.chargeJobs(transition.head(), -ReserveQuotas.bytesOf(job));
             transition.head().setBytesOfLargeJobs(transition.head().getBytesOfLargeJobs() - bytesIfLarge(job));
         });
         transition.changes().remove(Table.JOBS.key.and(id));

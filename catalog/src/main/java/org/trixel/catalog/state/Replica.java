@@ -30,6 +30,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.v1.JobRecord;
 
 /**
  * One node's copy of the catalog's state, on disk. It is fed committed entries by Raft, by a peer, or by both at once:
@@ -203,6 +204,16 @@ public final class Replica implements AutoCloseable {
         Head head = head();
         store.sync();
         return head;
+    }
+
+    /** Refuses a command for which the voters' disks have no room, so that it need not enter the log. */
+    public void checkRoom(Command command) {
+        ReserveQuotas.check(view, command);
+    }
+
+    /** Likewise for a job. */
+    public void checkRoom(JobRecord job) {
+        ReserveQuotas.checkJob(head(), job);
     }
 
     /** Whether a full disk keeps it from applying entries. */

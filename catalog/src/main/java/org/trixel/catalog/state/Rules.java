@@ -60,6 +60,9 @@ final class Rules {
         try {
             command = Proposals.unpack(entry.getProposal(), budget);
             Refusals.repeat(store, command);
+            ReserveQuotas.check(before, command);
+            ReserveQuotas.charge(before, transition.head(), command);
+            head = transition.head().build();
             long value = run(command, before, transition);
             return new Outcome(
                     transition.head().build(),
@@ -114,6 +117,7 @@ final class Rules {
             case RESTAND -> members.restand(command.getRestand());
             case LEAVE -> members.leave(command.getLeave());
             case SETTLE -> members.settle();
+            case DISK_REPORT -> ReserveQuotas.report(transition, command.getDiskReport());
             case LAGGING ->
                 transition
                         .head()
@@ -143,6 +147,9 @@ final class Rules {
             before.getAcknowledgedMap().keySet().stream()
                     .filter(seat -> !entry.getSeatsList().contains(seat))
                     .forEach(head::removeAcknowledged);
+            before.getFullDisksMap().keySet().stream()
+                    .filter(seat -> !entry.getSeatsList().contains(seat))
+                    .forEach(head::removeFullDisks);
         }
         if (entry.hasProposal()) {
             Proposal proposal = entry.getProposal();

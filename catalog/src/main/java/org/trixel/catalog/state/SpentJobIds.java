@@ -17,6 +17,8 @@ final class SpentJobIds {
     /** No submission is on its way for longer. A job that is kept this long guards its id by itself. */
     private static final Duration KEPT = Duration.ofHours(12);
 
+    private static final int BYTES_AN_ID = 2 * ReserveQuotas.BYTES_A_ROW;
+
     private SpentJobIds() {}
 
     static void check(StoreReader store, String id) {
@@ -33,6 +35,7 @@ final class SpentJobIds {
                     .and(id);
             transition.changes().put(Table.SPENT_JOB_IDS.key.and(id), new byte[0]);
             transition.changes().put(age, id.getBytes(UTF_8));
+            ReserveQuotas.chargeJobs(transition.head(), BYTES_AN_ID);
         }
     }
 
@@ -42,6 +45,7 @@ final class SpentJobIds {
         transition.store().scan(Table.SPENT_JOB_AGES.key, before, (age, id) -> {
             transition.changes().remove(age);
             transition.changes().remove(Table.SPENT_JOB_IDS.key.and(new String(id, UTF_8)));
+            ReserveQuotas.chargeJobs(transition.head(), -BYTES_AN_ID);
             return removed.incrementAndGet() < most;
         });
     }

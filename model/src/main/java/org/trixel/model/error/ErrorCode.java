@@ -26,7 +26,7 @@ public enum ErrorCode {
     CATALOG_UNAVAILABLE(3),
     /** Too few nodes are up to make the copies that an acknowledgement promises. */
     TOO_FEW_COPIES(3),
-    /** A node has no room for more pieces. Others may. */
+    /** A node has no room for more pieces, though others may; or the voters have none for the catalog to grow in. */
     DISK_FULL(3),
     NODE_UNREACHABLE(3),
     /** Too many jobs, calls or bytes are waiting at a node. Another may have room. */

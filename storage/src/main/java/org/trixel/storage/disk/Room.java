@@ -2,17 +2,14 @@ package org.trixel.storage.disk;
 
 import java.nio.file.Path;
 import java.util.function.LongSupplier;
+import org.trixel.model.federation.DiskReserve;
 
 /**
- * The free space on a store's disk. Pieces leave a reserve, in which the index, the catalog and the rewriting of
- * segments go on working.
+ * The free space on a store's disk. Pieces leave the {@link DiskReserve}.
  *
  * @param cheapRewriteBytes a segment with no more live bytes than this is rewritten however little that frees
  */
 record Room(LongSupplier freeBytes, long reserve, long cheapRewriteBytes) {
-    private static final long LARGEST_RESERVE = 1L << 30;
-    private static final int RESERVED_SHARE = 4;
-
     /** Unlike the reserve and the segments, this does not shrink with the disk: copying takes no longer on a small one. */
     private static final long MAX_CHEAP_REWRITE_BYTES = 8 << 20;
 
@@ -22,7 +19,7 @@ record Room(LongSupplier freeBytes, long reserve, long cheapRewriteBytes) {
     }
 
     static Room of(LongSupplier freeBytes, long diskBytes) {
-        return new Room(freeBytes, Math.min(LARGEST_RESERVE, diskBytes / RESERVED_SHARE), MAX_CHEAP_REWRITE_BYTES);
+        return new Room(freeBytes, DiskReserve.bytesOf(diskBytes), MAX_CHEAP_REWRITE_BYTES);
     }
 
     boolean fitsPieces(long bytes) {
