@@ -49,6 +49,7 @@ import org.trixel.node.repair.Census;
 import org.trixel.node.repair.Refill;
 import org.trixel.node.repair.SplitCanceller;
 import org.trixel.node.repair.Widening;
+import org.trixel.node.scan.ScanListMemory;
 import org.trixel.node.scan.Scanner;
 import org.trixel.node.scan.Summaries;
 import org.trixel.node.split.HandSplit;
@@ -283,8 +284,17 @@ public final class Services implements AutoCloseable {
         Summaries summaries = new Summaries(network, catalog.view(), plans, pieces, cpu, memory);
         Merger merger =
                 new Merger(network, catalog.view(), plans, kept, limits, cpu, memory.merges(), MAX_AHEAD_STANDSTILL);
-        Scanner scanner =
-                new Scanner(network, catalog.view(), plans, pieces, rims, summaries, cpu, load, memory.scans());
+        Scanner scanner = new Scanner(
+                network,
+                catalog.view(),
+                plans,
+                pieces,
+                rims,
+                summaries,
+                cpu,
+                load,
+                memory.scans(),
+                new ScanListMemory(heap));
         // A job that is only explained has no id.
         routes.stream(
                 ClientsGrpc.getExplainMethod(),

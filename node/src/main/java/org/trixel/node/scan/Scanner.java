@@ -78,6 +78,7 @@ public final class Scanner {
     private final Cpu cpu;
     private final ScanLoad load;
     private final MemoryBudget memory;
+    private final ScanListMemory lists;
     private final Lanes lanes;
     private final FreshReads freshReads = new FreshReads();
 
@@ -90,7 +91,8 @@ public final class Scanner {
             Summaries summaries,
             Cpu cpu,
             ScanLoad load,
-            MemoryBudget memory) {
+            MemoryBudget memory,
+            ScanListMemory lists) {
         this.network = network;
         this.catalog = catalog;
         this.plans = plans;
@@ -100,14 +102,20 @@ public final class Scanner {
         this.cpu = cpu;
         this.load = load;
         this.memory = memory;
+        this.lists = lists;
         // Between two tiles a lane needs no core. With some to spare, a core finds its next tile waiting.
         lanes = new Lanes(cpu.cores() + cpu.cores() / 3);
     }
 
     public void scan(Member caller, ScanRequest request, Consumer<JobFrame> replies) {
-        Task task = new Task(caller, request, replies);
+        try (var _ = lists.hold(request.getTilesCount())) {
+            run(new Task(caller, request, replies));
+        }
+    }
+
+    private void run(Task task) {
         try (var _ = plans.hold(task.plan)) {
-            lanes.run(task.share, request.getTilesCount(), task::runLane);
+            lanes.run(task.share, task.tiles.size(), task::runLane);
         } catch (TooManyGroups _) {
             task.out.accept(JobFrame.newBuilder().setTooManyGroups(Empty.getDefaultInstance()));
         }

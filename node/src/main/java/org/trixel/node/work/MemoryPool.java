@@ -24,8 +24,12 @@ public final class MemoryPool {
     }
 
     public MemoryPool(long capacity, ParentBudget parent) {
+        this(capacity, parent, ParentBudget.Role.HOLDER);
+    }
+
+    public MemoryPool(long capacity, ParentBudget parent, ParentBudget.Role role) {
         this.capacity = capacity;
-        this.inParent = parent.newChild(ParentBudget.Role.HOLDER, capacity / 16);
+        this.inParent = parent.newChild(role, capacity / 16);
     }
 
     /** A limit for objects that another pool holds too, so that they are not counted twice by its parent. */
