@@ -94,9 +94,32 @@ walking the rest again when those were filled. That takes time in the square of 
 lower limit on datasets and splits together was the other choice. But splits are never undone, so a client could then have shut out new datasets for good. For the log, a limit
 on its rate would have let a client drown real warnings, and still grown without end.
 
+## The catalog in the disks' reserve
+
+Pieces stop at the reserve, but the catalog did not. We left five nodes just their reserve, 24 MiB of 96, and submitted jobs of 100 KB with the ordinary token.
+All five stopped voting. Now such jobs are refused within a moment, jobs of 30 KB when they have used their quota, and no voter stops.
+
+| option | why, or why not |
+|---|---|
+| A fixed quota on stored jobs, below the reserve | The 8 GiB of large jobs would shrink to some 200 MiB on disks that have terabytes free. Commits and deletes would still have no limit. |
+| The proposer or the leader checks its own disk | It may be the one node with room. And if another program has filled the disks, small jobs should go on in the ballast's room, so free bytes alone cannot decide. |
+| Refuse only large requests | 30,000 jobs of 30 KB are a gigabyte too. |
+| Limits as soon as any voter is full | One disk would stop every ingest. |
+| **Voters report full disks through the log, and quotas begin when the sound ones are no majority** | Chosen. Every node decides alike, and the count survives restarts and elections. |
+
+A refused entry still takes room in the log, so the same check runs before a command is proposed. The check on applying covers what was on its way.
+A stored byte is also in Raft's log, among the recent entries and in RocksDB's own log for a while, which is why the quotas add up to only an eighth of the reserve.
+Expired jobs give their bytes back, or a full federation that is only read would stop answering for good.
+
+## A scan's list of tiles
+
+This was found by arithmetic, and not tried on a real node. A tile is some 25 bytes in a request, and by our count of its objects up to 384 once it is decoded and queued. A
+request has up to 16,384, so the 64 MiB that other nodes' requests may take could become a gigabyte, and requests of under 32 KiB were not counted at all. The lists now have
+two pools: 1/12 of the heap, and 1/32 for lists of up to 1,024 tiles. Counting each request 15 times over was the other choice, but would also have multiplied a
+quantile's question, which does not grow. Charging the lanes' budget would have missed the scans that wait for it, which are the many.
+
 ## What is left
 
-- The catalog may use the disk's reserve. Large jobs may keep 8 GiB there, and small jobs and ids have no limit. This was not tried.
+- The quotas on the catalog have [limits](../docs/guarantees.md#the-catalog-and-the-disks-reserve). They were tried on disks of 96 MiB with a paced client, and not with a reserve of 1 GiB at full speed.
 - Time is bounded less well than memory. Finding a rim's sources takes time in proportion to its batch's periods, so a survey of the batches above takes minutes. Compaction
   reads 4 MiB of records a second, and took between four and seven minutes to reach the two cells. Every request that names a large job reads its whole record, and others wait behind it.
-- A scan's request is charged as it came, and takes several times that once its tiles are decoded. Only the mergers' budgets bound how many there are.

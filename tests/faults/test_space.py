@@ -121,7 +121,7 @@ def test_jobs_cannot_use_up_the_reserve_of_full_disks(federation, disks, weather
         with BareClient(cluster) as bare, pytest.raises(grpc.RpcError) as refused:
             for _ in range(SmallDisks.SIZE // size):
                 bare.clients.Submit(client.SubmitRequest(id=new_id(), text=padded(size), timeout_millis=60_000))
-                # The reserve of these disks would be gone before their voters had said so. A real one is 40 times as large.
+                # Voters take a moment to report a full disk, and a real reserve is 40 times as large as this one.
                 time.sleep(size / MIB)
         assert not cluster.times_logged("It will not vote")
         assert error_code(refused.value) == "DISK_FULL"
