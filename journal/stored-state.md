@@ -111,6 +111,9 @@ A refused entry still takes room in the log, so the same check runs before a com
 A stored byte is also in Raft's log, among the recent entries and in RocksDB's own log for a while, which is why the quotas add up to only an eighth of the reserve.
 Expired jobs give their bytes back, or a full federation that is only read would stop answering for good.
 
+Three nodes with disks of 2 GiB, so a reserve of 512 MiB, began with 560 MiB free, and 16 clients submitted as fast as they could. Jobs of 200 KB were refused
+at 503 MiB free, and an ordinary job then ran. Jobs of 30 KB were refused at 423 MiB, and a delete then worked. That is one run.
+
 ## A scan's list of tiles
 
 This was found by arithmetic, and not tried on a real node. A tile is some 25 bytes in a request, and by our count of its objects up to 384 once it is decoded and queued. A
@@ -120,6 +123,6 @@ quantile's question, which does not grow. Charging the lanes' budget would have 
 
 ## What is left
 
-- The quotas on the catalog have [limits](../docs/guarantees.md#the-catalog-and-the-disks-reserve). They were tried on disks of 96 MiB with a paced client, and not with a reserve of 1 GiB at full speed.
+- The quotas on the catalog have [limits](../docs/guarantees.md#the-catalog-and-the-disks-reserve). Only floods of jobs were tried on real nodes, at one site, and none with a reserve of 1 GiB.
 - Time is bounded less well than memory. Finding a rim's sources takes time in proportion to its batch's periods, so a survey of the batches above takes minutes. Compaction
   reads 4 MiB of records a second, and took between four and seven minutes to reach the two cells. Every request that names a large job reads its whole record, and others wait behind it.
