@@ -43,7 +43,7 @@ Above 5 ms it stretches timeouts in proportion, at most three times. A node tell
 Also: a proposal is sent again only when the leader changes or fails it, with backoff. The leader's backlog is bounded, and proposals and surveys take no thread
 of their own. A timeout no longer blames the voters if the log moved meanwhile (`CatalogTimeout`).
 
-**Check this again with every new Ratis**: `AdaptiveTimeouts` replaces a private field, since Ratis has no way to change its timeouts while it runs.
+**Check this again with every new Ratis**: `AdaptiveTimeouts` replaces two private fields, since Ratis has no way to change its timeouts while it runs.
 
 ## Every run
 
@@ -63,8 +63,32 @@ Times are from the start. Only runs 4 and 5 were checked. The machine's other co
   In run 3 the wiped voters got their seats only at the fifth try, 30 s late. Newcomers now have 12 s. Our first two tests of that passed without the fix.
   **That is not the whole cause**: in runs 4 and 5 the change after the wipe still needed three tries. In run 4 `Watchdog` also restarted three slow newcomers.
   It now waits longer on a starved machine, which no run has tried.
+  See [changes of seats](#changes-of-seats).
 - **The sampler's thread made the simulation diverge**, since it starts once for each process. Health now comes with the `Dialer`, and a simulated one has none.
 - We expected lost leaders and false suspicions to be the main cost. They were rare; latency and repeated work were not.
+
+## Changes of seats
+
+**Two newcomers got two changes.** On a busy machine `DeadVotersTest.eightVotersFillSeatsFromTheSameSiteOnly` saw both a6 and a7 seated, and then
+found a6 missing from a7's voters, with dead a2 still among them. So a7 had been seated first and alone, and had not yet applied the second change.
+The leader began a change as soon as any heir ran Ratis. We suspected the stretching, but that test's nodes never stretch, and the race is older.
+The run kept no log; holding a6's Ratis back for 3 s gives the same failure (`StarvedVotersTest`).
+
+| option | why not, or why |
+|---|---|
+| Seat spares in order only | One that cannot start would block its site. |
+| Wait for every heir | The same. |
+| **Batching with a linger (`SeatBatching`)** | The first that is ready waits up to 10 s, stretched, for the other heirs, and for spares of an heir's site that missed the survey. |
+
+The price is that wait, when a site has two empty seats, a live spare and a dead one. A spare that is over 10 s later than another still gets a change
+of its own, and so does a wiped voter that has not registered its disk yet.
+
+**The more starved the leader, the less time a newcomer had.** Ratis's staging timeout was a fixed 12 s, less the one longest election timeout by which
+it backdates a newcomer: 10 s when healthy, but 6 s when stretched three times. One late newcomer fails the change for all. That fits the tries of
+run 5, which were 11 s apart. `AdaptiveTimeouts` now stretches the staging timeout too, through a second private field, which leaves 10 to 30 s.
+A fixed 36 s would have let `SeatChange` time out first on a healthy machine, and that costs an election.
+Our first two tests passed without the fix, since a second try succeeded; the test now counts tries. The chaos run has not been repeated with this,
+and we have not found why the first, lone newcomer of runs 4 and 5 took 13 and 25 s.
 
 ## Limits
 

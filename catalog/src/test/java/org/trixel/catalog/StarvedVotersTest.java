@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.catalog.FakeLeader.TERM;
 import static org.trixel.catalog.TestFederation.PATIENCE;
 import static org.trixel.catalog.TestFederation.await;
+import static org.trixel.catalog.TestFederation.each;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
@@ -14,8 +15,10 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -89,6 +92,54 @@ class StarvedVotersTest {
                     _ -> Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(6)))) {
                 nodes.awaitSeated(wiped);
             }
+        }
+    }
+
+    /** Ratis looks at a newcomer every 6 s here, so a limit of 12 s would end each try after at most 18. */
+    @Test
+    void aLeaderThatIsMoreStarvedWaitsLongerForANewcomer() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            String leader = nodes.leaderKnownTo("a1");
+            String wiped = nodes.allBut(leader).getFirst();
+            nodes.names().forEach(name -> starve(nodes.node(name).health, Duration.ofSeconds(1)));
+            nodes.stop(wiped);
+            nodes.wipe(wiped);
+            starve(nodes.start(wiped).health, Duration.ofSeconds(1));
+            String newcomer = seatOf(nodes, wiped).id();
+            Set<Thread> tries = ConcurrentHashMap.newKeySet();
+            try (RatisHook _ = new RatisHook(RatisHook.SENDING, seatOf(nodes, leader), arguments -> {
+                if (arguments[0] instanceof AppendEntriesRequestProto request
+                        && request.getServerRequest()
+                                .getReplyId()
+                                .toStringUtf8()
+                                .equals(newcomer)
+                        && tries.add(Thread.currentThread())) {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(19));
+                }
+            })) {
+                nodes.awaitSeated(wiped);
+            }
+            assertThat(tries).hasSizeLessThanOrEqualTo(1);
+        }
+    }
+
+    @Test
+    void sparesThatStartRatisAtDifferentTimesAreSeatedInOneChange() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 7).replacingVotersAfter(Duration.ofSeconds(5))) {
+            nodes.found();
+            String leader = nodes.leaderKnownTo("a1");
+            nodes.names().forEach(name -> starve(nodes.node(name).health, Duration.ofSeconds(1)));
+            CompletableFuture<Void> started = new CompletableFuture<>();
+            try (RatisHook _ = new RatisHook(RatisHook.STARTED, seatOf(nodes, "a6"), _ -> started.join())) {
+                each(nodes.allBut(leader).subList(0, 2), nodes::stop);
+                await("a7 runs Ratis", () -> nodes.describe("a7").getRunsRaft());
+                Thread.sleep(Duration.ofSeconds(3));
+            } finally {
+                started.complete(null);
+            }
+            await("a7 is a voter", () -> nodes.voters("a7").contains("a7"));
+            assertThat(nodes.voters("a7")).contains("a6");
         }
     }
 

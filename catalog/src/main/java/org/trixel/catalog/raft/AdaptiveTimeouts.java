@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.util.TimeDuration;
 import org.trixel.protocol.rpc.LocalHealth;
 
@@ -14,6 +15,9 @@ import org.trixel.protocol.rpc.LocalHealth;
  * rests on no timeout, since we use no leases.
  */
 final class AdaptiveTimeouts implements DivisionProperties {
+    /** How long a newcomer may be silent before a change of seats fails. */
+    private static final Duration STAGING_TIMEOUT = Duration.ofSeconds(12);
+
     private final RaftServer.Division division;
     private final DivisionProperties configured;
     private final LocalHealth health;
@@ -26,10 +30,23 @@ final class AdaptiveTimeouts implements DivisionProperties {
 
     /** Ratis looks its timeouts up at each use, but offers no way to change them. */
     static void install(RaftServer.Division division, LocalHealth health) {
+        replaceField(division, "divisionProperties", new AdaptiveTimeouts(division, health));
+    }
+
+    /**
+     * To be called as a leader takes on a follower. Ratis counts a newcomer as silent for one longest timeout from the
+     * start. Were only that stretched, a newcomer would have the less time to answer the more starved the machine is.
+     */
+    static void stretchStaging(LeaderState leader, LocalHealth health) {
+        long millis = health.stretch(STAGING_TIMEOUT).toMillis();
+        replaceField(leader, "stagingTimeout", TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS));
+    }
+
+    private static void replaceField(Object owner, String name, Object value) {
         try {
-            Field properties = division.getClass().getDeclaredField("divisionProperties");
-            properties.setAccessible(true);
-            properties.set(division, new AdaptiveTimeouts(division, health));
+            Field field = owner.getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            field.set(owner, value);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("This version of Ratis keeps its timeouts elsewhere", e);
         }

@@ -25,6 +25,7 @@ final class PacedRpcType implements RpcType {
         return new GrpcFactory(parameters) {
             @Override
             public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+                AdaptiveTimeouts.stretchStaging(state, health);
                 return new PacedAppender(server, state, follower, health);
             }
         };

@@ -103,9 +103,6 @@ public record RaftSettings(
     private void setTimeouts(RaftProperties properties) {
         Rpc.setTimeoutMin(properties, millis(1000));
         Rpc.setTimeoutMax(properties, millis(2000));
-        // How long a newcomer may be silent before a change of seats fails. Ratis counts it as silent for a longest
-        // timeout from the start, which AdaptiveTimeouts may have stretched to all of the default 6 s.
-        RaftServerConfigKeys.setStagingTimeout(properties, millis(12_000));
         // Until a leader is first heard of. Standing early is harmless, since a pre-vote comes first.
         boolean alone = Voters.of(configured.founders()).size() == 1
                 && configured.joined().isEmpty();
