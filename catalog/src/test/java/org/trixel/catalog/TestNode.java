@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.trixel.catalog.membership.FoundingPermit;
 import org.trixel.catalog.peer.Configured;
@@ -43,6 +44,9 @@ final class TestNode implements AutoCloseable {
     final LocalHealth health = new LocalHealth();
 
     final CompletableFuture<TrixelException> fatal = new CompletableFuture<>();
+
+    /** How many surveys of other nodes have asked this one. */
+    final AtomicLong timesSurveyed = new AtomicLong();
 
     private final Map<Member, Dialer.Line> channels = new HashMap<>();
     private final Server server;
@@ -83,6 +87,9 @@ final class TestNode implements AutoCloseable {
 
     private <Q, R> ServerCall.Listener<Q> intercept(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        if (call.getMethodDescriptor() == CatalogPeerGrpc.getDescribeMethod()) {
+            timesSurveyed.incrementAndGet();
+        }
         if (diversion.isEmpty() || call.getMethodDescriptor() != CatalogPeerGrpc.getProposeMethod()) {
             return next.startCall(call, headers);
         }

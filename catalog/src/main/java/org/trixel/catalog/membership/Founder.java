@@ -40,6 +40,17 @@ final class Founder {
         return node.identity().founding().isEmpty() && mayFound() ? eligibleBut(Set.of()) : peers.contacts();
     }
 
+    /** Whether this node can do nothing until a peer {@link #hasNews has news}. */
+    boolean awaitsFounder() {
+        return node.identity().founding().isEmpty() && !mayFound();
+    }
+
+    /** Whether a peer knows of a founding, or has a configuration that would bar one. */
+    boolean hasNews(Description answer) {
+        return !answer.getFoundingId().isEmpty()
+                || !answer.getFounding().getFederationList().equals(node.federationText());
+    }
+
     /** Returns whether this node belongs to a founding now. Throws if it cannot belong with those who answered. */
     boolean settle(Map<Member, Description> answers) throws IOException {
         if (node.identity().founding().isPresent()) {

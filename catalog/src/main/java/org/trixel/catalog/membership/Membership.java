@@ -142,6 +142,9 @@ public final class Membership implements AutoCloseable {
     }
 
     private void join() throws InterruptedException, IOException {
+        if (founder.awaitsFounder() && !peers.sampleHasNews(founder::hasNews)) {
+            return;
+        }
         Map<Member, Description> answers = peers.survey(founder.whomToAsk(peers));
         if (!founder.settle(answers)) {
             return;

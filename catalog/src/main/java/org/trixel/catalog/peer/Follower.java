@@ -29,6 +29,7 @@ public final class Follower {
     private long lastFedNanos = System.nanoTime() - ELECTION.toNanos();
     private long lastIndex = -1;
     private long lastMovedNanos = System.nanoTime();
+    private boolean foundNoSource;
     private volatile String heardLeader = "";
 
     public Follower(LocalNode node, Peers peers) {
@@ -48,6 +49,7 @@ public final class Follower {
         String leader = node.leader();
         if (!leader.isEmpty()) {
             lastFedNanos = System.nanoTime();
+            foundNoSource = false;
             Optional<Member> known = node.federation().find(leader);
             if (known.isPresent()) {
                 checkForStandstill(known.get());
@@ -77,15 +79,17 @@ public final class Follower {
     }
 
     private Optional<Member> chooseSource() throws InterruptedException {
+        if (foundNoSource && !peers.sampleHasNews(this::isUseful)) {
+            return Optional.empty();
+        }
         Map<Member, Description> answers =
                 peers.survey(peers.contacts(), (member, answer) -> isAtHome(member) && isCurrent(answer));
         Optional<Map.Entry<Member, Description>> best = answers.entrySet().stream()
-                .filter(answer -> isOurs(answer.getValue()))
-                .filter(answer -> isCurrent(answer.getValue())
-                        || answer.getValue().getIndex() > node.replica().index())
+                .filter(answer -> isUseful(answer.getValue()))
                 .min(Comparator.comparing((Map.Entry<Member, Description> answer) -> !isCurrent(answer.getValue()))
                         .thenComparing(answer -> !isAtHome(answer.getKey())));
         heardLeader = best.map(answer -> answer.getValue().getLeader()).orElse("");
+        foundNoSource = best.isEmpty();
         return best.map(Map.Entry::getKey);
     }
 
@@ -109,6 +113,11 @@ public final class Follower {
 
     private boolean isOurs(Description answer) {
         return answer.getFoundingId().equals(node.identity().foundingId());
+    }
+
+    private boolean isUseful(Description answer) {
+        return isCurrent(answer)
+                || (isOurs(answer) && answer.getIndex() > node.replica().index());
     }
 
     private boolean isCurrent(Description answer) {

@@ -18,6 +18,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribeRequest;
@@ -29,6 +30,7 @@ import org.trixel.protocol.rpc.LocalHealth;
 public final class Peers {
     private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(1);
     private static final int OTHERS_ASKED = 5;
+    private static final int SAMPLE_SIZE = 3;
 
     private final LocalNode node;
     private final Function<Member, Channel> channels;
@@ -52,6 +54,22 @@ public final class Peers {
         return Stream.concat(voters.stream(), others.stream().limit(OTHERS_ASKED))
                 .filter(member -> !member.equals(node.self()))
                 .toList();
+    }
+
+    /**
+     * Whether any of a few contacts has news: the first voter, and others at random. A node that waits polls by this, as
+     * in gossip, and surveys all only then. If all waiting nodes kept asking all others, the calls would grow with the
+     * square of their number, and starve the founding or the election that they wait for.
+     */
+    public boolean sampleHasNews(Predicate<Description> isNews) throws InterruptedException {
+        List<Member> contacts = new ArrayList<>(contacts());
+        if (contacts.size() <= SAMPLE_SIZE) {
+            // A survey of all costs no more.
+            return true;
+        }
+        Collections.shuffle(contacts.subList(1, contacts.size()));
+        return survey(contacts.subList(0, SAMPLE_SIZE), (_, answer) -> isNews.test(answer)).values().stream()
+                .anyMatch(isNews);
     }
 
     /** Asks them all at once, and returns the answers that come within a second, or a few on a starved machine. */
