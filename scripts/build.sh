@@ -72,6 +72,8 @@ prepare_libraries() {
     for jar in "$1"/{grpc-netty-shaded,ratis-thirdparty-misc}-*.jar; do
         (cd "$1" && "$JAVA_HOME/bin/jar" -xf "$jar" META-INF/native)
     done
+    # So would RocksDB, which is 17 MB at each start of a node. On other systems it still does.
+    (cd "$1/META-INF/native" && "$JAVA_HOME/bin/jar" -xf "$1"/rocksdbjni-*.jar librocksdbjni-linux{64,-aarch64}.so)
     "$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1 "$root/scripts/UpgradeClasses.java" "$1"/picocli-*.jar
 }
 

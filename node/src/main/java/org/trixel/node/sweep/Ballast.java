@@ -7,7 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Random;
+import java.util.SplittableRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.node.work.Chore;
@@ -75,7 +75,7 @@ public final class Ballast implements AutoCloseable {
     /** With noise, which a file system cannot compress. */
     private static void fill(Path file) {
         byte[] noise = new byte[FILE_BYTES];
-        new Random(file.hashCode()).nextBytes(noise);
+        new SplittableRandom(file.hashCode()).nextBytes(noise);
         try (OutputStream out = new FileOutputStream(file.toFile())) {
             out.write(noise);
         } catch (IOException e) {
