@@ -45,8 +45,12 @@ def swap(folders):
 
 
 def zero_all(folder):
-    for path in _files(folder):
-        _overwrite(path, 0, bytes(path.stat().st_size))
+    """Begins again if a file vanishes meanwhile, since the node has then moved its pieces to another."""
+    while True:
+        with suppress(FileNotFoundError):
+            for path in _files(folder):
+                _overwrite(path, 0, bytes(path.stat().st_size))
+            return
 
 
 def _files(folder):
