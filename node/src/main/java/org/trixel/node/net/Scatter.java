@@ -44,6 +44,12 @@ public final class Scatter<T> {
     /** Slowness alone sends work to another site only when it has lasted this many times too long. */
     private static final int PATIENCE_BEFORE_CROSSING = 5;
 
+    /**
+     * Retries are batched: the items that one node lacks wait so long for the other calls to end. Otherwise each call's
+     * leftovers would be divided among all the nodes again, and at a wiped site the calls would multiply at every try.
+     */
+    private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+
     /** One call to one node. It may end, or throw, before it has answered for all its items. */
     public interface Task<T> {
         void ask(Member node, List<T> items, Answers answers);
@@ -66,6 +72,10 @@ public final class Scatter<T> {
     private final Object accepting = new Object();
     private final Set<Attempt> running = new LinkedHashSet<>();
     private final List<Item> stranded = new ArrayList<>();
+    /** Left unanswered by attempts that have ended, and about to be asked for again. */
+    private final List<Item> leftovers = new ArrayList<>();
+
+    private Patience retryDelay = new Patience(Duration.ZERO);
     private @Nullable Pace pace;
     private ToIntFunction<T> keyOf = _ -> 0;
     private boolean isSpread;
@@ -119,20 +129,25 @@ public final class Scatter<T> {
     public List<T> run(Collection<T> values) {
         try (Crew crew = new Crew(Integer.MAX_VALUE)) {
             assignOrStrand(values.stream().map(Item::new).toList(), crew);
-            while (!running.stream().allMatch(Attempt::hasLost) || (!stranded.isEmpty() && !patience.isOver())) {
+            while (awaitsAnswers() || !leftovers.isEmpty() || (!stranded.isEmpty() && !patience.isOver())) {
                 Attempt ended = Waits.poll(endings, PAUSE);
                 if (ended == null) {
                     askAgain(crew);
                     hedge(crew);
                 } else {
                     checkNothingHalfUsed();
-                    reassign(ended, crew);
+                    collectLeftovers(ended);
                 }
+                retryIfDue(crew);
             }
             checkNothingHalfUsed();
             running.stream().filter(attempt -> !attempt.isHedge).forEach(_ -> onRetry.run());
             return stranded.stream().map(item -> item.value).toList();
         }
+    }
+
+    private boolean awaitsAnswers() {
+        return !running.stream().allMatch(Attempt::hasLost);
     }
 
     private void checkNothingHalfUsed() {
@@ -166,7 +181,7 @@ public final class Scatter<T> {
         }
     }
 
-    private void reassign(Attempt ended, Crew crew) {
+    private void collectLeftovers(Attempt ended) {
         running.remove(ended);
         ended.items.forEach(item -> item.askedBy.remove(ended));
         List<Item> left = ended.items.stream()
@@ -188,8 +203,19 @@ public final class Scatter<T> {
         if (!left.isEmpty() || (!ended.isHedge && ended.accepted < ended.items.size())) {
             onRetry.run();
         }
-        if (!left.isEmpty()) {
-            assignOrStrand(left, crew);
+        if (ended.failure != null) {
+            retryDelay = new Patience(Duration.ZERO);
+        } else if (leftovers.isEmpty()) {
+            retryDelay = new Patience(network.health().stretch(MAX_RETRY_DELAY));
+        }
+        leftovers.addAll(left);
+    }
+
+    private void retryIfDue(Crew crew) {
+        if (!leftovers.isEmpty() && (retryDelay.isOver() || !awaitsAnswers())) {
+            List<Item> items = List.copyOf(leftovers);
+            leftovers.clear();
+            assignOrStrand(items, crew);
         }
     }
 

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -122,11 +122,11 @@ public final class Refill {
         if (!pieces.hasRoom()) {
             return;
         }
-        List<Duties.Duty> left = copyAll(duties, new Sources(catalog.tileMap()), waitsForTwins);
+        Predicate<Tile> mayCross = tile -> !waitsForTwins || crossesFor(tile);
+        List<Duties.Duty> left = copyAll(duties, new Sources(network, catalog.tileMap(), mayCross));
         gather(
                 left.stream()
-                        .filter(duty -> duty.isRim()
-                                && (!waitsForTwins || crossesFor(duty.key().tile())))
+                        .filter(duty -> duty.isRim() && mayCross.test(duty.key().tile()))
                         .toList(),
                 () -> {});
     }
@@ -145,7 +145,7 @@ public final class Refill {
         List<Duties.Duty> due = rims.stream()
                 .filter(rim -> donors.roundOf(rim.key().tile()) <= round)
                 .toList();
-        gather(copyAll(due, donors, /* waitsForTwins= */ false), onOversized);
+        gather(copyAll(due, donors), onOversized);
         due.forEach(this::checkNotInDoubt);
     }
 
@@ -165,9 +165,8 @@ public final class Refill {
     }
 
     /** Returns those that no source gave. */
-    private List<Duties.Duty> copyAll(List<Duties.Duty> duties, Replicas<Duties.Duty> sources, boolean waitsForTwins) {
-        Scatter.Task<Duties.Duty> task = (node, some, answers) -> copyFrom(node, some, waitsForTwins, answers);
-        return new Scatter<>(network, sources, task, new Patience(Duration.ZERO), () -> {}).run(duties);
+    private List<Duties.Duty> copyAll(List<Duties.Duty> duties, Replicas<Duties.Duty> sources) {
+        return new Scatter<>(network, sources, this::copyFrom, new Patience(Duration.ZERO), () -> {}).run(duties);
     }
 
     /**
@@ -192,25 +191,15 @@ public final class Refill {
                 .isPresent();
     }
 
-    private void copyFrom(Member node, List<Duties.Duty> duties, boolean waitsForTwins, Scatter.Answers answers) {
-        boolean near = network.isAtThisSite(node);
-        List<Integer> asked = IntStream.range(0, duties.size())
-                .filter(index -> near
-                        || !waitsForTwins
-                        || crossesFor(duties.get(index).key().tile()))
-                .boxed()
-                .toList();
-        if (asked.isEmpty()) {
-            return;
-        }
-        List<PieceKey> fromAfar = near
+    private void copyFrom(Member node, List<Duties.Duty> duties, Scatter.Answers answers) {
+        List<PieceKey> fromAfar = network.isAtThisSite(node)
                 ? List.of()
-                : asked.stream().map(index -> duties.get(index).key()).toList();
-        CopyWindow window = CopyWindow.of(
-                asked.stream().map(duties::get).mapToLong(this::maxCopyBytes).summaryStatistics());
+                : duties.stream().map(Duties.Duty::key).toList();
+        CopyWindow window =
+                CopyWindow.of(duties.stream().mapToLong(this::maxCopyBytes).summaryStatistics());
         crossing.addAll(fromAfar);
         try {
-            arriving.with(cpu.upkeep(), window.heapBytes(), () -> copy(node, duties, asked, window, answers));
+            arriving.with(cpu.upkeep(), window.heapBytes(), () -> copy(node, duties, window, answers));
         } finally {
             fromAfar.forEach(crossing::remove);
         }
@@ -222,19 +211,16 @@ public final class Refill {
                 : duty.batch().largestPiece();
     }
 
-    private void copy(
-            Member node, List<Duties.Duty> duties, List<Integer> asked, CopyWindow window, Scatter.Answers answers) {
+    private void copy(Member node, List<Duties.Duty> duties, CopyWindow window, Scatter.Answers answers) {
         CopyRequest.Builder request = CopyRequest.newBuilder();
-        asked.stream()
-                .map(duties::get)
-                .forEach(duty -> request.addKeys(ModelWire.encode(duty.key()))
-                        .addCutsBuilder()
-                        .setDataset(duty.dataset().id())
-                        .setHalo(ModelWire.encode(duty.batch().halo())));
+        duties.forEach(duty -> request.addKeys(ModelWire.encode(duty.key()))
+                .addCutsBuilder()
+                .setDataset(duty.dataset().id())
+                .setHalo(ModelWire.encode(duty.batch().halo())));
         Map<PieceKey, byte[]> unsynced = new LinkedHashMap<>();
         AtomicLong bytes = new AtomicLong();
         Consumer<CopiedPiece> receive = copy -> {
-            int index = asked.get(copy.getItem());
+            int index = copy.getItem();
             if (copy.getOnItsWay()) {
                 answers.accept(List.of(index), () -> {});
                 return;

@@ -1,6 +1,7 @@
 package org.trixel.node.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.node.net.FakeNetwork.A1;
 import static org.trixel.node.net.FakeNetwork.A2;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -88,6 +90,22 @@ class ScatterTest {
         assertThat(left).isEmpty();
         assertThat(used).containsExactlyInAnyOrderElementsOf(ITEMS);
         assertThat(asked).containsExactlyInAnyOrder(A1, A2, B1);
+    }
+
+    @Test
+    void whatTwoNodesLackIsAskedOfTheNextInOneCall() {
+        CyclicBarrier bothTwins = new CyclicBarrier(2);
+        List<Integer> callSizes = new CopyOnWriteArrayList<>();
+        List<Integer> lacking = run(Duration.ZERO, (node, items, answers) -> {
+            if (node.equals(B1)) {
+                callSizes.add(items.size());
+                answer(items, items.size(), answers);
+            } else {
+                assertThatNoException().isThrownBy(bothTwins::await);
+            }
+        });
+        assertThat(lacking).isEmpty();
+        assertThat(callSizes).containsExactly(ITEMS.size());
     }
 
     @Test

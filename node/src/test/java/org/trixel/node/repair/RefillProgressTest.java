@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.trixel.node.net.FakeNetwork.A1;
+import static org.trixel.node.net.FakeNetwork.A2;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
@@ -80,7 +81,7 @@ class RefillProgressTest {
 
     @BeforeEach
     void open(@TempDir Path folder) {
-        catalog = new LoneCatalog(folder.resolve("catalog"), new Federation(List.of(A1), Tiling.DEFAULT));
+        catalog = new LoneCatalog(folder.resolve("catalog"), new Federation(List.of(A1, A2), Tiling.DEFAULT));
         catalog.create(UUID.randomUUID(), DATASET, Duration.ZERO);
         store = DiskPieceStore.open(folder.resolve("pieces"));
         exchange = new RimExchange(network, catalog.view(), new Datasets(catalog), new LocalPieces(sources()), work);
