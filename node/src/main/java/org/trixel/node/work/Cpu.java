@@ -30,7 +30,12 @@ import org.trixel.protocol.rpc.Waits;
  * its thread until its own comes again.
  */
 public final class Cpu implements AutoCloseable {
-    private static final Duration SLICE = Duration.ofMillis(10);
+    /**
+     * Of a slice of many small items. Each slice wakes two threads, which on a starved machine takes tens of milliseconds,
+     * so it is long. Other work gets the core between two items.
+     */
+    private static final Duration SLICE = Duration.ofMillis(250);
+
     private static final int MOST_ITEMS_A_SLICE = 256;
     private static final long NANOS_BETWEEN_LOOKS = 500_000;
 
@@ -109,6 +114,7 @@ public final class Cpu implements AutoCloseable {
         List<T> some = new ArrayList<>();
         Patience slice = new Patience(SLICE);
         do {
+            Pause.offer();
             some.add(work.apply(first + some.size()));
         } while (first + some.size() < count
                 && some.size() < MOST_ITEMS_A_SLICE
