@@ -10,15 +10,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.Pause;
-import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;
 
 /**
@@ -30,13 +26,6 @@ import org.trixel.protocol.rpc.Waits;
  * its thread until its own comes again.
  */
 public final class Cpu implements AutoCloseable {
-    /**
-     * Of a slice of many small items. Each slice wakes two threads, which on a starved machine takes tens of milliseconds,
-     * so it is long. Other work gets the core between two items.
-     */
-    private static final Duration SLICE = Duration.ofMillis(250);
-
-    private static final int MOST_ITEMS_A_SLICE = 256;
     private static final long NANOS_BETWEEN_LOOKS = 500_000;
 
     /** Long slices of one kind gain nothing by changing places more often, and each change wakes a thread. */
@@ -96,31 +85,6 @@ public final class Cpu implements AutoCloseable {
     /** The one share of all other work that is no job's: ingests, repairs and halos. Lost copies must not wait for a lull. */
     public Share upkeep() {
         return upkeep;
-    }
-
-    /** Does many small pieces of work in order, in shared slices, and hands each result to {@code use} on this thread. */
-    public <T> void computeEach(Share share, int count, IntFunction<T> work, ObjIntConsumer<T> use) {
-        for (int next = 0; next < count; ) {
-            int first = next;
-            List<T> results = compute(share, () -> slice(first, count, work, () -> false));
-            for (T result : results) {
-                use.accept(result, next++);
-            }
-        }
-    }
-
-    /** Does the first item, and those after it until a slice's time is up or its results are large enough. */
-    static <T> List<T> slice(int first, int count, IntFunction<T> work, BooleanSupplier isFull) {
-        List<T> some = new ArrayList<>();
-        Patience slice = new Patience(SLICE);
-        do {
-            Pause.offer();
-            some.add(work.apply(first + some.size()));
-        } while (first + some.size() < count
-                && some.size() < MOST_ITEMS_A_SLICE
-                && !slice.isOver()
-                && !isFull.getAsBoolean());
-        return some;
     }
 
     /** Blocks until the work is done. If this thread is interrupted so is the work, whose state is then unusable. */

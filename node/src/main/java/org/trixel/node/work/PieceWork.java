@@ -1,11 +1,16 @@
 package org.trixel.node.work;
 
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.Pause;
+import org.trixel.protocol.rpc.Patience;
 
 /**
  * Runs all that makes pieces from pieces (cutting, merging, copying out) within one memory budget. Work charges the
@@ -19,6 +24,10 @@ public final class PieceWork {
     private static final long MIN_BUDGET_BYTES = 128 << 20;
 
     private static final long MAX_SLICE_BYTES = 4 << 20;
+    private static final int MAX_SLICE_ITEMS = 256;
+
+    /** Long, since each slice wakes two threads, which takes a starved machine tens of milliseconds. */
+    private static final Duration MAX_SLICE_TIME = Duration.ofMillis(250);
 
     private final Cpu cpu;
     private final MemoryBudget memory;
@@ -34,17 +43,27 @@ public final class PieceWork {
         memory.withAccount(cpu.upkeep(), 0, account -> use.accept(cpu.compute(cpu.upkeep(), () -> account.call(work))));
     }
 
-    /** As {@link Cpu#computeEach}. */
+    /** Does many small items in order, in shared slices, and hands each result to {@code use} on this thread. */
     public <T> void runEach(int count, IntFunction<T> work, ObjIntConsumer<T> use) {
         AtomicInteger next = new AtomicInteger();
         while (next.get() < count) {
             run(
-                    () -> Cpu.slice(
-                            next.get(),
-                            count,
-                            work,
-                            () -> MemoryAccount.current().total() >= MAX_SLICE_BYTES),
+                    () -> slice(next.get(), count, work),
                     results -> results.forEach(result -> use.accept(result, next.getAndIncrement())));
         }
+    }
+
+    /** Does the first item, and those after it that fit. Other work may have the core between two of them. */
+    private static <T> List<T> slice(int first, int count, IntFunction<T> work) {
+        List<T> results = new ArrayList<>();
+        Patience time = new Patience(MAX_SLICE_TIME);
+        do {
+            Pause.offer();
+            results.add(work.apply(first + results.size()));
+        } while (first + results.size() < count
+                && results.size() < MAX_SLICE_ITEMS
+                && !time.isOver()
+                && MemoryAccount.current().total() < MAX_SLICE_BYTES);
+        return results;
     }
 }

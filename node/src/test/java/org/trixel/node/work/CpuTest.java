@@ -42,11 +42,13 @@ class CpuTest {
 
     @Test
     void aRefillDoesNotWaitItsTurnForEachPiece() {
+        ParentBudget parent = new ParentBudget(1 << 30, () -> 0);
         List<Integer> sent = new ArrayList<>();
-        long slices = largeSlicesDuring(cpu -> cpu.computeEach(cpu.upkeep(), 5000, item -> item, (result, item) -> {
-            assertThat(result).isEqualTo(item);
-            sent.add(item);
-        }));
+        long slices =
+                largeSlicesDuring(cpu -> new PieceWork(cpu, parent).runEach(5000, item -> item, (result, item) -> {
+                    assertThat(result).isEqualTo(item);
+                    sent.add(item);
+                }));
         assertThat(sent).isEqualTo(IntStream.range(0, 5000).boxed().toList());
         // A turn for each piece would let at least one large slice pass for each.
         assertThat(slices).isLessThan(2500);
