@@ -72,16 +72,11 @@ Times are from the start. Only runs 4 and 5 were checked. The machine's other co
 **Two newcomers got two changes.** On a busy machine `DeadVotersTest.eightVotersFillSeatsFromTheSameSiteOnly` saw both a6 and a7 seated, and then
 found a6 missing from a7's voters, with dead a2 still among them. So a7 had been seated first and alone, and had not yet applied the second change.
 The leader began a change as soon as any heir ran Ratis. We suspected the stretching, but that test's nodes never stretch, and the race is older.
-The run kept no log; holding a6's Ratis back for 3 s gives the same failure (`StarvedVotersTest`).
+The run kept no log, but holding a6's Ratis back for 3 s gave the same failure.
 
-| option | why not, or why |
-|---|---|
-| Seat spares in order only | One that cannot start would block its site. |
-| Wait for every heir | The same. |
-| **Batching with a linger (`SeatBatching`)** | The first that is ready waits up to 10 s, stretched, for the other heirs, and for spares of an heir's site that missed the survey. |
-
-The price is that wait, when a site has two empty seats, a live spare and a dead one. A spare that is over 10 s later than another still gets a change
-of its own, and so does a wiped voter that has not registered its disk yet.
+We first made a ready newcomer wait up to 10 s for the others, so that they shared one change (`SeatBatching`, in 5b7b051). A second reader had us remove it: it delayed the repair
+of a quorum that was at its thinnest, for good if a spare kept missing surveys, and it could not close the race. The test was wrong, since it read a replica that might be behind.
+It now syncs first, as that reader prescribed.
 
 **The more starved the leader, the less time a newcomer had.** Ratis's staging timeout was a fixed 12 s, less the one longest election timeout by which
 it backdates a newcomer: 10 s when healthy, but 6 s when stretched three times. One late newcomer fails the change for all. That fits the tries of

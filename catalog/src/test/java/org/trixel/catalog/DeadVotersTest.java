@@ -41,6 +41,8 @@ class DeadVotersTest {
             nodes.ingest("a1", 0);
             each(List.of("a1", "a2", "c1", "c2", "c3", "c4", "c5"), nodes::stop);
             awaitSeats(nodes, "a6", "a7");
+            // They may have been seated one after the other, and a7 may not have heard of the second change yet.
+            nodes.catalog("a7").sync(PATIENCE);
             assertThat(nodes.voters("a7"))
                     .hasSize(15)
                     .contains("a3", "a4", "a5", "a6", "a7", "c1", "c2", "c3", "c4", "c5");

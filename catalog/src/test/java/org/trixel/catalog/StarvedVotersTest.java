@@ -15,6 +15,7 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -86,12 +87,14 @@ class StarvedVotersTest {
             nodes.stop(wiped);
             nodes.wipe(wiped);
             nodes.start(wiped);
-            try (RatisHook _ = new RatisHook(
-                    RatisHook.INSTALLING,
-                    seatOf(nodes, wiped),
-                    _ -> Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(6)))) {
+            AtomicInteger delays = new AtomicInteger();
+            try (RatisHook _ = new RatisHook(RatisHook.INSTALLING, seatOf(nodes, wiped), _ -> {
+                delays.incrementAndGet();
+                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(6));
+            })) {
                 nodes.awaitSeated(wiped);
             }
+            assertThat(delays).hasPositiveValue();
         }
     }
 
@@ -124,22 +127,26 @@ class StarvedVotersTest {
         }
     }
 
+    /** The quick newcomer's first answer makes Ratis look at the slow one, which must not count as silent yet. */
     @Test
-    void sparesThatStartRatisAtDifferentTimesAreSeatedInOneChange() throws Exception {
-        try (TestFederation nodes = new TestFederation(root, 7).replacingVotersAfter(Duration.ofSeconds(5))) {
+    void aStarvedLeaderSeatsNewcomersThoughOneIsSlowToAnswer() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 5)) {
             nodes.found();
-            String leader = nodes.leaderKnownTo("a1");
             nodes.names().forEach(name -> starve(nodes.node(name).health, Duration.ofSeconds(1)));
-            CompletableFuture<Void> started = new CompletableFuture<>();
-            try (RatisHook _ = new RatisHook(RatisHook.STARTED, seatOf(nodes, "a6"), _ -> started.join())) {
-                each(nodes.allBut(leader).subList(0, 2), nodes::stop);
-                await("a7 runs Ratis", () -> nodes.describe("a7").getRunsRaft());
-                Thread.sleep(Duration.ofSeconds(3));
-            } finally {
-                started.complete(null);
+            String leader = nodes.leaderKnownTo("a1");
+            List<String> wiped = nodes.allBut(leader).subList(0, 2);
+            each(wiped, nodes::stop);
+            each(wiped, nodes::wipe);
+            try (RatisHook _ = new RatisHook(RatisHook.SENDING, seatOf(nodes, leader), arguments -> {
+                var request = ((AppendEntriesRequestProto) arguments[0]).getServerRequest();
+                if (request.getCallId() == 0
+                        && request.getReplyId().toStringUtf8().startsWith(wiped.getFirst())) {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+                }
+            })) {
+                each(wiped, nodes::start);
+                each(wiped, nodes::awaitSeated);
             }
-            await("a7 is a voter", () -> nodes.voters("a7").contains("a7"));
-            assertThat(nodes.voters("a7")).contains("a6");
         }
     }
 

@@ -4,7 +4,6 @@ import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,9 +35,6 @@ final class Seating {
     /** How long a spare may fail to take a seat before the next is tried. */
     private static final Duration TURN = Duration.ofSeconds(30);
 
-    /** For a busy node to hear of its offer and start Ratis. One that never does must not hold up the others. */
-    private static final Duration MAX_LINGER = Duration.ofSeconds(10);
-
     /** Two minutes in all. A newcomer that needs longer loses nothing that it has copied, and is tried again. */
     private static final int MAX_SILENCES_TO_CATCH_UP = 4;
 
@@ -48,7 +44,6 @@ final class Seating {
     private final Peers peers;
     private final Duration longestSilence;
     private final LocalHealth health;
-    private final SeatBatching batching;
     private SeatChange change = SeatChange.withoutNewcomers(CompletableFuture.completedFuture(null));
 
     Seating(LocalNode node, Peers peers, Duration longestSilence, LocalHealth health) {
@@ -56,7 +51,6 @@ final class Seating {
         this.node = node;
         this.peers = peers;
         this.longestSilence = longestSilence;
-        this.batching = new SeatBatching(() -> health.stretch(MAX_LINGER));
     }
 
     void tend(Voter leader) throws InterruptedException, IOException {
@@ -108,41 +102,23 @@ final class Seating {
     /** Returns whether it began a change. */
     private boolean refill(Voter leader) throws InterruptedException, IOException {
         List<Seat> seats = leader.seats();
-        Map<Seat, Duration> silences = leader.silences();
-        // The voters that stay must be a majority by themselves.
-        int maxSuccessors = (seats.size() - 1) / 2;
-        Map<Seat, Member> heirs = chooseHeirs(seats, silences);
+        Map<Seat, Member> heirs = chooseHeirs(seats, leader.silences());
         Map<Member, Seat> accepted = offerSeats(List.copyOf(heirs.values()));
         Map<Seat, Seat> successors = heirs.entrySet().stream()
                 .filter(heir -> accepted.containsKey(heir.getValue()))
                 .map(heir -> Map.entry(heir.getKey(), accepted.get(heir.getValue())))
-                .limit(maxSuccessors)
+                // The voters that stay must be a majority by themselves.
+                .limit((seats.size() - 1) / 2)
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-        boolean moreAreExpected = successors.size() < heirs.size() || mayHaveMissedSpare(seats, silences, heirs);
-        if (!batching.isDue(!successors.isEmpty(), moreAreExpected && successors.size() < maxSuccessors)) {
-            return false;
+        if (!successors.isEmpty()) {
+            successors.forEach((seat, next) -> LOG.info("Giving the seat of {} to {}.", seat.id(), next.id()));
+            changeSeats(
+                    leader,
+                    seats.stream()
+                            .map(seat -> successors.getOrDefault(seat, seat))
+                            .toList());
         }
-        successors.forEach((seat, next) -> LOG.info("Giving the seat of {} to {}.", seat.id(), next.id()));
-        changeSeats(
-                leader,
-                seats.stream().map(seat -> successors.getOrDefault(seat, seat)).toList());
-        return true;
-    }
-
-    /** A busy spare may miss a survey. But a site that has no heir at all is more likely down, and is not waited for. */
-    private boolean mayHaveMissedSpare(List<Seat> seats, Map<Seat, Duration> silences, Map<Seat, Member> heirs) {
-        List<Member> voters = seats.stream().map(this::holder).toList();
-        Collection<Member> chosen = heirs.values();
-        return seats.stream()
-                .filter(seat ->
-                        !heirs.containsKey(seat) && overdue(seat, silences).isPositive())
-                .map(seat -> holder(seat).site())
-                .filter(site -> chosen.stream().anyMatch(heir -> heir.site().equals(site)))
-                .anyMatch(site -> !chosen.containsAll(sparesAt(site, voters)));
-    }
-
-    private Duration overdue(Seat seat, Map<Seat, Duration> silences) {
-        return silences.getOrDefault(seat, Duration.ZERO).minus(longestSilence);
+        return !successors.isEmpty();
     }
 
     private void followPlan(Voter leader) throws InterruptedException, IOException {
@@ -197,7 +173,7 @@ final class Seating {
                         .toList())
                 .keySet();
         for (Seat seat : seats) {
-            Duration overdue = overdue(seat, silences);
+            Duration overdue = silences.getOrDefault(seat, Duration.ZERO).minus(longestSilence);
             if (back.contains(holder(seat))) {
                 heirs.put(seat, holder(seat));
             } else if (overdue.isPositive()) {
@@ -214,16 +190,10 @@ final class Seating {
         return heirs;
     }
 
-    /** The site's active nodes without a seat. */
-    private List<Member> sparesAt(String site, List<Member> voters) {
-        return node.federation().membersAt(site).stream()
-                .filter(member -> !voters.contains(member) && node.federation().isActive(member))
-                .toList();
-    }
-
-    /** The site's spares that answer and have caught up, beginning with the one whose turn it is. */
+    /** The site's active nodes without a seat that answer and have caught up, beginning with the one whose turn it is. */
     private List<Member> liveSpares(String site, List<Member> voters, long turn) throws InterruptedException {
-        List<Member> spares = new ArrayList<>(sparesAt(site, voters));
+        List<Member> spares = new ArrayList<>(node.federation().membersAt(site));
+        spares.removeIf(spare -> voters.contains(spare) || !node.federation().isActive(spare));
         long leastIndex = node.replica().index() - MAX_ENTRIES_BEHIND;
         Map<Member, Description> answers = candidatesAmong(spares);
         spares.removeIf(spare -> Optional.ofNullable(answers.get(spare))

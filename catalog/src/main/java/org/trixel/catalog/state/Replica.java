@@ -208,7 +208,7 @@ public final class Replica implements AutoCloseable {
 
     /** Refuses a command for which the voters' disks have no room, so that it need not enter the log. */
     public void checkRoom(Command command) {
-        ReserveQuotas.check(view, command);
+        ReserveQuotas.check(store, view, command);
     }
 
     /** Likewise for a job. */

@@ -1,6 +1,7 @@
 package org.trixel.catalog.state;
 
 import java.util.Collections;
+import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Command.KindCase;
 import org.trixel.catalog.v1.Head;
@@ -40,20 +41,22 @@ public final class ReserveQuotas {
         return head.getVersion();
     }
 
-    /** Refuses a command that may not be stored now. Jobs share their commands, and are checked one by one. */
-    static void check(StateView view, Command command) {
+    /**
+     * Refuses a command that may not be stored now. A repeat passes, so that its client learns that it took effect. Jobs
+     * share their commands, and are checked one by one.
+     */
+    static void check(Store store, StateView view, Command command) {
         HeadOrBuilder head = view.head();
-        if (!areInForce(head)) {
+        if (!areInForce(head) || Units.isRepeat(store, command)) {
             return;
         }
-        switch (command.getKindCase()) {
-            // These can take far more room than their requests do, and are of no use without room for pieces.
-            case CREATE, COMMIT, BEGIN_WIDENING -> throw refusal("ingests, new datasets or wider halos");
-            default -> {
-                if (isCharged(view, command) && !fits(head, command.getKindCase(), bytesOf(command))) {
-                    throw refusal("more requests of this kind");
-                }
+        if (isCharged(view, command)) {
+            if (!fits(head, command.getKindCase(), bytesOf(command))) {
+                throw refusal("more requests of this kind");
             }
+        } else if (command.hasCreate() || command.hasCommit() || command.hasBeginWidening()) {
+            // These can take far more room than their requests do, and are of no use without room for pieces.
+            throw refusal("ingests, new datasets or wider halos");
         }
     }
 
@@ -107,6 +110,10 @@ public final class ReserveQuotas {
             case DELETE, RENEW, BAR -> true;
             // No dataset is created meanwhile, so real drops are few. They are the last way to make room.
             case DROP -> !view.datasetsByName().containsKey(command.getDrop().getName());
+            // It is a repeat, or will be refused.
+            case CREATE ->
+                view.datasetsByName()
+                        .containsKey(command.getCreate().getDataset().getName());
             default -> false;
         };
     }

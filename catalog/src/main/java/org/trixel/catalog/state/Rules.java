@@ -60,7 +60,7 @@ final class Rules {
         try {
             command = Proposals.unpack(entry.getProposal(), budget);
             Refusals.repeat(store, command);
-            ReserveQuotas.check(before, command);
+            ReserveQuotas.check(store, before, command);
             ReserveQuotas.charge(before, transition.head(), command);
             head = transition.head().build();
             long value = run(command, before, transition);

@@ -21,6 +21,7 @@ import org.trixel.catalog.store.Store;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.BatchRecordOrBuilder;
+import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.IngestRecord;
 import org.trixel.catalog.v1.Totals;
 import org.trixel.catalog.v1.UnitRecord;
@@ -65,8 +66,7 @@ final class Units {
 
     static long commit(Transition transition, Datasets datasets, IngestManifest manifest) {
         UUID ingest = UUID.fromString(manifest.getIngest());
-        Key id = Table.INGEST_IDS.key.and(ingest.toString());
-        return once(transition, id, manifest.getDataset(), Fingerprints.of(manifest), () -> {
+        return once(transition, idOf(manifest), manifest.getDataset(), Fingerprints.of(manifest), () -> {
             Units units = new Units(transition, datasets.current(manifest.getDataset()));
             Leases.end(transition, ingest);
             WriteConflicts conflicts = new WriteConflicts(transition, units.dataset, manifest.getSeenVersion());
@@ -81,8 +81,7 @@ final class Units {
 
     static long delete(Transition transition, Datasets datasets, DeleteRequest request) {
         checkArgument(!request.getId().isEmpty(), "it has no id");
-        Key id = Table.DELETE_IDS.key.and(request.getId());
-        return once(transition, id, request.getDataset(), Fingerprints.of(request), () -> {
+        return once(transition, idOf(request), request.getDataset(), Fingerprints.of(request), () -> {
             Units units = new Units(transition, datasets.named(request.getDataset()));
             units.remove(request, new WriteConflicts(transition, units.dataset, request.getSeenVersion()));
             long version = transition.nextVersion();
@@ -103,6 +102,20 @@ final class Units {
         new StandIns(transition).list(merged);
         units.relocate(sources, merged);
         units.finish(transition.head().getVersion());
+    }
+
+    /** Whether it is a commit or a delete whose id has taken effect already. */
+    static boolean isRepeat(Store store, Command command) {
+        return (command.hasCommit() && store.get(idOf(command.getCommit())).isPresent())
+                || (command.hasDelete() && store.get(idOf(command.getDelete())).isPresent());
+    }
+
+    private static Key idOf(IngestManifest manifest) {
+        return Table.INGEST_IDS.key.and(UUID.fromString(manifest.getIngest()).toString());
+    }
+
+    private static Key idOf(DeleteRequest request) {
+        return Table.DELETE_IDS.key.and(request.getId());
     }
 
     /**

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.catalog.placement.CopyRule;
+import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.federation.Member;
 import org.trixel.testing.Search;
@@ -46,10 +47,12 @@ class RebalancingTest {
     void growingByATenthMovesAnEleventhAndNothingBetweenSites() {
         Growing grown = new Growing(10, 10, 10).join("a", 1, 1).join("b", 1, 1).join("c", 1, 1);
         int foreseen = Rebalancing.copiesToMake(grown.map, grown.seats);
+        int planned = copiesOfAllRounds(grown.map, grown.seats);
         grown.settle();
 
         assertThat(Rebalancing.copiesToMake(grown.map, grown.seats)).isZero();
         assertThat(grown.copies)
+                .isEqualTo(planned)
                 .isCloseTo(foreseen, withinPercentage(2))
                 .isBetween(COPIES / 11 * 98 / 100, COPIES / 11);
         assertThat(grown.copiesAcrossSites).isZero();
@@ -206,5 +209,21 @@ class RebalancingTest {
         assertThat(settled.table())
                 .allMatch(holders -> holders.size() == 6
                         && holders.stream().map(Member::site).distinct().count() == 3);
+    }
+
+    /** Plans with no limit on a round. Limited rounds must make no more copies than that. */
+    private static int copiesOfAllRounds(TileMap map, SeatPlan seats) {
+        int copies = 0;
+        TileMap later = map;
+        Map<Integer, List<Member>> moves = map.moves();
+        do {
+            for (Map.Entry<Integer, List<Member>> move : moves.entrySet()) {
+                copies += Round.absentFrom(later.holdersOfSlot(move.getKey()), move.getValue())
+                        .size();
+            }
+            later = later.withHolders(moves).withMoves(Map.of(), moves.keySet());
+            moves = Rebalancing.nextRound(later, new Rebalancing.Terms(seats, _ -> true, TileMap.SLOTS));
+        } while (!moves.isEmpty());
+        return copies;
     }
 }

@@ -61,6 +61,16 @@ class ReserveQuotasTest {
     }
 
     @Test
+    void aRepeatOfACommitLearnsItsVersionThoughTheDisksHaveFilled() {
+        var manifest = steps(log.view, 0);
+        long version = log.commit(manifest);
+
+        report(true, "a1_disk", "a2_disk");
+
+        assertThat(log.commit(manifest)).isEqualTo(version);
+    }
+
+    @Test
     void aLargeJobIsLeftOutOfItsWriteAndASmallOneIsNot() {
         report(true, "a1_disk", "a2_disk");
         Command.Confirm.Builder confirm = Command.Confirm.newBuilder();
