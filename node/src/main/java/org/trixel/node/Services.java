@@ -64,6 +64,7 @@ import org.trixel.node.work.JobMemory;
 import org.trixel.node.work.JobQueue;
 import org.trixel.node.work.ParentBudget;
 import org.trixel.node.work.PieceWork;
+import org.trixel.node.work.UpkeepHold;
 import org.trixel.protocol.security.SealKey;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Committed;
@@ -125,9 +126,12 @@ public final class Services implements AutoCloseable {
                 heap,
                 new SplitCanceller(catalog)::cancelSplitInto);
         removals = new Removals(catalog.view());
-        caretaker = new Caretaker(network.self(), catalog, pieces, removals, refill);
+        // On a full disk, sweeping may be what the catalog waits for.
+        UpkeepHold hold =
+                new UpkeepHold(() -> !catalog.isReady() && store.hasRoom(), UpkeepHold.MAX_HOLD, network.health());
+        caretaker = new Caretaker(network.self(), catalog, pieces, removals, refill, hold);
 
-        sweeping = new Sweeping(network, catalog, store, removals, sweepAfter);
+        sweeping = new Sweeping(network, catalog, store, removals, sweepAfter, hold);
         steward = new Steward(
                 catalog,
                 List.of(

@@ -18,6 +18,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.Removals;
 import org.trixel.node.data.RimExchange;
+import org.trixel.node.work.UpkeepHold;
 import org.trixel.protocol.rpc.Patience;
 import org.trixel.protocol.rpc.Waits;
 
@@ -47,7 +48,8 @@ public final class Caretaker implements AutoCloseable {
     /** Being fetched. The gaps learn of them only when all have come, which may take minutes. */
     private volatile List<Duties.Duty> underWay = List.of();
 
-    public Caretaker(Member self, Catalog catalog, LocalPieces pieces, Removals removals, Refill refill) {
+    public Caretaker(
+            Member self, Catalog catalog, LocalPieces pieces, Removals removals, Refill refill, UpkeepHold hold) {
         this.catalog = catalog;
         this.pieces = pieces;
         this.refill = refill;
@@ -60,9 +62,9 @@ public final class Caretaker implements AutoCloseable {
         pieces.onLoss(survey::noteLoss);
         Scrubber scrubber = new Scrubber(duties, pieces, replay, this::review);
         threads = List.of(
-                loop("survey", () -> whenDue(survey.due(), survey::run)),
-                loop("refill", () -> whenDue(fetchDue, this::fetch)),
-                loop("scrub", scrubber::restAndScrub));
+                loop("survey", hold, () -> whenDue(survey.due(), survey::run)),
+                loop("refill", hold, () -> whenDue(fetchDue, this::fetch)),
+                loop("scrub", hold, scrubber::restAndScrub));
     }
 
     /** The pieces that this node lacks at a version; empty if it cannot tell in time. */
@@ -170,10 +172,11 @@ public final class Caretaker implements AutoCloseable {
         }
     }
 
-    private static Thread loop(String name, Runnable round) {
+    private static Thread loop(String name, UpkeepHold hold, Runnable round) {
         return Thread.ofPlatform().name(name).daemon().start(() -> {
             while (!Thread.currentThread().isInterrupted()) {
                 try {
+                    hold.awaitLifted();
                     round.run();
                 } catch (RuntimeException e) {
                     pauseAfter(name, e);

@@ -11,6 +11,7 @@ import org.trixel.model.time.Durations;
 import org.trixel.node.data.Removals;
 import org.trixel.node.net.Network;
 import org.trixel.node.work.Chore;
+import org.trixel.node.work.UpkeepHold;
 import org.trixel.storage.disk.PieceStore;
 
 /** Keeps this node's disk free of what nobody needs, unaided. Nothing goes until a catalog entry has released it. */
@@ -31,7 +32,8 @@ public final class Sweeping implements AutoCloseable {
     private final List<Chore> chores;
 
     /** @param patience how long an ingest's client may be silent before its pieces go */
-    public Sweeping(Network network, Catalog catalog, PieceStore store, Removals removals, Duration patience) {
+    public Sweeping(
+            Network network, Catalog catalog, PieceStore store, Removals removals, Duration patience, UpkeepHold hold) {
         this.patience = patience;
         Silence silence = new Silence(catalog.custody(), catalog::sync, patience);
         Sweeper sweeper = new Sweeper(
@@ -43,9 +45,9 @@ public final class Sweeping implements AutoCloseable {
                 () -> isDrained(network.self(), catalog.view().tileMap()), patience.dividedBy(HAND_BACKS));
         catalog.onChange(pace::noteCatalogChange);
         chores = List.of(
-                new Chore("sweep", SWEEP_PAUSE, sweeper::sweep, silence::lookIfDue),
-                new Chore("tidy", SWEEP_PAUSE, new TidyPace(store)::tidy),
-                new Chore("hand-back", pace::pause, List.of(handBack::run, sweeper::recheckLoans)));
+                new Chore("sweep", SWEEP_PAUSE, hold::awaitLifted, sweeper::sweep, silence::lookIfDue),
+                new Chore("tidy", SWEEP_PAUSE, hold::awaitLifted, new TidyPace(store)::tidy),
+                new Chore("hand-back", pace::pause, List.of(hold::awaitLifted, handBack::run, sweeper::recheckLoans)));
     }
 
     private static boolean isDrained(Member node, TileMap map) {
