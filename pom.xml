@@ -17,22 +17,23 @@
 
   <!-- Each module may depend only on those above it; ModuleDirectionTest, in cli, says on which. -->
   <modules>
-    <module>testing</module>
-    <module>mesh</module>
-    <module>model</module>
-    <module>job</module>
-    <module>storage</module>
-    <module>compute</module>
-    <module>protocol</module>
-    <module>catalog</module>
-    <module>ingest</module>
-    <module>node</module>
-    <module>client</module>
-    <module>simulation</module>
-    <module>formats</module>
-    <module>cluster</module>
-    <module>bench</module>
-    <module>cli</module>
+    <module>testing/support</module>
+    <module>core/mesh</module>
+    <module>core/model</module>
+    <module>core/job</module>
+    <module>core/piece</module>
+    <module>core/compute</module>
+    <module>core/protocol</module>
+    <module>core/ingest</module>
+    <module>server/catalog</module>
+    <module>server/disk</module>
+    <module>server/node</module>
+    <module>clients/java</module>
+    <module>clients/formats</module>
+    <module>tools/cluster</module>
+    <module>tools/cli</module>
+    <module>testing/simulation</module>
+    <module>testing/bench</module>
   </modules>
 
   <properties>
@@ -63,7 +64,12 @@
       </dependency>
       <dependency>
         <groupId>org.trixel</groupId>
-        <artifactId>trixel-storage</artifactId>
+        <artifactId>trixel-piece</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.trixel</groupId>
+        <artifactId>trixel-disk</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,7 +1,7 @@
 # The mix and its tail
 
 All figures are from 15 one-core VMs of 4 GiB, five a site, 40, 80 and 120 ms apart on links of 1 Gbit/s, with a driver that is near
-every site. They held 56 days with 8 of swaths, 3.3 GB a node, so every job had the [mix's](../bench/README.md) full size for 15 cores.
+every site. They held 56 days with 8 of swaths, 3.3 GB a node, so every job had the [mix's](../testing/bench/README.md) full size for 15 cores.
 VM speeds vary up to twofold. Each figure is one run. At 1.7 small jobs a second, **a p99 of under 100 jobs is simply the slowest**.
 
 ```

@@ -1,7 +1,7 @@
 # Faults on real machines
 
 30 two-core VMs, ten a site, 40, 80 and 120 ms apart on links of 1 Gbit/s, with 3 GiB heaps. One more machine drove the
-mix (`bench mix --cores 60`), and another the [chaos workload](../chaos/README.md), which also did the writing. The nodes
+mix (`bench mix --cores 60`), and another the [chaos workload](../testing/chaos/README.md), which also did the writing. The nodes
 were at 100% CPU throughout. VM speeds vary up to twofold, and the archive (24 or 40 days) fitted in memory.
 
 **In short:** no acknowledged ingest was lost, no answer was wrong and no raw byte crossed a site. But the long run broke

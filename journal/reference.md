@@ -3,8 +3,8 @@
 **Problem.** A missing halo cell or a wrong tie gives an answer that looks fine. A test that shares code or ideas with
 the system shares its mistakes, and a tolerance hides small ones.
 
-**Choice.** A [reference](../reference/README.md) written from the specification alone, and
-[black-box tests](../tests/README.md) that compare with it bit for bit. It has no tiles or halos, and it adds up in
+**Choice.** A [reference](../testing/reference/README.md) written from the specification alone, and
+[black-box tests](../testing/e2e/README.md) that compare with it bit for bit. It has no tiles or halos, and it adds up in
 unbounded integers, so it has no rounding to argue about. On a shared machine it joined 4.1 million driving cells by
 `match: cell` and took their means by degree in 1.4 s, which is quick enough; no faster design was tried.
 

@@ -5,7 +5,7 @@ BUILDS_KEPT=2
 
 # Everything that a build is made from, relative to the root, each name ended by a zero byte.
 list_sources() {
-    find pom.xml .mvn scripts/{build.sh,jvm.options,UpgradeClasses.java} ./*/pom.xml ./*/src/main -type f -print0 |
+    find pom.xml .mvn scripts/{build.sh,jvm.options,UpgradeClasses.java} ./*/*/pom.xml ./*/*/src/main -type f -print0 |
         LC_ALL=C sort -z
 }
 
@@ -55,8 +55,8 @@ compile() {
         { grep -m 12 ERROR "$log" || tail -n 12 "$log"; } | sed "s|$work|$root|g" >&2
         fail "The build failed. Its log is $log."
     fi
-    prepare_libraries "$work/cli/target/launcher/lib" >&2
-    [[ -d $build ]] || mv "$work/cli/target/launcher" "$build"
+    prepare_libraries "$work/tools/cli/target/launcher/lib" >&2
+    [[ -d $build ]] || mv "$work/tools/cli/target/launcher" "$build"
     rm -rf "$work"
     remove_old_builds
 }

@@ -3,12 +3,12 @@
 
 run_peers() {
     export TRIXEL_PEERS_CACHE=${TRIXEL_PEERS_CACHE:-${XDG_CACHE_HOME:-$HOME/.cache}/trixel-peers}
-    local requirements=$root/bench/peers/requirements.txt
+    local requirements=$root/testing/bench/peers/requirements.txt
     local environment
     environment=$TRIXEL_PEERS_CACHE/python-$(digest <"$requirements")
     [[ -f $environment/installed ]] || root=$TRIXEL_PEERS_CACHE with_lock python install_peers
     export JAVA_HOME TRIXEL_JAR=$build/trixel.jar TRIXEL_JVM_OPTIONS=$jvm_options
-    PYTHONPATH=$root/bench/peers:$root/reference exec "$environment/bin/python" -m trixel_peers "$@"
+    PYTHONPATH=$root/testing/bench/peers:$root/testing/reference exec "$environment/bin/python" -m trixel_peers "$@"
 }
 
 install_peers() {

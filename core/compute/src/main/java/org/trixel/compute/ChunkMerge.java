@@ -1,0 +1,288 @@
+package org.trixel.compute;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.trixel.compute.eval.Entries;
+import org.trixel.compute.eval.Program;
+import org.trixel.compute.quantile.Question;
+import org.trixel.compute.quantile.Selection;
+import org.trixel.compute.quantile.Window;
+import org.trixel.compute.state.GroupTable;
+import org.trixel.compute.state.Moments;
+import org.trixel.compute.state.StatePlan;
+import org.trixel.compute.state.Tally;
+import org.trixel.compute.task.Partial;
+import org.trixel.compute.task.TooManyGroups;
+import org.trixel.compute.wire.WireReader;
+import org.trixel.job.Job;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.group.Chunk;
+import org.trixel.job.group.SpaceGroups;
+import org.trixel.model.result.ResultBlock;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.model.work.Pause;
+
+/**
+ * Merges the partials of one chunk, in any order, and finishes its groups. Used by one thread at a time, unless a method
+ * says otherwise:
+ *
+ * <pre>{@code
+ * do {
+ *     byte[] question = merge.question();
+ *     // Have every tile of the chunk scanned with that question, and add partials that cover each exactly once.
+ * } while (merge.nextPass());
+ * merge.finish(groupsPerBlock).forEach(block -> use(block.get()));
+ * }</pre>
+ *
+ * Memory is charged to the current {@link MemoryAccount}; that for making blocks, by the constructor. Only quantiles need more than one pass. If any method throws, the merge must be discarded.
+ */
+public final class ChunkMerge {
+    private static final int TABLE_BYTES_PER_GROUP = 48;
+    private static final long SPARE_PROGRAM_BYTES = 4 << 20;
+    private static final int MOST_BANDS = 16;
+
+    private final Job job;
+    private final Chunk chunk;
+    private final StatePlan plan;
+    private final Map<Expression, Moments> moments;
+    private final List<Selection> selections;
+    private final Tally tally;
+    /** Only for a sparse chunk. In a dense one, a group's slot is its key. */
+    private final GroupTable sparseGroups;
+
+    private final BitSet finished = new BitSet();
+    private boolean hasRoom;
+    private Question question = Question.FIRST;
+
+    public ChunkMerge(Job job, Chunk chunk) {
+        this.job = job;
+        this.chunk = chunk;
+        MemoryAccount.current().add(MemoryUse.FORMULAS, programBytes(job));
+        plan = new StatePlan(job.aggregates());
+        moments = plan.newMoments();
+        selections = plan.quantiles().stream()
+                .map(quantile -> new Selection(quantile.q()))
+                .toList();
+        tally = new Tally(job.joins().size());
+        long bytesPerGroup = bytesPerGroup(job, plan);
+        sparseGroups = new GroupTable(chunk, bytesPerGroup, this::grow);
+        if (!chunk.isSparse()) {
+            MemoryAccount.current().raiseTo(MemoryUse.GROUPS, bytesPerGroup * GroupTable.mostGroups(chunk));
+        }
+    }
+
+    /** Takes a dense chunk's memory now rather than at its first use. Any thread may, while the first tiles are scanned. */
+    public synchronized void makeRoom() {
+        if (!hasRoom && !chunk.isSparse()) {
+            grow(GroupTable.mostGroups(chunk));
+        }
+        hasRoom = true;
+    }
+
+    /** What a merge and its blocks are expected to take. Sums of values that span over 2^100 take more. */
+    public static long bytesNeeded(Job job, Chunk chunk) {
+        StatePlan plan = new StatePlan(job.aggregates());
+        int groups = GroupTable.mostGroups(chunk);
+        long bytesPerGroup = bytesPerGroup(job, plan) + (chunk.isSparse() ? TABLE_BYTES_PER_GROUP : 0);
+        return programBytes(job)
+                + groups * bytesPerGroup
+                + Question.bytesNeeded(groups, plan.quantiles().size());
+    }
+
+    private static long bytesPerGroup(Job job, StatePlan plan) {
+        return plan.bytesPerGroup() + (long) Double.BYTES * job.entries().size();
+    }
+
+    /** How many blocks may be made at once within {@link #bytesNeeded}, give or take a few megabytes. */
+    public int mostBlocksAtOnce() {
+        return (int) Math.max(1, SPARE_PROGRAM_BYTES / programBytes(job));
+    }
+
+    private static long programBytes(Job job) {
+        return (long) Double.BYTES * Program.LENGTH * job.distinctSteps();
+    }
+
+    private void grow(int capacity) {
+        moments.values().forEach(state -> state.grow(capacity));
+        selections.forEach(selection -> selection.grow(capacity));
+    }
+
+    /** What the scans of this pass must be given. Empty in the first pass. */
+    public byte[] question() {
+        return question.toBytes();
+    }
+
+    public void add(Partial partial) {
+        add(partial.bytes());
+    }
+
+    /** Takes the bytes of a {@link Partial} of this pass. Throws {@link TooManyGroups} if the chunk must be halved. */
+    public synchronized void add(byte[] partial) {
+        makeRoom();
+        WireReader in = new WireReader(partial);
+        in.require(in.readUnsigned() == question.pass());
+        // Later passes scan the same cells again.
+        (question.isFirst() ? tally : new Tally(job.joins().size())).merge(in);
+        int[] slots = sparseGroups.readSlots(in.readLength(), in);
+        checkOpen(slots);
+        if (question.isFirst()) {
+            moments.values().forEach(state -> state.merge(slots, in));
+        }
+        int bucketLimit = question.bucketLimit(GroupTable.mostGroups(chunk), selections.size());
+        for (Selection selection : selections) {
+            for (int slot : slots) {
+                selection.merge(slot, in, bucketLimit);
+            }
+        }
+        in.require(in.isAtEnd());
+    }
+
+    private void checkOpen(int[] slots) {
+        for (int i = 0; !finished.isEmpty() && i < slots.length; i++) {
+            checkState(!finished.get(slots[i]), "A partial came for a group that was already finished");
+        }
+    }
+
+    public boolean needsOnePass() {
+        return selections.isEmpty();
+    }
+
+    /**
+     * Parts of the chunk that may each be finished as soon as the tiles that touch it have been added. None, unless the
+     * chunk is a large map that needs one pass.
+     */
+    public List<Chunk> bands(int leastSpaceGroups) {
+        long count = Math.min(MOST_BANDS, chunk.spaceCount() / leastSpaceGroups);
+        if (count < 2 || !needsOnePass() || !(chunk.grouping().space() instanceof SpaceGroups.Degrees)) {
+            return List.of();
+        }
+        LongUnaryOperator edge = band -> chunk.firstSpace() + chunk.spaceCount() * band / count;
+        return LongStream.range(0, count)
+                .mapToObj(band -> new Chunk(
+                        chunk.grouping(),
+                        chunk.firstPeriod(),
+                        chunk.endPeriod(),
+                        edge.applyAsLong(band),
+                        edge.applyAsLong(band + 1)))
+                .toList();
+    }
+
+    /** As {@link #finish(int)}, for one of the {@link #bands}. It and its work may run while partials are added for others. */
+    public synchronized List<Supplier<ResultBlock>> finish(Chunk band) {
+        makeRoom();
+        List<Supplier<ResultBlock>> blocks = new ArrayList<>();
+        for (int period = band.firstPeriod(); period < band.endPeriod(); period++) {
+            int from = (int) GroupTable.keyOf(chunk, period, band.firstSpace());
+            int to = from + (int) band.spaceCount();
+            finished.set(from, to);
+            blocks.add(() -> denseBlock(from, to));
+        }
+        return blocks;
+    }
+
+    /** Ends a pass, and says whether another is needed. */
+    public boolean nextPass() {
+        if (needsOnePass()) {
+            return false;
+        }
+        makeRoom();
+        selections.forEach(selection -> {
+            Pause.offer();
+            selection.narrow();
+        });
+        MemoryAccount.current().release(MemoryUse.HISTOGRAMS);
+        int[] open = IntStream.range(0, slotCount())
+                .filter(slot -> selections.stream().anyMatch(selection -> selection.window(slot) != null))
+                .toArray();
+        Window[][] windows = selections.stream()
+                .map(selection ->
+                        Arrays.stream(open).mapToObj(selection::window).toArray(Window[]::new))
+                .toArray(Window[][]::new);
+        question = new Question(
+                question.pass() + 1, Arrays.stream(open).mapToLong(this::keyOf).toArray(), windows);
+        return open.length > 0;
+    }
+
+    /**
+     * Only after {@link #nextPass} has returned false. Gives the work of making each block, in the result's order; that
+     * may run on several threads at once. Sparse blocks have the groups with any value.
+     */
+    public List<Supplier<ResultBlock>> finish(int groupsPerBlock) {
+        checkState(selections.isEmpty() || (!question.isFirst() && question.keys().length == 0), "Quantiles are open");
+        makeRoom();
+        long[] keys = IntStream.range(0, sparseGroups.size())
+                .mapToLong(this::keyOf)
+                .sorted()
+                .toArray();
+        List<Supplier<ResultBlock>> blocks = new ArrayList<>();
+        for (int next = 0; next < slotCount(); next += groupsPerBlock) {
+            int from = next;
+            int to = Math.min(slotCount(), from + groupsPerBlock);
+            blocks.add(() -> chunk.isSparse() ? sparseBlock(Arrays.copyOfRange(keys, from, to)) : denseBlock(from, to));
+        }
+        return blocks;
+    }
+
+    private ResultBlock denseBlock(int from, int to) {
+        int[] slots = new int[to - from];
+        for (int i = 0; i < slots.length; i++) {
+            slots[i] = from + i;
+        }
+        return new ResultBlock.Dense(chunk.firstGroup() + from, entriesOf(slots));
+    }
+
+    private ResultBlock sparseBlock(long[] keys) {
+        return new ResultBlock.Sparse(
+                Arrays.stream(keys)
+                        .mapToInt(key -> chunk.firstPeriod() + (int) (key / chunk.spaceCount()))
+                        .toArray(),
+                Arrays.stream(keys)
+                        .map(key -> chunk.firstSpace() + key % chunk.spaceCount())
+                        .toArray(),
+                entriesOf(Arrays.stream(keys).mapToInt(sparseGroups::find).toArray()));
+    }
+
+    private double[][] entriesOf(int[] slots) {
+        List<IntToDoubleFunction> selected = selections.stream()
+                .<IntToDoubleFunction>map(selection -> selection::answer)
+                .toList();
+        List<IntToDoubleFunction> aggregates = job.aggregates().stream()
+                .map(aggregate -> plan.finisher(aggregate, moments, selected))
+                .toList();
+        return Entries.evaluate(job.entries(), aggregates, slots);
+    }
+
+    private int slotCount() {
+        return chunk.isSparse() ? sparseGroups.size() : GroupTable.mostGroups(chunk);
+    }
+
+    private long keyOf(int slot) {
+        return chunk.isSparse() ? sparseGroups.key(slot) : slot;
+    }
+
+    /** The chunk's driving cells. */
+    public long cellsScanned() {
+        return tally.cellsScanned();
+    }
+
+    /** For every alias, in the job's order, how many of the chunk's driving cells had no partner. */
+    public Map<String, Long> unmatched() {
+        Map<String, Long> unmatched = new LinkedHashMap<>();
+        for (int join = 0; join < job.joins().size(); join++) {
+            unmatched.put(job.joins().get(join).alias(), tally.unmatched(join));
+        }
+        return unmatched;
+    }
+}

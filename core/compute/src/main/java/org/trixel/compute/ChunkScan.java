@@ -1,0 +1,90 @@
+package org.trixel.compute;
+
+import java.util.function.BiFunction;
+import org.trixel.compute.eval.Program;
+import org.trixel.compute.grid.GridScanner;
+import org.trixel.compute.plain.PlainScanner;
+import org.trixel.compute.point.PointScanner;
+import org.trixel.compute.scan.ScanState;
+import org.trixel.compute.scan.TileScanner;
+import org.trixel.compute.task.Partial;
+import org.trixel.compute.task.TileInput;
+import org.trixel.compute.task.TileMemory;
+import org.trixel.compute.task.TooManyGroups;
+import org.trixel.job.Job;
+import org.trixel.job.group.Chunk;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+
+/**
+ * Scans tiles for one pass over one chunk. Its memory follows the groups that it has met, not the chunk's size. Used
+ * by one thread at a time.
+ */
+public final class ChunkScan {
+    /** A step of a formula needs an array of values, and a condition of its own a few more. */
+    private static final long BYTES_PER_STEP = 2L * Double.BYTES * Program.LENGTH;
+
+    private final Job job;
+    private final ScanState state;
+    private final TileScanner scanner;
+
+    /**
+     * @param question from {@link ChunkMerge#question}
+     * @param mayShareValues whether partials may hold cell values, which is so only if the merger is at this site
+     */
+    public ChunkScan(Job job, Chunk chunk, byte[] question, boolean mayShareValues) {
+        this(job, new ScanState(job, chunk, question, mayShareValues), ChunkScan::fastestScanner);
+    }
+
+    ChunkScan(Job job, ScanState state, BiFunction<Job, ScanState, TileScanner> scanners) {
+        MemoryAccount.current().add(MemoryUse.FORMULAS, GridScanner.LAYOUT_BYTES);
+        this.job = job;
+        this.state = state;
+        this.scanner = scanners.apply(job, state);
+    }
+
+    private static TileScanner fastestScanner(Job job, ScanState state) {
+        if (GridScanner.canScan(job)) {
+            return new GridScanner(job, state);
+        }
+        return PointScanner.canScan(job) ? new PointScanner(job, state) : new PlainScanner(job, state);
+    }
+
+    /**
+     * Adds a tile's cells. Throws {@link TooManyGroups} if the chunk must be halved, and {@link ErrorCode#CANCELLED}
+     * soon after the thread is interrupted. After any exception the scan must be discarded.
+     */
+    public void add(TileInput tile) {
+        TileMemory.charge(job, tile);
+        scanner.scan(tile);
+    }
+
+    /**
+     * What a scan of an ordinary job holds besides {@link #bytesHeld}. All that it takes is charged to the current
+     * {@link MemoryAccount}.
+     */
+    public static long bytesNeeded(Job job) {
+        return GridScanner.LAYOUT_BYTES + BYTES_PER_STEP * (job.distinctSteps() + 8);
+    }
+
+    /** Whether a scan is quicker if it is given the tiles of one trixel one after the other. */
+    public static boolean reusesLayouts(Job job) {
+        return GridScanner.canScan(job);
+    }
+
+    /** How many groups it has met since the last {@link #drain}. */
+    public int groupCount() {
+        return state.groupCount();
+    }
+
+    /** The size of its groups' states. Their room stays after a {@link #drain}, for the next tiles. */
+    public long bytesHeld() {
+        return state.bytesHeld();
+    }
+
+    /** Returns the state of the tiles added since the last call, and forgets it. */
+    public Partial drain() {
+        return state.drain();
+    }
+}

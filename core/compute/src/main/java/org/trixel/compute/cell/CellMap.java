@@ -1,0 +1,63 @@
+package org.trixel.compute.cell;
+
+import org.trixel.compute.scan.Centres;
+import org.trixel.job.join.Join;
+import org.trixel.model.dataset.GridExtents;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.piece.GridPatch;
+import org.trixel.piece.Patch;
+
+/** For each cell of a driving patch, the partner cell whose extent holds its centre. The same at every step. */
+final class CellMap {
+    private static final int OUTSIDE = -1;
+    private static final int ROW_BITS = Integer.numberOfTrailingZeros(GridPatch.ROWS);
+    private static final int COLUMN_BITS = Integer.numberOfTrailingZeros(GridPatch.COLUMNS);
+
+    private final int[] blocks;
+    private final int[] offsets;
+
+    CellMap(Join join, Patch driver) {
+        RectilinearGrid grid = PartnerGrid.gridOf(join);
+        GridExtents extents = GridExtents.of(grid);
+        Centres centres = Centres.of(driver);
+        int blocksPerRow = PartnerGrid.blockOf(grid, GridPatch.ROWS, 0);
+        int[] rows = extents.rowsOf(centres.latitudes());
+        int[] columns = extents.columnsOf(centres.longitudes());
+        // In place, and with shifts and no branch, so that it becomes vector code.
+        for (int cell = 0; cell < rows.length; cell++) {
+            int row = rows[cell];
+            int column = columns[cell];
+            rows[cell] = ((row >> ROW_BITS) * blocksPerRow + (column >> COLUMN_BITS)) | (row | column) >> 31;
+            columns[cell] = (row & GridPatch.ROWS - 1) << COLUMN_BITS | column & GridPatch.COLUMNS - 1;
+        }
+        blocks = rows;
+        offsets = columns;
+    }
+
+    /** How many of a range of the cells have no partner at a step. */
+    int unmatched(int step, int[] cells, int from, int to) {
+        if (step == PartnerGrid.NO_STEP) {
+            return to - from;
+        }
+        int unmatched = 0;
+        for (int i = from; i < to; i++) {
+            unmatched += blocks[cells[i]] >>> 31;
+        }
+        return unmatched;
+    }
+
+    /** Writes the partner's value for each of a range of the cells, or NaN, at the same place. */
+    void gather(PartnerGrid partner, int layer, int step, int[] cells, int from, int to, double[] values) {
+        for (int i = from; i < to; ) {
+            int block = blocks[cells[i]];
+            if (step == PartnerGrid.NO_STEP || block == OUTSIDE) {
+                values[i++] = Double.NaN;
+                continue;
+            }
+            double[] source = partner.values(block, step, layer);
+            for (; i < to && blocks[cells[i]] == block; i++) {
+                values[i] = partner.present(source[offsets[cells[i]]]);
+            }
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package org.trixel.compute.cell;
+
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.trixel.piece.GridPatch;
+import org.trixel.piece.simd.Kernels;
+
+/** Carries a partner's bitmap over to the driver's cells. This is the plain way, and {@link VectorLinkLoops} is its twin. */
+class LinkLoops {
+    static final Kernels<LinkLoops> KERNELS =
+            new Kernels<>(new LinkLoops(), () -> new VectorLinkLoops(), LinkLoops::rehearsal);
+
+    /**
+     * Gives each of a link's cells its partner's bit, at each step from one on.
+     *
+     * @param partners for each step, a row bitmap of the link's block
+     * @param bitmaps a row bitmap of the driver for each step, one after the other
+     */
+    void carry(Link link, long[][] partners, int from, long[] bitmaps) {
+        Segment segment = link.segment();
+        for (int row = link.firstRow(); row < link.endRow(); row++) {
+            int source = link.rows().inBlock(row);
+            for (int step = from; step < partners.length; step++) {
+                int at = step * GridPatch.ROWS + row;
+                bitmaps[at] = bitmaps[at] & ~segment.columns() | segment.expand(partners[step][source]);
+            }
+        }
+    }
+
+    private static Runnable rehearsal(LinkLoops loops) {
+        long[][] partners = new long[GridPatch.MAX_STEPS][GridPatch.ROWS];
+        long[] bitmaps = new long[GridPatch.MAX_STEPS * GridPatch.ROWS];
+        Link[] links = IntStream.of(1, 4, 5, 20)
+                .mapToObj(fifths -> {
+                    int[] columns = IntStream.range(0, GridPatch.COLUMNS)
+                            .map(column -> Math.min(GridPatch.COLUMNS - 1, column * fifths / 5))
+                            .toArray();
+                    long[] rows = LongStream.range(0, GridPatch.ROWS)
+                            .map(row -> Math.min(GridPatch.ROWS - 1, row * fifths / 5 + 3))
+                            .toArray();
+                    Segment segment = Segment.of(0, columns, 2, 50);
+                    return Link.of(
+                            segment,
+                            new PartnerRows(new int[0], rows, new int[0]),
+                            0,
+                            fifths,
+                            GridPatch.ROWS - 9 / fifths);
+                })
+                .toArray(Link[]::new);
+        return () -> {
+            for (Link link : links) {
+                loops.carry(link, partners, link.firstRow(), bitmaps);
+            }
+        };
+    }
+}

@@ -1,0 +1,39 @@
+package org.trixel.compute.cell;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.trixel.job.join.Join;
+import org.trixel.model.dataset.GridExtents;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.piece.GridPatch;
+
+/** For each column of a driving rectangle, the partner's column that it lies in. */
+public final class PartnerColumns {
+    private final int[] inBlock = new int[GridPatch.COLUMNS];
+    private final List<Segment> segments = new ArrayList<>();
+
+    public PartnerColumns(Join join, int[] longitudes) {
+        RectilinearGrid grid = PartnerGrid.gridOf(join);
+        GridExtents extents = GridExtents.of(grid);
+        int[] blocks = new int[GridPatch.COLUMNS];
+        for (int column = 0; column < GridPatch.COLUMNS; column++) {
+            int partnerColumn = extents.columnOf(longitudes[column]);
+            blocks[column] = partnerColumn < 0 ? RowMap.OUTSIDE : PartnerGrid.blockOf(grid, 0, partnerColumn);
+            inBlock[column] = Math.max(0, partnerColumn) % GridPatch.COLUMNS;
+        }
+        for (int first = 0, end = 1; end <= GridPatch.COLUMNS; end++) {
+            if (end == GridPatch.COLUMNS || blocks[end] != blocks[first] || inBlock[end] < inBlock[end - 1]) {
+                segments.add(Segment.of(blocks[first], inBlock, first, end));
+                first = end;
+            }
+        }
+    }
+
+    int[] inBlock() {
+        return inBlock;
+    }
+
+    List<Segment> segments() {
+        return segments;
+    }
+}

@@ -1,0 +1,91 @@
+package org.trixel.compute.cell;
+
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import org.trixel.compute.state.LongIndex;
+import org.trixel.job.join.Eligibility;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.time.TimeRange;
+import org.trixel.piece.GridPatch;
+import org.trixel.piece.Patch;
+
+/** The steps of a partner grid that a tile has, numbered in order of time, and the choice among them. */
+public final class PartnerSteps {
+    public static final int NONE = -1;
+
+    private final Eligibility eligibility;
+    private final long[] times;
+    private final TimeRange[] bounds;
+    private int lastFound;
+
+    public PartnerSteps(Eligibility eligibility, List<Patch> patches) {
+        this.eligibility = eligibility;
+        LongIndex seen = new LongIndex();
+        List<Unit.Step> steps = new ArrayList<>();
+        Set<long[]> lists = Sets.newIdentityHashSet();
+        for (Patch patch : patches) {
+            boolean isNew = !(patch instanceof GridPatch grid) || lists.add(grid.stepTimes());
+            for (int step = 0; isNew && step < patch.stepCount(); step++) {
+                Unit.Step unit = (Unit.Step) patch.unit(step);
+                if (seen.add(unit.time()) == steps.size()) {
+                    steps.add(unit);
+                }
+            }
+        }
+        steps.sort(Comparator.comparingLong(Unit.Step::time));
+        times = steps.stream().mapToLong(Unit.Step::time).toArray();
+        bounds = steps.stream().map(Unit.Step::bounds).toArray(TimeRange[]::new);
+    }
+
+    public long timeOf(int step) {
+        return times[step];
+    }
+
+    public int count() {
+        return times.length;
+    }
+
+    int numberOf(long time, int guess) {
+        return guess < times.length && times[guess] == time ? guess : Arrays.binarySearch(times, time);
+    }
+
+    /** The closest eligible step, the earlier of two, or {@link #NONE}. */
+    public int closestTo(long time) {
+        int next = firstAfter(time);
+        int before = firstEligible(time, next - 1, -1);
+        int after = firstEligible(time, next, 1);
+        if (before == NONE || after == NONE) {
+            return Math.max(before, after);
+        }
+        return time - times[before] <= times[after] - time ? before : after;
+    }
+
+    private int firstAfter(long time) {
+        // Steps are mostly asked for one after the other.
+        int guess = lastFound + 1;
+        if (guess < times.length && times[guess - 1] <= time && time < times[guess]) {
+            lastFound = guess;
+        } else {
+            int found = Arrays.binarySearch(times, time);
+            lastFound = found >= 0 ? found + 1 : -found - 1;
+        }
+        return lastFound;
+    }
+
+    private int firstEligible(long time, int from, int direction) {
+        for (int step = from; step >= 0 && step < times.length; step += direction) {
+            if (eligibility.admits(time, times[step], bounds[step])) {
+                return step;
+            }
+            // Only bounds can admit a step that lies beyond one that they refuse.
+            if (!(eligibility instanceof Eligibility.Bounds)) {
+                break;
+            }
+        }
+        return NONE;
+    }
+}

@@ -1,0 +1,160 @@
+package org.trixel.compute.cell;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.DoubleStream;
+import org.trixel.compute.eval.LayerTest;
+import org.trixel.piece.GridPatch;
+import org.trixel.piece.codec.bitmap.Cells;
+
+/**
+ * The {@code cell} match from a rectangle of one grid to another grid, a row at a time. Rows map to rows and columns to
+ * columns, so a row bitmap of the partner becomes one of the driver in a few instructions for each {@link Link}.
+ */
+public final class RowMap {
+    static final int OUTSIDE = -1;
+
+    private static final long[] ALL_CELLS = Cells.first(Cells.MOST).words();
+    private static final long[] NO_CELLS = new long[GridPatch.ROWS];
+    private static final double[] UNMATCHED =
+            DoubleStream.generate(() -> Double.NaN).limit(GridPatch.MAX_CELLS).toArray();
+
+    private final PartnerRows rows;
+    private final PartnerColumns columns;
+    private final long[] driving;
+    private final Link[] links;
+
+    /** @param driving the row bitmap of all the cells that it will be asked about */
+    public RowMap(PartnerRows rows, PartnerColumns columns, long[] driving) {
+        this.rows = rows;
+        this.columns = columns;
+        this.driving = driving;
+        List<Link> found = new ArrayList<>();
+        for (Segment segment : columns.segments()) {
+            link(segment, found);
+        }
+        links = found.toArray(new Link[0]);
+    }
+
+    private void link(Segment segment, List<Link> found) {
+        int[] firstBlocks = rows.firstBlocks();
+        for (int first = 0; first < GridPatch.ROWS; first++) {
+            if ((driving[first] & segment.columns()) != 0) {
+                int last = first;
+                for (int row = first; row < GridPatch.ROWS && firstBlocks[row] == firstBlocks[first]; row++) {
+                    last = (driving[row] & segment.columns()) != 0 ? row : last;
+                }
+                boolean isOutside = firstBlocks[first] == OUTSIDE || segment.blockColumn() == OUTSIDE;
+                int block = isOutside ? OUTSIDE : firstBlocks[first] + segment.blockColumn();
+                found.add(Link.of(segment, rows, block, first, last + 1));
+                first = last;
+            }
+        }
+    }
+
+    /** How many rows of the partner's blocks the rectangle meets. */
+    public int blocksDown() {
+        return rows.blockCount();
+    }
+
+    public int blocksAcross() {
+        return columns.segments().size();
+    }
+
+    /** How many cells of a row bitmap lie outside the partner's grid. */
+    public int countOutside(long[] cells) {
+        int count = 0;
+        for (Link link : links) {
+            count += link.isOutside() ? link.count(cells) : 0;
+        }
+        return count;
+    }
+
+    /**
+     * Writes a row bitmap for each driving step from one on: the cells whose partners pass a test. Only the bits of the
+     * cells that are asked about mean anything.
+     *
+     * @param steps the partner's, for each driving step
+     */
+    public void findPassing(PartnerGrid partner, int[] steps, int from, LayerTest test, long[] asked, long[] bitmaps) {
+        long[][] passed = new long[steps.length][];
+        long[] unmatched = test.holdsForMissing() ? ALL_CELLS : NO_CELLS;
+        for (Link link : links) {
+            if (link.hasAny(asked)) {
+                Arrays.fill(passed, unmatched);
+                if (!link.isOutside()) {
+                    test(link, partner, partner.tested(link.block(), test), steps, from, passed);
+                }
+                LinkLoops.KERNELS.best().carry(link, passed, from, bitmaps);
+            }
+        }
+    }
+
+    private void test(
+            Link link, PartnerGrid partner, PartnerGrid.TestedBlock block, int[] steps, int from, long[][] passed) {
+        long[] enough = null;
+        for (int i = from; i < steps.length; i++) {
+            if (steps[i] != PartnerGrid.NO_STEP) {
+                if (block.present(steps[i]) != enough) {
+                    enough = checkCovered(link, block.present(steps[i]), partner);
+                }
+                passed[i] = block.passed(steps[i]);
+            }
+        }
+    }
+
+    private long[] checkCovered(Link link, long[] present, PartnerGrid partner) {
+        for (int row = link.firstRow(); row < link.endRow(); row++) {
+            if ((link.segment().expand(~present[rows.inBlock(row)]) & driving[row]) != 0) {
+                throw partner.haloIsIncomplete();
+            }
+        }
+        return present;
+    }
+
+    /** Writes the partners' values for the cells of a row bitmap, in order and from index {@code at} on. */
+    public void gather(PartnerGrid partner, int step, int layer, long[] cells, double[] values, int at) {
+        for (Link link : links) {
+            if (link.hasAny(cells)) {
+                boolean isMatched = !link.isOutside() && step != PartnerGrid.NO_STEP;
+                double[] block =
+                        isMatched ? partner.pick(link.block(), step, layer, link.partnersOf(cells)) : UNMATCHED;
+                gather(link, block, cells, values, at);
+            }
+        }
+    }
+
+    /** As {@link #gather}, on vectors. Returns false unless the partner has floats, in columns that are no narrower. */
+    public boolean stretch(PartnerGrid partner, int step, int layer, long[] cells, Stretcher stretcher) {
+        for (Link link : links) {
+            if (link.segment().moves() == null) {
+                return false;
+            }
+        }
+        stretcher.begin(rows, columns, cells);
+        for (Link link : links) {
+            if (!stretcher.add(link, partner, step, layer)) {
+                return false;
+            }
+        }
+        stretcher.end(rows);
+        return true;
+    }
+
+    private void gather(Link link, double[] block, long[] cells, double[] values, int rowStart) {
+        long linked = link.segment().columns();
+        long before = Long.lowestOneBit(linked) - 1;
+        for (int row = 0; row < link.firstRow(); row++) {
+            rowStart += Long.bitCount(cells[row]);
+        }
+        int[] columnOf = columns.inBlock();
+        for (int row = link.firstRow(); row < link.endRow(); rowStart += Long.bitCount(cells[row++])) {
+            int at = rowStart + Long.bitCount(cells[row] & before);
+            int start = rows.inBlock(row) * GridPatch.COLUMNS;
+            for (long asked = cells[row] & linked; asked != 0; asked &= asked - 1) {
+                values[at++] = block[start + columnOf[Long.numberOfTrailingZeros(asked)]];
+            }
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package org.trixel.compute.cell;
+
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.ROL;
+import static org.trixel.piece.simd.Species.LONGS;
+
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import org.trixel.piece.GridPatch;
+
+/** Takes a vector of driving rows at a time: one shuffle finds their partners' rows, and {@link Segment#moves} widen those. */
+final class VectorLinkLoops extends LinkLoops {
+    private static final int LANES = LONGS.length();
+
+    @Override
+    void carry(Link link, long[][] partners, int from, long[] bitmaps) {
+        if (!link.isStretch()) {
+            super.carry(link, partners, from, bitmaps);
+            return;
+        }
+        for (int first = link.firstRow(); first < link.endRow(); first = (first | LANES - 1) + 1) {
+            stretch(link, first, partners, from, bitmaps);
+        }
+    }
+
+    /** Takes the link's rows from the first up to the end of its vector. */
+    private static void stretch(Link link, int first, long[][] partners, int from, long[] bitmaps) {
+        Segment segment = link.segment();
+        long[] moves = segment.moves();
+        int row = first & -LANES;
+        int top = Math.min(link.rows().inBlock(first), GridPatch.ROWS - LANES);
+        LongVector sources =
+                LongVector.fromArray(LONGS, link.rows().inBlock(), row).sub(top).and(LANES - 1);
+        LongVector linked =
+                LongVector.zero(LONGS).blend(segment.columns(), VectorMask.fromLong(LONGS, link.rowBits() >>> row));
+        LongVector turn = LongVector.broadcast(LONGS, segment.turn());
+        LongVector by32 = LongVector.broadcast(LONGS, moves[5]);
+        LongVector by16 = LongVector.broadcast(LONGS, moves[4]);
+        LongVector by8 = LongVector.broadcast(LONGS, moves[3]);
+        LongVector by4 = LongVector.broadcast(LONGS, moves[2]);
+        LongVector by2 = LongVector.broadcast(LONGS, moves[1]);
+        LongVector by1 = LongVector.broadcast(LONGS, moves[0]);
+        for (int step = from; step < partners.length; step++) {
+            LongVector bits = sources.selectFrom(LongVector.fromArray(LONGS, partners[step], top))
+                    .lanewise(ROL, turn);
+            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 32), by32);
+            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 16), by16);
+            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 8), by8);
+            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 4), by4);
+            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 2), by2);
+            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 1), by1);
+            int at = step * GridPatch.ROWS + row;
+            LongVector.fromArray(LONGS, bitmaps, at).bitwiseBlend(bits, linked).intoArray(bitmaps, at);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package org.trixel.compute.dense;
+
+import java.util.Arrays;
+import java.util.Optional;
+import org.trixel.compute.scan.Router;
+import org.trixel.compute.state.Moments;
+import org.trixel.piece.GridPatch;
+import org.trixel.piece.Layer;
+import org.trixel.piece.codec.bitmap.Bits;
+
+/**
+ * The {@link Moments} of float32 values that lie close together, as temperatures and pressures do, in 32-bit integers. A
+ * step is taken only if its bounds show that its values are in a {@link Window}, and then their mantissas stand for them.
+ *
+ * <p>Totals are first kept by rank, for up to 16 steps that have the same non-zero cells. The window's floats are added as
+ * bits, straight from the stored codes: the low 27 are then the mantissas' sum, and the top five tell their number.
+ */
+public final class NarrowTotals {
+    private static final int MOST_STEPS = 16;
+
+    private final Moments state;
+    private final NarrowBins bins;
+    private final NarrowStep step = new NarrowStep();
+    private final long[] cells = new long[GridPatch.ROWS];
+    private final double[] bounds = new double[2];
+    /** As {@link NarrowBins} numbers its parts. */
+    private final int[][] totals;
+
+    private Window window = Window.NONE;
+    private int steps;
+    private int mostSteps;
+
+    public NarrowTotals(Moments state, Router router, Bands bands) {
+        this.state = state;
+        bins = new NarrowBins(state, router, bands);
+        totals = NarrowBins.partsFor(state, RankLoops.LENGTH);
+    }
+
+    /** Takes some of a step's non-zero cells, or returns false. */
+    public boolean add(Layer layer, int at, long[] kept) {
+        double divisor = layer.floatQuantum(at);
+        layer.bound(at, bounds);
+        if (!window.holds(bounds[0], bounds[1], divisor) && !move(divisor)) {
+            return false;
+        }
+        long[] nonZero = layer.nonZero(at);
+        if (steps == mostSteps || !Arrays.equals(nonZero, cells)) {
+            fold();
+            System.arraycopy(nonZero, 0, cells, 0, cells.length);
+            step.count = Bits.count(cells);
+        }
+        if (steps++ == 0) {
+            mostSteps = Math.min(MOST_STEPS, bins.mostSteps());
+        }
+        if (step.count == GridPatch.MAX_CELLS) {
+            System.arraycopy(kept, 0, step.kept, 0, kept.length);
+        } else {
+            Bits.extract(kept, cells, step.kept);
+        }
+        boolean needsTerms = state.needsSquares() || state.needsExtremes();
+        if (needsTerms || !layer.addBits(at, step.kept, step.scale, step.addend, totals[NarrowBins.SUM])) {
+            layer.floats(at, step.numbers, 0);
+            addTerms();
+        }
+        return true;
+    }
+
+    private void addTerms() {
+        RankLoops.KERNELS.best().addTerms(step, totals[NarrowBins.SUM]);
+        if (state.needsSquares()) {
+            step.addSquares(totals[NarrowBins.HIGHS], totals[NarrowBins.MIXED], totals[NarrowBins.LOWS]);
+        }
+        if (state.needsExtremes()) {
+            step.addExtremes(totals[NarrowBins.GREATEST], totals[NarrowBins.COMPLEMENT]);
+        }
+    }
+
+    private boolean move(double divisor) {
+        Optional<Window> moved = Window.around(bounds[0], bounds[1], divisor);
+        if (moved.isPresent()) {
+            drain();
+            window = moved.get();
+            step.scale = window.scale();
+            step.addend = window.addend();
+        }
+        return moved.isPresent();
+    }
+
+    private void fold() {
+        if (steps > 0) {
+            bins.add(window, totals, cells, steps);
+            for (int[] part : totals) {
+                Arrays.fill(part, 0, Math.min(part.length, step.count), 0);
+            }
+            steps = 0;
+        }
+    }
+
+    /** To be called before the bands or the router's groups change. */
+    public void drain() {
+        fold();
+        bins.drain(window);
+    }
+}

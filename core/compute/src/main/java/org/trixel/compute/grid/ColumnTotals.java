@@ -1,0 +1,120 @@
+package org.trixel.compute.grid;
+
+import java.util.Arrays;
+import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.compute.scan.Router;
+import org.trixel.compute.state.Moments;
+import org.trixel.piece.GridPatch;
+import org.trixel.piece.Layer;
+
+/**
+ * The count and sum of a bare layer of floats. Cells are counted from bitmaps. Values are added as plain doubles, for each
+ * column of a band of {@link Classes}, and groups are looked up only at the end.
+ *
+ * <p>Nothing rounds: each frame says what power of two divides its values and how large they can be, and the totals are
+ * drained before one could need more bits than a double has.
+ */
+final class ColumnTotals {
+    /** A bit fewer than there are, since the bounds themselves are added with rounding. */
+    private static final double MOST_QUANTA = 0x1p52;
+
+    private static final long[] NO_CELLS = new long[GridPatch.ROWS];
+
+    private final Moments state;
+    private final Router router;
+    private final ClassCounts counts = new ClassCounts();
+    private final double[] bounds = new double[2];
+    /** By place in the first row of each band. */
+    private final double[] sums = new double[GridPatch.MAX_CELLS];
+
+    private final double[] totals = new double[GridPatch.MAX_CELLS];
+    private final int[] places = new int[RowBitmaps.LIST_LENGTH];
+    private final long[] times;
+    /** Divides every value so far. */
+    private double quantum = Double.POSITIVE_INFINITY;
+    /** No column's values add up to more, whatever their signs. */
+    private double reach;
+
+    /** @param times scratch space for a count for each cell */
+    ColumnTotals(Moments state, Router router, long[] times) {
+        this.state = state;
+        this.router = router;
+        this.times = times;
+    }
+
+    /** Takes the cells of a row bitmap, or returns false and leaves them to the caller. */
+    boolean add(GridLayout layout, Layer layer, int step, long[] cells) {
+        Classes classes = layout.classes(Classes.Grain.GROUP);
+        if (state.needsSums() && layer.hasNonZeros(step)) {
+            if (!makeRoom(classes, layer, step)) {
+                return false;
+            }
+            layer.addFloats(step, cells, classes.firstPlaces(), sums);
+        }
+        counts.addAllBut(cells, layer.missing(step), NO_CELLS);
+        if (counts.isFull()) {
+            drain(classes);
+        }
+        return true;
+    }
+
+    private boolean makeRoom(Classes classes, Layer layer, int step) {
+        double finest = layer.floatQuantum(step);
+        layer.bound(step, bounds);
+        double more = Math.max(-bounds[0], bounds[1]) * classes.tallestBand();
+        if (finest == 0 || !(more <= finest * MOST_QUANTA)) {
+            return false;
+        }
+        if (reach + more > Math.min(quantum, finest) * MOST_QUANTA) {
+            drain(classes);
+        }
+        reach += more;
+        quantum = Math.min(quantum, finest);
+        return true;
+    }
+
+    /** Called before the layout or the period changes. */
+    void flush(GridLayout layout) {
+        if (!counts.isEmpty()) {
+            drain(layout.classes(Classes.Grain.GROUP));
+        }
+    }
+
+    private void drain(Classes classes) {
+        int classCount = counts.drain(classes, places, times);
+        router.withSlots(places, classCount, slots -> state.addCounts(slots, times, classCount));
+        if (reach > 0) {
+            int count = reach * GridPatch.COLUMNS <= quantum * MOST_QUANTA
+                    ? addClasses(classes, classCount)
+                    : listColumns();
+            router.withSlots(places, count, slots -> state.addSums(slots, totals, count));
+        }
+        reach = 0;
+        quantum = Double.POSITIVE_INFINITY;
+    }
+
+    /** Only a class that has counted cells can have a sum. */
+    private int addClasses(Classes classes, int count) {
+        for (int i = 0; i < count; i++) {
+            double total = 0;
+            for (int place = places[i], end = classes.endOfClass(place); place < end; place++) {
+                total += sums[place];
+                sums[place] = 0;
+            }
+            totals[i] = total;
+        }
+        return count;
+    }
+
+    private int listColumns() {
+        int count = 0;
+        for (int place = 0; place < sums.length; place++) {
+            if (sums[place] != 0) {
+                places[count] = place;
+                totals[count++] = sums[place];
+            }
+        }
+        Arrays.fill(sums, 0);
+        return count;
+    }
+}

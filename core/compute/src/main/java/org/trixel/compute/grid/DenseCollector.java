@@ -1,0 +1,152 @@
+package org.trixel.compute.grid;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.dense.Bands;
+import org.trixel.compute.dense.NarrowTotals;
+import org.trixel.compute.dense.Strips;
+import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.compute.scan.Router;
+import org.trixel.compute.scan.ScanState;
+import org.trixel.compute.state.Moments;
+import org.trixel.job.expression.Expression;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.piece.GridPatch;
+
+/**
+ * Takes the steps at which many neighbouring cells have to be visited, and leaves the rest to a collector of single cells.
+ * A bare layer goes to {@link NarrowTotals} if it can, and all else to a {@link StripCollector}. Their memory
+ * is taken only when it is needed.
+ */
+final class DenseCollector implements Collector {
+    /** A layer is sparse if more than one in so many of its kept values is zero. */
+    private static final int MOST_ZEROS = 8;
+    /** And then it is not asked again for so many steps. */
+    private static final int STEPS_LEFT_ALONE = 24;
+
+    private static final int FEWEST_CELLS = 16;
+
+    /** About what narrow totals take, or what the strips of all aggregates share. */
+    private static final int TOTALS_BYTES = 160 << 10;
+
+    private final List<ScanState.Target> targets;
+    private final Router router;
+    private final Expression.@Nullable Value sparse;
+    private final Collector others;
+    private final boolean isBare;
+    private final boolean suitsStrips;
+    private final long[] chosen = new long[GridPatch.ROWS];
+    private final long[] zeros = new long[GridPatch.ROWS];
+
+    private @Nullable Bands bands;
+    private @Nullable GridLayout layoutOfBands;
+    private @Nullable NarrowTotals narrow;
+    private @Nullable StripCollector strips;
+    private int stepsToLeave;
+
+    /** @param sparse the driver's value whose zeros the other collector need not visit, if any */
+    static Collector before(
+            Collector others, Expression.@Nullable Value sparse, List<ScanState.Target> targets, Router router) {
+        return targets.stream().allMatch(target -> target.state() instanceof Moments)
+                ? new DenseCollector(others, sparse, targets, router)
+                : others;
+    }
+
+    private DenseCollector(
+            Collector others, Expression.@Nullable Value sparse, List<ScanState.Target> targets, Router router) {
+        this.others = others;
+        this.sparse = sparse;
+        this.targets = targets;
+        this.router = router;
+        isBare = targets.size() == 1 && targets.getFirst().argument().equals(sparse);
+        suitsStrips = targets.stream().allMatch(target -> StripCollector.suits(target.argument()));
+    }
+
+    @Override
+    public void add(GridStep at, long[] kept) {
+        if (stepsToLeave > 0) {
+            stepsToLeave--;
+        } else if (sparse == null ? addStrips(at, kept) : addIfDense(at, at.driver(sparse.layer()), kept)) {
+            return;
+        }
+        others.add(at, kept);
+    }
+
+    private boolean addIfDense(GridStep at, DriverFrame frame, long[] kept) {
+        if (frame.layer().hasOnlyNonZeros(frame.step())) {
+            return RowBitmaps.count(kept) >= FEWEST_CELLS && (addNarrow(at, frame, kept) || addStrips(at, kept));
+        }
+        long[] nonZero = frame.nonZero();
+        long[] missing = frame.missing();
+        int count = 0;
+        int zeroCount = 0;
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            chosen[row] = kept[row] & nonZero[row];
+            zeros[row] = kept[row] & ~(nonZero[row] | missing[row]);
+            count += Long.bitCount(chosen[row]);
+            zeroCount += Long.bitCount(zeros[row]);
+        }
+        if (MOST_ZEROS * zeroCount > count + zeroCount) {
+            stepsToLeave = STEPS_LEFT_ALONE;
+            return false;
+        }
+        if (count < FEWEST_CELLS) {
+            return false;
+        }
+        if (!addNarrow(at, frame, chosen)) {
+            return addStrips(at, kept);
+        }
+        if (zeroCount > 0) {
+            others.add(at, zeros);
+        }
+        return true;
+    }
+
+    private boolean addNarrow(GridStep at, DriverFrame frame, long[] cells) {
+        if (!isBare) {
+            return false;
+        }
+        Bands bands = bandsOf(at.layout());
+        if (narrow == null) {
+            MemoryAccount.current().add(MemoryUse.FORMULAS, TOTALS_BYTES);
+            narrow = new NarrowTotals((Moments) targets.getFirst().state(), router, bands);
+        }
+        return narrow.add(frame.layer(), frame.step(), cells);
+    }
+
+    private boolean addStrips(GridStep at, long[] kept) {
+        if (!suitsStrips || !Strips.areReady()) {
+            return false;
+        }
+        Bands bands = bandsOf(at.layout());
+        if (strips == null) {
+            MemoryAccount.current().add(MemoryUse.FORMULAS, TOTALS_BYTES);
+            strips = new StripCollector(targets, router, bands);
+        }
+        return strips.add(at, kept);
+    }
+
+    private Bands bandsOf(GridLayout layout) {
+        if (bands == null) {
+            bands = new Bands();
+        }
+        if (layout != layoutOfBands) {
+            Classes classes = layout.classes(Classes.Grain.GROUP);
+            bands.set(classes::endOfBand, classes::startsIn);
+            layoutOfBands = layout;
+        }
+        return bands;
+    }
+
+    @Override
+    public void flush(GridLayout layout) {
+        others.flush(layout);
+        if (narrow != null) {
+            narrow.drain();
+        }
+        if (strips != null) {
+            strips.drain();
+        }
+    }
+}

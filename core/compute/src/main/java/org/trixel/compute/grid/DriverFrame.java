@@ -1,0 +1,76 @@
+package org.trixel.compute.grid;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.piece.GridPatch;
+import org.trixel.piece.Layer;
+import org.trixel.piece.Patch;
+import org.trixel.piece.codec.BlockBuffer;
+
+/** One layer of the driving patch in hand, at one step. The layer is read from storage when it is first needed. */
+final class DriverFrame {
+    private final int number;
+    private final BlockBuffer buffer = new BlockBuffer();
+    private final long[] chosen = new long[GridPatch.ROWS];
+    private final int[] ranks;
+    private final double[] decoded;
+    private @Nullable Patch patch;
+    private Layer layer;
+    private int step;
+
+    /** The arrays are scratch space, which the frames of all layers share. */
+    DriverFrame(int number, int[] ranks, double[] decoded) {
+        this.number = number;
+        this.ranks = ranks;
+        this.decoded = decoded;
+    }
+
+    DriverFrame at(Patch patch, int step) {
+        if (patch != this.patch) {
+            layer = patch.layer(number, buffer);
+            this.patch = patch;
+        }
+        this.step = step;
+        return this;
+    }
+
+    Layer layer() {
+        return layer;
+    }
+
+    int step() {
+        return step;
+    }
+
+    long[] missing() {
+        return layer.missing(step);
+    }
+
+    long[] nonZero() {
+        return layer.nonZero(step);
+    }
+
+    /** Writes the places and values of the {@code count} cells of a row bitmap, in order and from index {@code at} on. */
+    void read(long[] cells, int count, int[] places, double[] values, int at) {
+        int nonZeros = RowBitmaps.intersect(cells, nonZero(), chosen);
+        if (nonZeros == count) {
+            layer.pick(step, chosen, places, values, at);
+            return;
+        }
+        RowBitmaps.listPlaces(cells, places, at);
+        Arrays.fill(values, at, at + count, 0);
+        layer.pick(step, chosen, ranks, decoded, 0);
+        RowBitmaps.listRanks(chosen, cells, ranks);
+        for (int i = 0; i < nonZeros; i++) {
+            values[at + ranks[i]] = decoded[i];
+        }
+        int missings = RowBitmaps.intersect(cells, missing(), chosen);
+        if (missings > 0) {
+            RowBitmaps.listRanks(chosen, cells, ranks);
+            for (int i = 0; i < missings; i++) {
+                values[at + ranks[i]] = Double.NaN;
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package org.trixel.compute.grid;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+import org.trixel.compute.cell.Footprint;
+import org.trixel.compute.cell.RowMap;
+import org.trixel.compute.eval.Dependencies;
+import org.trixel.compute.eval.LayerTest;
+import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.compute.scan.Centres;
+import org.trixel.compute.scan.Members;
+import org.trixel.compute.scan.PositionalValues;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.group.Chunk;
+import org.trixel.piece.GridPatch;
+
+/** All that depends only on where the cells of a grid patch lie. Patches with the same {@link Footprint} share it. */
+final class GridLayout {
+    private static final int BLOCKS_ALONG_A_WINDOW = 4;
+
+    private final int[] latitudes;
+    private final int[] longitudes;
+    private final GridPlacement placement;
+    private final PositionalValues byRow;
+    private final PositionalValues byPlace;
+    private final RowMap[] rowMaps;
+    private final List<long[]> windows;
+    private final long bytesAllowed;
+
+    private final Map<Expression, double[]> positionalValues = new IdentityHashMap<>(2);
+    private final Map<Expression, long[]> positionalTruths = new IdentityHashMap<>(2);
+    private final Map<Classes.Grain, Classes> classes = new EnumMap<>(Classes.Grain.class);
+
+    GridLayout(Chunk chunk, Footprint footprint, GridAxes axes, PositionalValues.Programs programs) {
+        GridAxes.Rows rows = axes.rowsFrom(footprint.firstRow());
+        GridAxes.Columns columns = axes.columnsFrom(footprint.firstColumn());
+        latitudes = rows.latitudes();
+        longitudes = columns.longitudes();
+        placement = GridPlacement.of(chunk, footprint, axes);
+        byRow = new PositionalValues(programs, () -> new Centres(latitudes, new int[GridPatch.ROWS]));
+        byPlace = new PositionalValues(programs, this::centres);
+        rowMaps = new RowMap[rows.partners().size()];
+        Arrays.setAll(
+                rowMaps,
+                join -> new RowMap(rows.partners().get(join), columns.partners().get(join), placement.inChunk()));
+        windows = findWindows();
+        Members members = placement.members();
+        long bytesPerPlace = (long) Integer.BYTES * members.sheets().size() + (long) Double.BYTES * programs.count();
+        bytesAllowed = 2048L * (1 + rowMaps.length)
+                + (long) Long.BYTES * (members.groups().length + GridPatch.ROWS * windows.size())
+                + GridPatch.MAX_CELLS * bytesPerPlace;
+    }
+
+    private Centres centres() {
+        Centres centres = new Centres(new int[GridPatch.MAX_CELLS], new int[GridPatch.MAX_CELLS]);
+        Arrays.setAll(centres.latitudes(), place -> latitudes[place / GridPatch.COLUMNS]);
+        Arrays.setAll(centres.longitudes(), place -> longitudes[place % GridPatch.COLUMNS]);
+        return centres;
+    }
+
+    /**
+     * Row bitmaps, none empty, that share out the cells in the chunk. There is only one, unless a partner is so much finer that
+     * its blocks under the whole patch could not stay in memory from one step to the next.
+     */
+    List<long[]> windows() {
+        return windows;
+    }
+
+    private List<long[]> findWindows() {
+        int height = Math.ceilDiv(GridPatch.ROWS, partsFor(RowMap::blocksDown));
+        int width = Math.ceilDiv(GridPatch.COLUMNS, partsFor(RowMap::blocksAcross));
+        List<long[]> found = new ArrayList<>();
+        for (int top = 0; top < GridPatch.ROWS; top += height) {
+            for (int left = 0; left < GridPatch.COLUMNS; left += width) {
+                long[] window = new long[GridPatch.ROWS];
+                for (int row = top; row < Math.min(top + height, GridPatch.ROWS); row++) {
+                    window[row] = placement.inChunk()[row] & (-1L >>> -width) << left;
+                }
+                found.add(window);
+            }
+        }
+        found.removeIf(RowBitmaps::isEmpty);
+        return found;
+    }
+
+    private int partsFor(ToIntFunction<RowMap> blocks) {
+        int most = 1;
+        for (RowMap map : rowMaps) {
+            most = Math.max(most, blocks.applyAsInt(map));
+        }
+        return Math.ceilDiv(most, BLOCKS_ALONG_A_WINDOW);
+    }
+
+    /** By place. */
+    Members members() {
+        return placement.members();
+    }
+
+    /** By place. */
+    double[] valuesOf(Expression positionalExpression) {
+        return positionalValues.computeIfAbsent(positionalExpression, this::evaluate);
+    }
+
+    private double[] evaluate(Expression positionalExpression) {
+        if (Classes.Grain.of(Dependencies.of(positionalExpression)) == Classes.Grain.CELL) {
+            return byPlace.of(positionalExpression);
+        }
+        double[] ofRow = byRow.of(positionalExpression);
+        double[] values = new double[GridPatch.MAX_CELLS];
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            Arrays.fill(values, row * GridPatch.COLUMNS, (row + 1) * GridPatch.COLUMNS, ofRow[row]);
+        }
+        return values;
+    }
+
+    /** The row bitmap of the places at which a condition on the position is true. */
+    long[] cellsWhere(Expression positionalCondition) {
+        return positionalTruths.computeIfAbsent(positionalCondition, condition -> {
+            double[] outcomes = valuesOf(condition);
+            long[] cells = new long[GridPatch.ROWS];
+            Arrays.setAll(
+                    cells, row -> LayerTest.truths(outcomes, row * GridPatch.COLUMNS, (row + 1) * GridPatch.COLUMNS));
+            return cells;
+        });
+    }
+
+    RowMap rowMap(int join) {
+        return rowMaps[join];
+    }
+
+    Classes classes(Classes.Grain grain) {
+        Classes found = classes.get(grain);
+        if (found == null) {
+            found = new Classes(placement, grain);
+            classes.put(grain, found);
+        }
+        return found;
+    }
+
+    /** An allowance for its arrays by place, those made later included. */
+    long bytesAllowed() {
+        return bytesAllowed;
+    }
+}

@@ -1,0 +1,89 @@
+package org.trixel.compute.grid;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.trixel.compute.cell.Footprint;
+import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.compute.scan.Centres;
+import org.trixel.compute.scan.Members;
+import org.trixel.compute.scan.Placement;
+import org.trixel.job.group.Chunk;
+import org.trixel.job.group.SpaceGroups;
+import org.trixel.piece.GridPatch;
+
+/**
+ * Which cells of a grid patch lie in a chunk, and in which groups.
+ *
+ * @param inChunk a row bitmap
+ * @param members by place
+ * @param bandStarts a bit for each row whose members may differ from those of the row before
+ * @param runStarts likewise for the columns, or 0 if that is not known
+ */
+record GridPlacement(long[] inChunk, Members members, int bandStarts, long runStarts) {
+
+    static GridPlacement of(Chunk chunk, Footprint footprint, GridAxes axes) {
+        GridAxes.Rows rows = axes.rowsFrom(footprint.firstRow());
+        GridAxes.Columns columns = axes.columnsFrom(footprint.firstColumn());
+        return switch (chunk.grouping().space()) {
+            case SpaceGroups.Degrees degrees ->
+                byBandAndRun(chunk, footprint.rows(), axes.lattice(rows, columns), degrees.columns());
+            case SpaceGroups.Whole _ -> byBandAndRun(chunk, footprint.rows(), axes.lattice(rows, columns), 1);
+            case SpaceGroups.Trixels _, SpaceGroups.Regions _ ->
+                cellByCell(chunk, footprint.rows(), rows.latitudes(), columns.longitudes());
+        };
+    }
+
+    private static GridPlacement byBandAndRun(Chunk chunk, long[] rows, GridAxes.Lattice lattice, int groupsInARow) {
+        int bandStarts = (int) lattice.down().starts();
+        long runStarts = lattice.across().starts();
+        long[] groups = new long[1 + Integer.bitCount(bandStarts) * Long.bitCount(runStarts)];
+        long[] inChunk = new long[GridPatch.ROWS];
+        for (int bands = bandStarts, member = 1; bands != 0; bands &= bands - 1) {
+            int first = Integer.numberOfTrailingZeros(bands);
+            int end = Integer.numberOfTrailingZeros(bands & bands - 1);
+            int groupRow = lattice.down().indexes()[first];
+            long inBand = 0;
+            for (int row = first; row < end && groupRow != GridAxes.OUTSIDE; row++) {
+                inBand |= rows[row];
+            }
+            long columns = 0;
+            for (long runs = runStarts; runs != 0; runs &= runs - 1) {
+                long run = Long.lowestOneBit(runs & runs - 1) - Long.lowestOneBit(runs);
+                int groupColumn = lattice.across().indexes()[Long.numberOfTrailingZeros(runs)];
+                long group = (long) groupRow * groupsInARow + groupColumn;
+                boolean isMet = (run & inBand) != 0 && groupColumn != GridAxes.OUTSIDE && chunk.holdsSpace(group);
+                groups[member++] = isMet ? group : Placement.OUTSIDE;
+                columns |= isMet ? run : 0;
+            }
+            for (int row = first; row < end; row++) {
+                inChunk[row] = rows[row] & columns;
+            }
+        }
+        return new GridPlacement(inChunk, new Members(List.of(lattice.sheet()), groups), bandStarts, runStarts);
+    }
+
+    private static GridPlacement cellByCell(Chunk chunk, long[] rows, int[] latitudes, int[] longitudes) {
+        int count = RowBitmaps.count(rows);
+        int[] places = new int[RowBitmaps.LIST_LENGTH];
+        RowBitmaps.listPlaces(rows, places, 0);
+        Centres centres = new Centres(new int[count], new int[count]);
+        Arrays.setAll(centres.latitudes(), cell -> latitudes[places[cell] / GridPatch.COLUMNS]);
+        Arrays.setAll(centres.longitudes(), cell -> longitudes[places[cell] % GridPatch.COLUMNS]);
+        Placement placement = Placement.of(chunk, centres);
+        Members byCell = placement.members();
+        long[] inChunk = new long[GridPatch.ROWS];
+        for (int cell : placement.cells()) {
+            inChunk[places[cell] / GridPatch.COLUMNS] |= 1L << places[cell];
+        }
+        List<int[]> sheets = new ArrayList<>();
+        for (int[] sheet : byCell.sheets()) {
+            int[] byPlace = new int[GridPatch.MAX_CELLS];
+            for (int cell = 0; cell < count; cell++) {
+                byPlace[places[cell]] = sheet[cell];
+            }
+            sheets.add(byPlace);
+        }
+        return new GridPlacement(inChunk, new Members(sheets, byCell.groups()), -1, 0);
+    }
+}

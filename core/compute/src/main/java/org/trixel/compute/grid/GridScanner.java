@@ -1,0 +1,146 @@
+package org.trixel.compute.grid;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.cell.Footprint;
+import org.trixel.compute.cell.PartnerGrid;
+import org.trixel.compute.plain.PlainScanner;
+import org.trixel.compute.scan.PeriodFinder;
+import org.trixel.compute.scan.PositionalValues;
+import org.trixel.compute.scan.Router;
+import org.trixel.compute.scan.ScanState;
+import org.trixel.compute.scan.Scope;
+import org.trixel.compute.scan.TileScanner;
+import org.trixel.compute.task.RecentValues;
+import org.trixel.compute.task.TileInput;
+import org.trixel.job.Job;
+import org.trixel.job.join.Match;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.work.Pause;
+import org.trixel.piece.GridPatch;
+import org.trixel.piece.Patch;
+
+/**
+ * The fast scan, for a rectilinear driver whose joins all match by {@code cell}. It works on row bitmaps: a {@link
+ * Filter} narrows them, and {@link Collector}s add what is left. {@link PlainScanner} is its twin.
+ */
+public final class GridScanner implements TileScanner {
+    /** Enough for a trixel of level 2 on a grid of a tenth of a degree. */
+    public static final long LAYOUT_BYTES = 2 << 20;
+
+    private final Job job;
+    private final ScanState state;
+    private final Scope scope;
+    private final PeriodFinder periods;
+    private final Router router;
+    private final Filter filter;
+    private final Collector[] collectors;
+    private final GridStep at;
+    private final GridAxes axes;
+    private final PositionalValues.Programs positionalPrograms = new PositionalValues.Programs();
+    /** Tiles of the same trixel have the same footprints. */
+    private final RecentValues<Footprint, GridLayout> layouts =
+            new RecentValues<>(LAYOUT_BYTES, (_, layout) -> layout.bytesAllowed());
+
+    /** For the tile in hand, by the very array of a patch's times. */
+    private final Map<long[], Schedule> schedules = new IdentityHashMap<>();
+
+    private final long[] kept = new long[GridPatch.ROWS];
+    private @Nullable Trixel trixel;
+    private int period = PeriodFinder.OUTSIDE;
+
+    public static boolean canScan(Job job) {
+        return job.driver().schema().geometry() instanceof RectilinearGrid
+                && job.joins().stream().allMatch(join -> join.match() instanceof Match.Cell);
+    }
+
+    public GridScanner(Job job, ScanState state) {
+        this.job = job;
+        this.state = state;
+        scope = new Scope(state.chunk());
+        periods = new PeriodFinder(state.chunk());
+        router = new Router(state);
+        filter = job.where().map(Filter::of).orElse((_, _) -> {});
+        collectors = Collector.of(state.targets(), router).toArray(Collector[]::new);
+        axes = new GridAxes(job, state.chunk());
+        at = new GridStep(job.driver().schema().layerCount(), job.joins().size());
+    }
+
+    @Override
+    public void scan(TileInput tile) {
+        if (!tile.tile().trixel().equals(trixel)) {
+            // Of no more use, and every collection would copy them.
+            layouts.clear();
+            trixel = tile.tile().trixel();
+        }
+        Map<Footprint, List<Patch>> stacks = new LinkedHashMap<>();
+        for (Patch patch : scope.patchesOf(tile)) {
+            stacks.computeIfAbsent(new Footprint((GridPatch) patch), _ -> new ArrayList<>())
+                    .add(patch);
+        }
+        if (!stacks.isEmpty()) {
+            List<PartnerGrid> partners = job.joins().stream()
+                    .map(join -> new PartnerGrid(job, join, tile))
+                    .toList();
+            stacks.forEach((footprint, stack) -> scan(layouts.get(footprint, this::layOut), stack, partners));
+            schedules.clear();
+            at.leaveTile();
+        }
+    }
+
+    private GridLayout layOut(Footprint footprint) {
+        Pause.offer();
+        return new GridLayout(state.chunk(), footprint, axes, positionalPrograms);
+    }
+
+    /** Patches of one footprint are taken in order of time, so that a period ingested an hour at a time is flushed once. */
+    private void scan(GridLayout layout, List<Patch> stack, List<PartnerGrid> partners) {
+        stack.sort(Comparator.comparingLong(patch -> patch.times().start()));
+        for (long[] window : layout.windows()) {
+            at.enter(layout, window, partners);
+            for (Patch patch : stack) {
+                Pause.offer();
+                scan(
+                        patch,
+                        schedules.computeIfAbsent(
+                                ((GridPatch) patch).stepTimes(), times -> Schedule.of(times, periods, partners)));
+            }
+            changePeriod(PeriodFinder.OUTSIDE);
+        }
+    }
+
+    private void scan(Patch patch, Schedule schedule) {
+        at.enter(patch, schedule);
+        for (int step = 0; step < schedule.periods().length; step++) {
+            changePeriod(schedule.periods()[step]);
+            if (period != PeriodFinder.OUTSIDE) {
+                scan(step);
+            }
+        }
+    }
+
+    private void scan(int step) {
+        at.visit(step, state.tally());
+        if (filter.select(at, kept)) {
+            for (Collector collector : collectors) {
+                collector.add(at, kept);
+            }
+        }
+    }
+
+    private void changePeriod(int next) {
+        if (next != period) {
+            for (Collector collector : collectors) {
+                collector.flush(at.layout());
+            }
+            router.enter(at.layout().members(), next);
+            period = next;
+        }
+    }
+}

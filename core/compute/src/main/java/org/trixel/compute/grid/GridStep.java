@@ -1,0 +1,108 @@
+package org.trixel.compute.grid;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.cell.PartnerGrid;
+import org.trixel.compute.cell.Stretcher;
+import org.trixel.compute.eval.LayerTest;
+import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.compute.state.Tally;
+import org.trixel.job.expression.Expression;
+import org.trixel.piece.Patch;
+
+/** Where a grid scan stands: one step of one driving patch, and the matching step of each partner. */
+final class GridStep {
+    private final int[] ranks = new int[RowBitmaps.LIST_LENGTH];
+    private final double[] decoded = new double[Patch.MAX_CELLS];
+    /** By layer. */
+    private final @Nullable DriverFrame[] frames;
+
+    private final int[] partnerSteps;
+    private final int[] cellsOutside;
+    private List<PartnerGrid> partners = List.of();
+    private GridLayout layout;
+    private long[] window;
+    private Patch patch;
+    private Schedule schedule;
+    private long patchNumber;
+    private int cellCount;
+    private int step;
+
+    GridStep(int layers, int joins) {
+        frames = new DriverFrame[layers];
+        partnerSteps = new int[joins];
+        cellsOutside = new int[joins];
+    }
+
+    /** Turns to some of a layout's cells in the chunk. */
+    void enter(GridLayout layout, long[] window, List<PartnerGrid> partners) {
+        this.layout = layout;
+        this.partners = partners;
+        this.window = window;
+        cellCount = RowBitmaps.count(window);
+        Arrays.setAll(cellsOutside, join -> layout.rowMap(join).countOutside(window));
+    }
+
+    void enter(Patch patch, Schedule schedule) {
+        this.schedule = schedule;
+        this.patch = patch;
+        patchNumber++;
+    }
+
+    /** Changes whenever a patch is entered. */
+    long patchNumber() {
+        return patchNumber;
+    }
+
+    long[] window() {
+        return window;
+    }
+
+    int step() {
+        return step;
+    }
+
+    /** Lets go of the partners' caches, since a scan may wait long for its next tile. */
+    void leaveTile() {
+        partners = List.of();
+    }
+
+    GridLayout layout() {
+        return layout;
+    }
+
+    DriverFrame driver(int layer) {
+        if (frames[layer] == null) {
+            frames[layer] = new DriverFrame(layer, ranks, decoded);
+        }
+        return frames[layer].at(patch, step);
+    }
+
+    /** Moves to a step, and counts the window's cells as scanned. */
+    void visit(int step, Tally tally) {
+        this.step = step;
+        tally.addScanned(cellCount);
+        for (int join = 0; join < partnerSteps.length; join++) {
+            partnerSteps[join] = schedule.partnerSteps()[join][step];
+            tally.addUnmatched(join, partnerSteps[join] == PartnerGrid.NO_STEP ? cellCount : cellsOutside[join]);
+        }
+    }
+
+    /** Writes a row bitmap for this step and each later one: the window's cells whose partners pass a test. */
+    void findPassing(int join, LayerTest test, long[] bitmaps) {
+        layout.rowMap(join).findPassing(partners.get(join), schedule.partnerSteps()[join], step, test, window, bitmaps);
+    }
+
+    /** Returns false if the partner's values for a row bitmap cannot be had so, but must be gathered. */
+    boolean stretch(Expression.Value value, long[] cells, Stretcher stretcher) {
+        int join = value.join();
+        return layout.rowMap(join).stretch(partners.get(join), partnerSteps[join], value.layer(), cells, stretcher);
+    }
+
+    /** Writes a partner's value for each cell of a row bitmap, from index {@code at} on. */
+    void gather(Expression.Value value, long[] cells, double[] values, int at) {
+        int join = value.join();
+        layout.rowMap(join).gather(partners.get(join), partnerSteps[join], value.layer(), cells, values, at);
+    }
+}

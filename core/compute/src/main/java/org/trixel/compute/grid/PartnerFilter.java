@@ -1,0 +1,38 @@
+package org.trixel.compute.grid;
+
+import org.trixel.compute.eval.LayerTest;
+import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.piece.GridPatch;
+
+/** A test of a partner's value. It is carried over to all steps of a driving patch at once, in long loops. */
+final class PartnerFilter implements Filter {
+    private final int join;
+    private final LayerTest test;
+    /** A row bitmap for each step. */
+    private final long[] passing = new long[GridPatch.MAX_STEPS * GridPatch.ROWS];
+
+    private long patchNumber = -1;
+
+    PartnerFilter(int join, LayerTest test) {
+        this.join = join;
+        this.test = test;
+    }
+
+    @Override
+    public void narrow(GridStep at, long[] cells) {
+        select(at, cells, cells);
+    }
+
+    @Override
+    public boolean select(GridStep at, long[] cells) {
+        return select(at, at.window(), cells);
+    }
+
+    private boolean select(GridStep at, long[] cells, long[] selected) {
+        if (patchNumber != at.patchNumber()) {
+            at.findPassing(join, test, passing);
+            patchNumber = at.patchNumber();
+        }
+        return RowBitmaps.select(cells, passing, at.step() * GridPatch.ROWS, selected);
+    }
+}

@@ -1,0 +1,95 @@
+package org.trixel.compute.grid;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.eval.Dependencies;
+import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.compute.scan.Router;
+import org.trixel.compute.scan.ScanState;
+import org.trixel.compute.state.Moments;
+import org.trixel.job.expression.BinaryOperator;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.expression.UnaryOperator;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.piece.Layer;
+import org.trixel.piece.Patch;
+
+/**
+ * Collects expressions of one driver layer and the position, visiting only the cells that are not zero. Zeros are
+ * merely counted, by {@link Classes}; when the period ends, the expressions are evaluated for one zero of each class, and
+ * added that many times. So are missing cells, if any expression has a value for them.
+ */
+final class SparseCollector implements Collector {
+    private final Expression.Value value;
+    private final CellCollector cells;
+    private final Classes.Grain grain;
+    private final ClassCounts zeros = new ClassCounts();
+    private final @Nullable ClassCounts missings;
+    private final @Nullable ColumnTotals totals;
+
+    private final long[] chosen = new long[Layer.WORDS];
+    private final long[] times = new long[Patch.MAX_CELLS];
+
+    SparseCollector(Expression.Value value, List<ScanState.Target> targets, Router router) {
+        List<Expression> arguments =
+                targets.stream().map(ScanState.Target::argument).toList();
+        MemoryAccount.current().add(MemoryUse.FORMULAS, Collector.SCRATCH_BYTES);
+        this.value = value;
+        cells = new CellCollector(targets, router);
+        grain = Classes.Grain.of(Dependencies.of(arguments));
+        missings = arguments.stream().allMatch(this::isMissingWithValue) ? null : new ClassCounts();
+        totals = arguments.equals(List.of(value))
+                        && targets.getFirst().state() instanceof Moments state
+                        && !state.needsSquares()
+                        && !state.needsExtremes()
+                ? new ColumnTotals(state, router, times)
+                : null;
+    }
+
+    /** True only if the expression is missing wherever the value is. */
+    private boolean isMissingWithValue(Expression expression) {
+        return switch (expression) {
+            case Expression.Unary(var operator, var _) when operator == UnaryOperator.MISSING -> false;
+            case Expression.Binary(var operator, var _, var _)
+            when operator == BinaryOperator.AND || operator == BinaryOperator.OR -> false;
+            case Expression.If(var condition, var _, var _) -> isMissingWithValue(condition);
+            default ->
+                expression.equals(value) || expression.operands().stream().anyMatch(this::isMissingWithValue);
+        };
+    }
+
+    @Override
+    public void add(GridStep at, long[] kept) {
+        DriverFrame frame = at.driver(value.layer());
+        if (totals != null && totals.add(at.layout(), frame.layer(), frame.step(), kept)) {
+            return;
+        }
+        int count = RowBitmaps.intersect(kept, frame.nonZero(), chosen);
+        if (count > 0) {
+            cells.addNonZeros(at.layout(), frame, chosen, count);
+        }
+        zeros.addAllBut(kept, frame.missing(), frame.nonZero());
+        if (zeros.isFull()) {
+            cells.addCounted(at.layout(), grain, zeros, 0, times);
+        }
+        if (missings != null && RowBitmaps.intersect(kept, frame.missing(), chosen) > 0) {
+            missings.add(chosen);
+            if (missings.isFull()) {
+                cells.addCounted(at.layout(), grain, missings, Double.NaN, times);
+            }
+        }
+    }
+
+    @Override
+    public void flush(GridLayout layout) {
+        cells.flush(layout);
+        cells.addCounted(layout, grain, zeros, 0, times);
+        if (missings != null) {
+            cells.addCounted(layout, grain, missings, Double.NaN, times);
+        }
+        if (totals != null) {
+            totals.flush(layout);
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package org.trixel.compute.grid;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.cell.Stretcher;
+import org.trixel.compute.dense.Bands;
+import org.trixel.compute.dense.PlacedFloats;
+import org.trixel.compute.dense.StripTotals;
+import org.trixel.compute.dense.Strips;
+import org.trixel.compute.eval.Dependencies;
+import org.trixel.compute.eval.Program;
+import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.compute.scan.Router;
+import org.trixel.compute.scan.ScanState;
+import org.trixel.compute.state.Moments;
+import org.trixel.job.expression.BinaryOperator;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.expression.UnaryOperator;
+import org.trixel.model.cells.Packing;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.piece.GridPatch;
+
+/** Collects the moments of any expressions, by evaluating them for whole {@link Strips} of cells. */
+final class StripCollector {
+    /** These are worked out one by one, and cost too much to be spent on cells that are not kept. */
+    private static final Set<Object> COSTLY =
+            Set.of(UnaryOperator.EXP, UnaryOperator.LOG, UnaryOperator.SIN, UnaryOperator.COS, BinaryOperator.POW);
+
+    /** With fewer than one in so many of the strips' cells kept, it is quicker to pick them. */
+    private static final int LEAST_SHARE = 5;
+
+    private final Program program;
+    private final Program.Input[] inputs;
+    private final PlacedFloats[] floats;
+    private final Expression[] arguments;
+    private final StripTotals[] totals;
+    private final Strips strips = new Strips();
+    private final int[] places = new int[RowBitmaps.LIST_LENGTH];
+    private final double[] ofKept = new double[Strips.LIST_LENGTH];
+    private @Nullable Stretcher stretcher;
+
+    static boolean suits(Expression expression) {
+        boolean isCostly = expression instanceof Expression.Unary unary && COSTLY.contains(unary.operator())
+                || expression instanceof Expression.Binary binary && COSTLY.contains(binary.operator());
+        return Dependencies.of(expression).values().isEmpty()
+                || !isCostly && expression.operands().stream().allMatch(StripCollector::suits);
+    }
+
+    StripCollector(List<ScanState.Target> targets, Router router, Bands bands) {
+        arguments = targets.stream().map(ScanState.Target::argument).toArray(Expression[]::new);
+        program = Program.withPositionalInputs(List.of(arguments));
+        inputs = program.inputs().toArray(Program.Input[]::new);
+        floats = new PlacedFloats[inputs.length];
+        StripTotals.Scratch scratch = new StripTotals.Scratch();
+        totals = targets.stream()
+                .map(target -> new StripTotals((Moments) target.state(), router, strips, bands, scratch))
+                .toArray(StripTotals[]::new);
+    }
+
+    /** Returns false, and takes none, if the cells are too scattered. */
+    boolean add(GridStep at, long[] kept) {
+        int count = RowBitmaps.count(kept);
+        int length = strips.list(kept);
+        if (LEAST_SHARE * count < length) {
+            return false;
+        }
+        for (int input = 0; input < inputs.length; input++) {
+            load(at, input, kept, count);
+        }
+        program.run(length);
+        for (int i = 0; i < totals.length; i++) {
+            totals[i].add(program.output(i), isFloat32(at, arguments[i]));
+        }
+        return true;
+    }
+
+    private void load(GridStep at, int input, long[] kept, int count) {
+        double[] values = inputs[input].values();
+        if (!(inputs[input].expression() instanceof Expression.Value value)) {
+            strips.copy(at.layout().valuesOf(inputs[input].expression()), values);
+        } else if (value.join() != Expression.Value.DRIVER) {
+            loadPartner(at, value, kept, values);
+        } else {
+            load(at.driver(value.layer()), input, kept, count);
+        }
+    }
+
+    private void loadPartner(GridStep at, Expression.Value value, long[] kept, double[] values) {
+        if (stretcher == null) {
+            stretcher = new Stretcher();
+        }
+        if (at.stretch(value, kept, stretcher)) {
+            strips.read(stretcher.floats(), values);
+        } else {
+            at.gather(value, kept, ofKept, 0);
+            strips.spread(ofKept, values);
+        }
+    }
+
+    private void load(DriverFrame frame, int input, long[] kept, int count) {
+        if (!frame.layer().givesFloats(frame.step())) {
+            frame.read(kept, count, places, ofKept, 0);
+            strips.spread(ofKept, inputs[input].values());
+            return;
+        }
+        if (floats[input] == null) {
+            MemoryAccount.current().add(MemoryUse.FORMULAS, Float.BYTES * GridPatch.MAX_CELLS);
+            floats[input] = new PlacedFloats();
+        }
+        strips.read(frame.layer(), frame.step(), floats[input], inputs[input].values());
+    }
+
+    private static boolean isFloat32(GridStep at, Expression argument) {
+        if (argument instanceof Expression.Value value && value.join() == Expression.Value.DRIVER) {
+            DriverFrame frame = at.driver(value.layer());
+            return frame.layer().givesFloats(frame.step()) && frame.layer().packing(frame.step()) == Packing.NONE;
+        }
+        return false;
+    }
+
+    /** To be called before the layout or the period changes. */
+    void drain() {
+        for (StripTotals total : totals) {
+            total.drain();
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package org.trixel.compute.match.grid;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.match.Matcher;
+import org.trixel.compute.match.reduce.Totals;
+import org.trixel.compute.match.search.Memo;
+import org.trixel.compute.match.search.Orders;
+import org.trixel.compute.match.search.Queries;
+import org.trixel.compute.match.search.Timeline;
+import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
+import org.trixel.job.join.Reduce;
+import org.trixel.mesh.Box;
+import org.trixel.mesh.Cover;
+import org.trixel.model.cells.Unit;
+import org.trixel.piece.Patch;
+
+/**
+ * Any match but {@code cell} in a rectilinear or curvilinear grid. Since all steps have the same positions, partners
+ * are a {@link Neighbourhood}, found once for the driving positions, at each of the steps that the {@link Timeline}
+ * picks for a driving time. {@code nearest} and {@code offset} are the case of one position and one step.
+ */
+public final class GridMatcher implements Matcher {
+    /** Bounds what a neighbourhood keeps for each of its driving cells. */
+    private static final int BYTES_PER_CELL = 24;
+
+    /** Reducing over time first costs about as much as this many steps, for each different choice of steps. */
+    private static final int STEPS_FOR_TIME_FIRST = 4;
+
+    private final long reachMillimetres;
+    private final boolean isRadius;
+    private final boolean takesEveryStep;
+    private final List<Stack> stacks;
+    private final Timeline timeline;
+    private final Neighbourhoods neighbourhoods;
+    private final StepTotals stepTotals;
+    private final Memo<Queries, Found> byPositions =
+            new Memo<>(16, found -> (long) BYTES_PER_CELL * found.targets.length);
+    private final Memo<Object, StepTotals.Reached> byIdentity = new Memo<>(
+            16, reached -> (long) BYTES_PER_CELL * reached.neighbourhood().targets().length);
+
+    private record Group(List<Timeline.Span> spans, int[] queries) {}
+
+    private record Found(int[] targets, StepTotals.Reached reached) {}
+
+    /** @param reachMillimetres at least the distance to any partner */
+    public GridMatcher(Join join, long reachMillimetres, List<Patch> partners) {
+        this.reachMillimetres = reachMillimetres;
+        isRadius = join.match() instanceof Match.Radius;
+        takesEveryStep = join.match() instanceof Match.Reducing;
+        stacks = Stack.of(partners);
+        timeline = Timeline.of(join.eligibility(), partners);
+        neighbourhoods = new Neighbourhoods(join);
+        // The greatest of one value is that value.
+        Reduce reduce = join.match() instanceof Match.Reducing match ? match.reduce() : Reduce.MAX;
+        stepTotals = new StepTotals(reduce, join.layers(), timeline);
+    }
+
+    @Override
+    public Partners partnersOf(Patch driver) {
+        return new PatchPartners(driver);
+    }
+
+    private Found find(Queries queries, Box extent) {
+        Box around = Cover.around(extent, reachMillimetres);
+        List<Stack> near = stacks.stream()
+                .filter(stack -> stack.patch().extent().overlaps(around))
+                .toList();
+        Neighbourhood neighbourhood = neighbourhoods.of(queries, near);
+        return new Found(
+                neighbourhood.targets(),
+                byIdentity.get(neighbourhood.identity(), _ -> stepTotals.reach(neighbourhood, near)));
+    }
+
+    private List<Timeline.Span> stepsFor(long time) {
+        return takesEveryStep ? timeline.eligible(time) : timeline.closest(time);
+    }
+
+    /** A swath's cells differ in time, but most have the same steps. */
+    private List<Group> groupBySteps(long[] times) {
+        int[] order = Orders.sortedBy(times);
+        List<Group> groups = new ArrayList<>();
+        int to = 0;
+        while (to < order.length) {
+            int from = to++;
+            List<Timeline.Span> spans = stepsFor(times[order[from]]);
+            while (to < order.length
+                    && (times[order[to]] == times[order[to - 1]]
+                            || stepsFor(times[order[to]]).equals(spans))) {
+                to++;
+            }
+            groups.add(new Group(spans, Arrays.copyOfRange(order, from, to)));
+        }
+        return groups;
+    }
+
+    private final class PatchPartners implements Partners {
+        private final Patch driver;
+        private int[] asked = {};
+        private @Nullable Found found;
+
+        PatchPartners(Patch driver) {
+            this.driver = driver;
+        }
+
+        @Override
+        public int gather(int step, int[] cells, int count, double[][] values) {
+            if (found == null || !Arrays.equals(asked, 0, asked.length, cells, 0, count)) {
+                asked = Arrays.copyOf(cells, count);
+                found = byPositions.get(new Queries(driver, cells, count), queries -> find(queries, driver.extent()));
+            }
+            if (driver.unit(step) instanceof Unit.Step(long time, var _)) {
+                return finish(stepTotals.over(found.reached, stepsFor(time)), Orders.identity(count), values);
+            }
+            List<Group> groups = groupBySteps(Queries.times(driver, step, cells, count));
+            int unmatched = 0;
+            for (Group group : groups) {
+                int steps = group.spans.stream()
+                        .mapToInt(span -> span.to() - span.from())
+                        .sum();
+                List<Totals> parts = isRadius && steps > STEPS_FOR_TIME_FIRST * groups.size()
+                        ? List.of(stepTotals.timeFirst(found.reached, group.spans))
+                        : stepTotals.over(found.reached, group.spans);
+                unmatched += finish(parts, group.queries, values);
+            }
+            return unmatched;
+        }
+
+        private int finish(List<Totals> parts, int[] queries, double[][] values) {
+            boolean isMerged = parts.size() != 1;
+            Totals totals = isMerged ? merge(parts, queries) : parts.getFirst();
+            int unmatched = 0;
+            for (int i = 0; i < queries.length; i++) {
+                unmatched += totals.finish(isMerged ? i : found.targets[queries[i]], values, queries[i]) ? 0 : 1;
+            }
+            return unmatched;
+        }
+
+        private Totals merge(List<Totals> parts, int[] queries) {
+            Totals totals = stepTotals.empty(queries.length);
+            for (Totals part : parts) {
+                for (int i = 0; i < queries.length; i++) {
+                    int target = found.targets[queries[i]];
+                    part.addTo(totals, i, target, target + 1);
+                }
+            }
+            return totals;
+        }
+    }
+}

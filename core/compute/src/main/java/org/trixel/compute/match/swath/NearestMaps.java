@@ -1,0 +1,62 @@
+package org.trixel.compute.match.swath;
+
+import com.google.common.base.Suppliers;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.match.search.SweepSearch;
+import org.trixel.compute.match.search.VicinitySearch;
+import org.trixel.job.join.Eligibility;
+import org.trixel.job.join.Join;
+import org.trixel.piece.Patch;
+import org.trixel.piece.PointBuffer;
+import org.trixel.piece.PointPatch;
+
+/**
+ * Gives the {@link JoinMap} of each patch of a swath, among one tile's patches of another swath. A map is of all the
+ * patch's cells, whatever the job's time and region, so that other jobs can use it.
+ */
+public final class NearestMaps {
+    private final NearPatches patches;
+    private final JoinMaps kept;
+    private final Supplier<SweepSearch> sweep;
+    private final Supplier<SwathNearest> general;
+
+    public NearestMaps(Join join, long millimetres, List<Patch> partners) {
+        Eligibility.Within within = (Eligibility.Within) join.eligibility();
+        patches = new NearPatches(within, millimetres, partners);
+        kept = new JoinMaps(within, millimetres);
+        sweep = Suppliers.memoize(() -> new SweepSearch(within, millimetres));
+        general = Suppliers.memoize(() -> new SwathNearest(join, millimetres, partners));
+    }
+
+    public NearPatches patches() {
+        return patches;
+    }
+
+    /** Null if the partners lie in too many of the patches. */
+    public @Nullable JoinMap mapOf(PointPatch driver, PointBuffer points, List<PointPatch> near) {
+        return kept.of(driver, near, () -> JoinMap.of(search(driver, points, near), driver.cellCount(), near.size()));
+    }
+
+    private int[] search(PointPatch driver, PointBuffer points, List<PointPatch> near) {
+        if (near.isEmpty()) {
+            int[] none = new int[driver.cellCount()];
+            Arrays.fill(none, VicinitySearch.NONE);
+            return none;
+        }
+        int[] found = sweep.get().search(driver, points, near, patches.eligible(driver));
+        if (found == null) {
+            found = general.get().searchVicinity(driver, near, patches.eligible(driver));
+        }
+        int signs = 0;
+        for (int cell = 0, count = driver.cellCount(); cell < count; cell++) {
+            signs |= found[cell] - VicinitySearch.NONE;
+        }
+        if (signs < 0) {
+            general.get().settle(driver, near, found);
+        }
+        return found;
+    }
+}

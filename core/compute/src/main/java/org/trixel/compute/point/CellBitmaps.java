@@ -1,0 +1,24 @@
+package org.trixel.compute.point;
+
+import java.util.Arrays;
+import org.trixel.piece.Layer;
+
+/** Sets of the cells of a patch of points, laid out as a {@link Layer}'s bitmaps are. */
+public final class CellBitmaps {
+    private CellBitmaps() {}
+
+    public static long[] empty() {
+        return new long[Layer.WORDS];
+    }
+
+    /** Sets the first cells, and clears the others. */
+    public static long[] fill(long[] cells, int count) {
+        int full = count / Long.SIZE;
+        Arrays.fill(cells, 0, full, -1);
+        Arrays.fill(cells, full, Layer.WORDS, 0);
+        if (full < Layer.WORDS) {
+            cells[full] = (1L << count) - 1;
+        }
+        return cells;
+    }
+}

@@ -1,0 +1,78 @@
+package org.trixel.compute.point;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.eval.LayerTest;
+import org.trixel.compute.match.swath.JoinMap;
+import org.trixel.compute.match.swath.NearestMaps;
+import org.trixel.compute.task.RecentValues;
+import org.trixel.compute.task.TileInput;
+import org.trixel.job.Job;
+import org.trixel.job.join.Join;
+import org.trixel.model.time.TimeRange;
+import org.trixel.piece.PointBuffer;
+import org.trixel.piece.PointPatch;
+import org.trixel.piece.codec.BlockBuffer;
+
+/** {@code nearest} from one swath to another. A page is a patch of the partner, and there is only one step. */
+final class NearestLinker implements Linker {
+    private final NearestMaps maps;
+    private final RecentValues<PointPatch, Page> pages;
+    private final BlockBuffer buffer = new BlockBuffer();
+    private List<PointPatch> near = List.of();
+    private JoinMap map;
+
+    NearestLinker(Job job, Join join, long millimetres, TileInput tile) {
+        maps = new NearestMaps(join, millimetres, tile.partners().get(join.alias()));
+        long pageBytes = Page.bytesOf(join);
+        pages = RecentValues.ofBytes(
+                GridPages.CACHE_BYTES / Math.max(2, job.joins().size()), _ -> pageBytes);
+    }
+
+    @Override
+    public @Nullable Linked link(PointPatch driver, PointBuffer points, int[] links) {
+        near = maps.patches().of(driver);
+        map = near == null ? null : maps.mapOf(driver, points, near);
+        if (map == null) {
+            return null;
+        }
+        PointLoops.best().expand(map.starts(), map.partners(), driver.cellCount(), links);
+        return new Linked(1 + map.patchCount(), map.lacksPartners());
+    }
+
+    @Override
+    public int stepAt(long time) {
+        return 0;
+    }
+
+    @Override
+    public int stepOfAll(TimeRange times) {
+        return 0;
+    }
+
+    @Override
+    public Page page(int number, int step) {
+        return pages.get(near.get(map.patch(number)), SwathPage::new);
+    }
+
+    private final class SwathPage extends Page {
+        private final PointPatch patch;
+
+        SwathPage(PointPatch patch) {
+            this.patch = patch;
+        }
+
+        @Override
+        void test(LayerTest test, long[] present, long[] passed) {
+            CellBitmaps.fill(present, patch.cellCount());
+            test.narrow(patch.layer(test.layer(), buffer), 0, CellBitmaps.fill(passed, patch.cellCount()));
+        }
+
+        @Override
+        double[] decode(int layer) {
+            double[] values = new double[patch.cellCount()];
+            patch.layer(layer, buffer).decode(0, values);
+            return values;
+        }
+    }
+}

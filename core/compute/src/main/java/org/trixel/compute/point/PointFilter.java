@@ -1,0 +1,69 @@
+package org.trixel.compute.point;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.trixel.compute.eval.Dependencies;
+import org.trixel.compute.eval.LayerTest;
+import org.trixel.compute.eval.Program;
+import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.job.expression.BinaryOperator;
+import org.trixel.job.expression.Expression;
+import org.trixel.piece.codec.bitmap.Bits;
+
+/**
+ * A condition, taken apart at {@code and}. A part that asks about one layer alone is tested where that layer is stored,
+ * so once for each partner. The rest is evaluated for the cells that those parts leave.
+ */
+final class PointFilter {
+    private record Test(int join, LayerTest test) {}
+
+    private final List<Test> tests = new ArrayList<>();
+    private final List<Program> rest = new ArrayList<>();
+    private final int[] listed = new int[RowBitmaps.LIST_LENGTH];
+    private final long[] truths = CellBitmaps.empty();
+    private final long[] tested = CellBitmaps.empty();
+
+    PointFilter(Optional<Expression> where) {
+        where.ifPresent(this::add);
+    }
+
+    private void add(Expression condition) {
+        Set<Expression.Input> inputs = Dependencies.of(condition).inputs();
+        if (inputs.size() == 1 && inputs.iterator().next() instanceof Expression.Value value) {
+            tests.add(new Test(value.join(), new LayerTest(condition, value)));
+        } else if (condition instanceof Expression.Binary(var operator, var x, var y)
+                && operator == BinaryOperator.AND) {
+            add(x);
+            add(y);
+        } else {
+            rest.add(Program.withPositionalInputs(List.of(condition)));
+        }
+    }
+
+    /** Clears the cells for which the condition is false or missing. */
+    void narrow(PointStep at, long[] cells) {
+        for (Test test : tests) {
+            if (!RowBitmaps.isEmpty(cells)) {
+                at.narrow(test.join, test.test, cells);
+            }
+        }
+        for (Program program : rest) {
+            if (!RowBitmaps.isEmpty(cells)) {
+                narrowCellByCell(program, at, cells);
+            }
+        }
+    }
+
+    private void narrowCellByCell(Program program, PointStep at, long[] cells) {
+        int count = RowBitmaps.count(cells);
+        RowBitmaps.listPlaces(cells, listed, 0);
+        at.evaluate(program, listed, count);
+        for (int from = 0; from < count; from += Long.SIZE) {
+            truths[from / Long.SIZE] = LayerTest.truths(program.output(0), from, Math.min(count, from + Long.SIZE));
+        }
+        System.arraycopy(cells, 0, tested, 0, tested.length);
+        Bits.deposit(truths, tested, cells);
+    }
+}

@@ -1,0 +1,116 @@
+package org.trixel.compute.state;
+
+import java.util.function.IntConsumer;
+import org.trixel.compute.task.TooManyGroups;
+import org.trixel.compute.wire.WireReader;
+import org.trixel.compute.wire.WireWriter;
+import org.trixel.job.group.Chunk;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+
+/**
+ * Gives the groups of a chunk their slots in some {@link GroupState}s, and keeps those large enough. A group's
+ * <i>key</i> is its place in the chunk, in row-major order.
+ */
+public final class GroupTable {
+    /** For the index of the keys, and the columns in which they are written. */
+    private static final int KEY_BYTES = 48;
+
+    private final Chunk chunk;
+    private final long bytesPerSlot;
+    private final IntConsumer grow;
+    private final KeyNumbers keys;
+    private int capacity;
+
+    /**
+     * Calls {@code grow} with a larger capacity before it hands out a slot beyond the last one.
+     *
+     * @param stateBytes what the states take for each slot, which is charged first
+     */
+    public GroupTable(Chunk chunk, long stateBytes, IntConsumer grow) {
+        if (chunk.groupCount() == Long.MAX_VALUE) {
+            throw new TooManyGroups(mostGroups(chunk));
+        }
+        this.chunk = chunk;
+        this.grow = grow;
+        bytesPerSlot = stateBytes + KEY_BYTES;
+        keys = chunk.isSparse() ? new LongIndex() : new PagedIndex(mostGroups(chunk));
+    }
+
+    /** How many groups of a chunk may have a slot. */
+    public static int mostGroups(Chunk chunk) {
+        long all = chunk.groupCount();
+        return Math.toIntExact(chunk.isSparse() ? Math.min(all, chunk.grouping().groupsPerChunk()) : all);
+    }
+
+    public static long keyOf(Chunk chunk, int period, long spaceGroup) {
+        return (period - chunk.firstPeriod()) * chunk.spaceCount() + spaceGroup - chunk.firstSpace();
+    }
+
+    /** Makes a slot if the group has none. Throws {@link TooManyGroups} if that is one too many. */
+    public int add(long key) {
+        int slot = keys.add(key);
+        if (slot >= capacity) {
+            int most = mostGroups(chunk);
+            if (slot >= most) {
+                throw new TooManyGroups(most);
+            }
+            capacity = Math.min(Math.max(64, 2 * capacity), most);
+            MemoryAccount.current().raiseTo(MemoryUse.GROUPS, bytesPerSlot * capacity);
+            grow.accept(capacity);
+        }
+        return slot;
+    }
+
+    /** The group's slot, or {@link GroupState#NO_SLOT}. */
+    public int find(long key) {
+        return keys.find(key);
+    }
+
+    /** Slots will be handed out anew, within the capacity that the states already have. */
+    public void clear() {
+        keys.clear();
+    }
+
+    public int size() {
+        return keys.size();
+    }
+
+    public long key(int slot) {
+        return keys.key(slot);
+    }
+
+    /** As their distances from the least, which are shorter. */
+    public void writeKeys(int[] slots, WireWriter out) {
+        long[] column = out.column(slots.length);
+        long least = Long.MAX_VALUE;
+        for (int i = 0; i < slots.length; i++) {
+            column[i] = keys.key(slots[i]);
+            least = Math.min(least, column[i]);
+        }
+        for (int i = 0; i < slots.length; i++) {
+            column[i] -= least;
+        }
+        out.writeUnsigned(least);
+        out.writeColumn(slots.length);
+    }
+
+    /** Reads so many keys, and gives their slots in a merge. In a dense chunk, those are the keys themselves. */
+    public int[] readSlots(int count, WireReader in) {
+        long least = in.readUnsigned();
+        long[] column = in.readColumn(count);
+        long limit = chunk.groupCount();
+        boolean isSparse = chunk.isSparse();
+        int[] slots = new int[count];
+        for (int i = 0; i < count; i++) {
+            long key = least + column[i];
+            in.require(key >= 0 && key < limit);
+            slots[i] = isSparse ? add(key) : (int) key;
+        }
+        return slots;
+    }
+
+    public long bytesHeld() {
+        return keys.bytesHeld();
+    }
+}

@@ -1,0 +1,17 @@
+package org.trixel.compute.task;
+
+import java.util.List;
+import java.util.Map;
+import org.trixel.model.tile.Tile;
+import org.trixel.piece.Patch;
+
+/**
+ * All that a scan may read for one tile: exactly the cells that are visible at the job's snapshot, each once.
+ *
+ * @param driving the driving dataset's patches that the tile owns
+ * @param partners for each alias, its dataset's patches: owned and halo, out to at least the join's reach
+ * @param summaries for each alias that matches by a trixel larger than the tile, one summary from every tile (this one
+ *     too) that owns cells in that trixel within the join's reach in time; such an alias has no {@code partners}
+ */
+public record TileInput(
+        Tile tile, List<Patch> driving, Map<String, List<Patch>> partners, Map<String, List<byte[]>> summaries) {}

@@ -1,0 +1,67 @@
+package org.trixel.compute.task;
+
+import java.util.List;
+import org.trixel.job.Job;
+import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.piece.Patch;
+
+/**
+ * Charges, before a tile is scanned, the memory that follows from its patches' headers alone. That keeps accounting out
+ * of the loops which build those indexes. Caches and groups are charged as they grow.
+ */
+public final class TileMemory {
+    /** A patch's place in the scanners' lists and maps. */
+    private static final int BYTES_PER_PATCH = 200;
+
+    /** A partner's step has an entry in an array under {@code cell}, and otherwise in hash maps. */
+    private static final int BYTES_PER_CELL_STEP = 16;
+
+    private static final int BYTES_PER_SEARCHED_STEP = 120;
+    private static final int BYTES_PER_CELL_JOIN = 64 << 10;
+
+    /** The buffers of a search, and the pages that one patch of points may be linked to. */
+    private static final int BYTES_PER_SEARCH = 2 << 20;
+
+    private TileMemory() {}
+
+    public static void charge(Job job, TileInput tile) {
+        MemoryAccount account = MemoryAccount.current();
+        account.add(MemoryUse.PATCHES, (long) BYTES_PER_PATCH * tile.driving().size());
+        account.raiseTo(MemoryUse.LAYERS, layerBytes(job.driverLayers().length, tile.driving()));
+        for (Join join : job.joins()) {
+            List<Patch> partners = tile.partners().getOrDefault(join.alias(), List.of());
+            boolean isCell = join.match() instanceof Match.Cell;
+            boolean isOnGrid = job.driver().schema().geometry() instanceof RectilinearGrid;
+            long fixed = isCell && isOnGrid ? BYTES_PER_CELL_JOIN : BYTES_PER_SEARCH;
+            account.add(MemoryUse.PARTNERS, fixed + indexBytes(join, partners));
+            if (!isCell) {
+                account.raiseTo(MemoryUse.SEARCH, layerBytes(join.layers().length, partners));
+            }
+        }
+    }
+
+    /** For having so many layers of any one patch open, each as it is stored and as it is decompressed. */
+    public static long layerBytes(int layers, List<Patch> patches) {
+        long mostValues = 0;
+        for (Patch patch : patches) {
+            mostValues = Math.max(mostValues, (long) patch.cellCount() * patch.stepCount());
+        }
+        return layers * (4096 + 2L * Double.BYTES * mostValues);
+    }
+
+    private static long indexBytes(Join join, List<Patch> partners) {
+        long perStep = join.match() instanceof Match.Cell ? BYTES_PER_CELL_STEP : BYTES_PER_SEARCHED_STEP;
+        // Patches of a curvilinear grid are told apart by the list of their cells.
+        long perCell = join.dataset().schema().geometry() instanceof Geometry.CurvilinearGrid ? Long.BYTES : 0;
+        long bytes = 0;
+        for (Patch patch : partners) {
+            bytes += BYTES_PER_PATCH + perStep * patch.stepCount() + perCell * patch.cellCount();
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,97 @@
+package org.trixel.compute;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.Packing;
+import org.trixel.model.cells.Positions;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.Values;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.piece.Patch;
+import org.trixel.piece.Piece;
+import org.trixel.piece.PieceBytes;
+import org.trixel.piece.cut.Batch;
+import org.trixel.piece.cut.Cutter;
+
+/** A dataset held in plain arrays, which the naive twin reads directly and the engine reads through real pieces. */
+record Archive(Dataset dataset, List<Field> fields) {
+
+    /** One unit's cells, row by row. */
+    record Field(Unit unit, int columns, int[] latitudes, int[] longitudes, long[] times, List<Values> layers) {}
+
+    /** The patches of each tile. Some files are ingested apart, so that a tile has pieces of different lengths. */
+    Map<Tile, List<Patch>> cut(Tiling tiling, Random random) {
+        Map<Tile, List<Patch>> patches = new TreeMap<>();
+        Consumer<Batch> sink = batch -> batch.pieces()
+                .forEach((tile, bytes) -> patches.computeIfAbsent(tile, _ -> new ArrayList<>())
+                        .addAll(Piece.open(PieceBytes.of(bytes)).patches(dataset, _ -> true)));
+        Cutter cutter = new Cutter(dataset, tiling, 64 << 20, sink);
+        for (Field field : fields) {
+            cutter.add(new Source(dataset.schema(), field));
+            if (field != fields.getLast() && random.nextInt(6) == 0) {
+                cutter.finish();
+                cutter = new Cutter(dataset, tiling, 64 << 20, sink);
+            }
+        }
+        cutter.finish();
+        patches.values().forEach(list -> Collections.shuffle(list, random));
+        return patches;
+    }
+
+    private record Source(Schema schema, Field field) implements CellSource {
+        @Override
+        public String name() {
+            return field.unit().toString();
+        }
+
+        @Override
+        public List<Unit> units() {
+            return List.of(field.unit());
+        }
+
+        @Override
+        public int rows() {
+            return field.latitudes().length / columns();
+        }
+
+        @Override
+        public int columns() {
+            return field.columns();
+        }
+
+        @Override
+        public Values read(int unit, int layer, int firstRow, int rowCount) {
+            int from = firstRow * columns();
+            int to = from + rowCount * columns();
+            return switch (field.layers().get(layer)) {
+                case Values.Floats(float[] stored, Packing packing) ->
+                    new Values.Floats(Arrays.copyOfRange(stored, from, to), packing);
+                case Values.Doubles(double[] stored, Packing packing) ->
+                    new Values.Doubles(Arrays.copyOfRange(stored, from, to), packing);
+            };
+        }
+
+        @Override
+        public Positions positions(int firstRow, int rowCount) {
+            int from = firstRow * columns();
+            int to = from + rowCount * columns();
+            return new Positions(
+                    Arrays.copyOfRange(field.latitudes(), from, to),
+                    Arrays.copyOfRange(field.longitudes(), from, to),
+                    field.unit() instanceof Unit.Granule ? Arrays.copyOfRange(field.times(), from, to) : new long[0]);
+        }
+
+        @Override
+        public void close() {}
+    }
+}

@@ -1,0 +1,72 @@
+package org.trixel.compute.cell;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import static org.trixel.piece.GridPatch.ROWS;
+
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.trixel.piece.simd.VectorModule;
+
+class LinkLoopsTest {
+    private static final int STEPS = 3;
+
+    private final Random random = new Random(1);
+
+    @Test
+    void thePlainOneGivesEachCellItsPartnersBit() {
+        check(new LinkLoops());
+    }
+
+    @Test
+    void soDoesTheVectorOne() {
+        assumeTrue(VectorModule.isUsable(), "The Vector API is not at hand");
+        check(new VectorLinkLoops());
+    }
+
+    private void check(LinkLoops loops) {
+        for (int trial = 0; trial < 2_000; trial++) {
+            int first = random.nextBoolean() ? 0 : random.nextInt(COLUMNS);
+            int end = random.nextBoolean() ? COLUMNS : random.nextInt(first, COLUMNS) + 1;
+            int firstRow = random.nextInt(ROWS);
+            int endRow = random.nextInt(firstRow, ROWS) + 1;
+            int[] columns = sources(COLUMNS, first);
+            int[] rows = sources(ROWS, firstRow);
+            PartnerRows partnerRows = new PartnerRows(
+                    new int[ROWS], Arrays.stream(rows).asLongStream().toArray(), new int[0]);
+            long[][] partners = new long[STEPS][];
+            Arrays.setAll(partners, _ -> random.longs(ROWS).toArray());
+            long[] bitmaps = random.longs(STEPS * ROWS).toArray();
+            long[] expected = bitmaps.clone();
+            for (int at = ROWS; at < expected.length; at++) {
+                int row = at % ROWS;
+                for (int column = first; column < end && row >= firstRow && row < endRow; column++) {
+                    long bit = partners[at / ROWS][rows[row]] >>> columns[column] & 1;
+                    expected[at] = expected[at] & ~(1L << column) | bit << column;
+                }
+            }
+
+            loops.carry(
+                    Link.of(Segment.of(0, columns, first, end), partnerRows, 0, firstRow, endRow),
+                    partners,
+                    1,
+                    bitmaps);
+
+            assertThat(bitmaps).as("trial %d", trial).isEqualTo(expected);
+        }
+    }
+
+    /** Rising from an index on: of a coarser grid, the same, an uneven one, or a finer. */
+    private int[] sources(int count, int from) {
+        double pace = new double[] {0, 0.1, 0.4, 1, 1, 2.5}[random.nextInt(6)];
+        boolean isEven = random.nextBoolean();
+        int[] sources = random.ints(count, 0, count).toArray();
+        double place = random.nextDouble(random.nextBoolean() ? 1 : count);
+        for (int i = from; i < count; i++, place += isEven ? pace : pace * random.nextDouble()) {
+            sources[i] = (int) Math.min(count - 1, place);
+        }
+        return sources;
+    }
+}

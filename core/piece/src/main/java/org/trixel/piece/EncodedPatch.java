@@ -1,0 +1,25 @@
+package org.trixel.piece;
+
+import java.util.List;
+import org.trixel.piece.codec.BlockParts;
+
+/**
+ * A patch, ready to be written into a piece.
+ *
+ * @param blocks its positions, if it is made of points; then one block for each layer
+ */
+public record EncodedPatch(boolean isOwned, Shape shape, Steps steps, List<BlockParts> blocks) {
+    public static EncodedPatch of(boolean isOwned, Shape shape, Steps steps, List<byte[]> blocks) {
+        return new EncodedPatch(
+                isOwned, shape, steps, blocks.stream().map(BlockParts::of).toList());
+    }
+
+    /** Of its blocks. */
+    public int size() {
+        int size = 0;
+        for (BlockParts block : blocks) {
+            size += block.length();
+        }
+        return size;
+    }
+}

@@ -1,0 +1,25 @@
+package org.trixel.piece;
+
+import org.trixel.model.dataset.RectilinearGrid;
+
+/**
+ * The cells of a {@link RectilinearGrid} that a tile has in one rectangle of {@link #ROWS} by {@link #COLUMNS}, whose
+ * corner is a multiple of that size. Cells are numbered row by row, and eastward within a row.
+ */
+public non-sealed interface GridPatch extends Patch {
+    int ROWS = 32;
+    int COLUMNS = Long.SIZE;
+
+    int firstRow();
+
+    int firstColumn();
+
+    /** Bit {@code i} is set if the patch has the cell at {@code firstRow() + row} and {@code firstColumn() + i}. */
+    long rowMask(int row);
+
+    /** Every {@link #rowMask}, in an array that the caller must not change. */
+    long[] rowMasks();
+
+    /** The time of each step. Patches of one piece share this array if they can, and the caller must not change it. */
+    long[] stepTimes();
+}

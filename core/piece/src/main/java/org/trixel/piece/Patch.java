@@ -1,0 +1,53 @@
+package org.trixel.piece;
+
+import org.trixel.mesh.Box;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.time.TimeRange;
+import org.trixel.piece.codec.BlockBuffer;
+
+/**
+ * Cells of one piece that lie close together, at one or more steps: the grain at which values are read and checked.
+ * A patch is used by one thread at a time.
+ */
+public sealed interface Patch permits GridPatch, PointPatch {
+    int MAX_CELLS = 2048;
+    int MAX_STEPS = 32;
+
+    /** Whether the tile holds these cells' centres and times. Only owned cells drive a job; the rest are its halo. */
+    boolean isOwned();
+
+    /** At each step. */
+    int cellCount();
+
+    /** In microdegrees. */
+    int latitude(int cell);
+
+    /** In microdegrees, wrapped into [-180, 180) degrees. */
+    int longitude(int cell);
+
+    /** Holds every cell's centre. Known without reading any position or value. */
+    Box extent();
+
+    /** Holds every cell's time, at every step. Known without reading any position or value. */
+    TimeRange times();
+
+    /** A patch of a swath has one step. */
+    int stepCount();
+
+    /** Steps are in order of time. */
+    Unit unit(int step);
+
+    /** The index of a step's unit among the units of its ingest. */
+    int unitIndex(int step);
+
+    long time(int step, int cell);
+
+    /** Reads a layer and verifies its checksum; throws {@link ErrorCode#CORRUPT_DATA} if it is damaged. */
+    default Layer layer(int layer) {
+        return layer(layer, new BlockBuffer());
+    }
+
+    /** The layer is of use only until the buffer takes another. */
+    Layer layer(int layer, BlockBuffer buffer);
+}

@@ -1,0 +1,152 @@
+package org.trixel.piece;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.cells.Positions;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.piece.codec.Block;
+import org.trixel.piece.codec.bitmap.Cells;
+import org.trixel.piece.codec.value.FrameSlicer;
+import org.trixel.piece.codec.value.Frames;
+import org.trixel.piece.codec.value.WholeBytes;
+
+/**
+ * Makes smaller patches of one that is stored. It reads and verifies each block when it is first needed, and keeps it for
+ * the next slice if there is room: a patch may decode to thousands of times its size. Not thread-safe.
+ */
+public final class PatchSlicer {
+    /** Room for the largest patch of an ingest, if it is not compressed. */
+    private static final long MAX_KEPT_BYTES = 12 << 20;
+
+    /** A cursor and its bitmaps. */
+    private static final int BYTES_PER_OPEN_BLOCK = 1024;
+
+    private final StoredPatch patch;
+    private final FrameSlicer slicer;
+    private final byte[] @Nullable [] blocks;
+    private final @Nullable Frames[] frames;
+    private long keptBytes;
+
+    /** The patch must be one of {@link Piece#patches}. */
+    public PatchSlicer(Patch patch, FrameSlicer slicer) {
+        this.patch = (StoredPatch) patch;
+        this.slicer = slicer;
+        this.blocks = new byte[this.patch.entry.blockCount()][];
+        this.frames = new Frames[blocks.length];
+    }
+
+    /** Of a {@link PointPatch}. */
+    public Positions positions() {
+        return points().positions();
+    }
+
+    /**
+     * Returns some cells at some steps. The whole patch keeps its blocks as they are.
+     *
+     * @param cells at least one of the patch's, laid out as the bitmaps of a {@link Layer} are
+     * @param steps at least one, ascending
+     * @param target counts the blocks
+     */
+    public EncodedPatch slice(boolean isOwned, long[] cells, int[] steps, DerivedPiece target) {
+        int count = Arrays.stream(cells).mapToInt(Long::bitCount).sum();
+        Shape shape = patch.entry.shape();
+        List<byte[]> sliced = new ArrayList<>(blocks.length);
+        if (count == shape.cellCount()) {
+            for (int block = 0; block < blocks.length; block++) {
+                boolean isWhole = block < shape.leadingBlocks() || steps.length == patch.steps.frameCount();
+                sliced.add(target.count(isWhole ? verified(block) : someSteps(block, steps)));
+            }
+            return EncodedPatch.of(isOwned, shape, units(steps), sliced);
+        }
+        Cells remaining = shape instanceof GridShape ? Cells.of(cells) : Cells.first(count);
+        for (int block = shape.leadingBlocks(); block < blocks.length; block++) {
+            sliced.add(target.count(someCells(block, steps, cells, remaining)));
+        }
+        if (shape instanceof GridShape grid) {
+            GridShape part = new GridShape(grid.firstRow(), grid.firstColumn(), cells.clone());
+            return EncodedPatch.of(isOwned, part, units(steps), sliced);
+        }
+        EncodedPatch part = somePoints(cells).toPatch(isOwned, units(steps), sliced);
+        target.count(part.blocks().getFirst().join());
+        return part;
+    }
+
+    private Points.Encoded somePoints(long[] cells) {
+        PointPatch points = points();
+        int[] indexes = IntStream.range(0, patch.cellCount())
+                .filter(cell -> (cells[cell >> 6] >>> cell & 1) != 0)
+                .toArray();
+        return Points.encode(points.positions(), indexes, points::indexInFile);
+    }
+
+    private byte[] someSteps(int block, int[] steps) {
+        Frames open = open(block);
+        return WholeBytes.seal(
+                        Arrays.stream(steps)
+                                .mapToObj(step -> WholeBytes.narrowed(frame(open, step)))
+                                .toList(),
+                        patch.entry.shape().cells())
+                .join();
+    }
+
+    private byte[] someCells(int block, int[] steps, long[] cells, Cells remaining) {
+        Frames open = open(block);
+        return WholeBytes.seal(
+                        Arrays.stream(steps)
+                                .mapToObj(step -> slicer.slice(frame(open, step), cells, remaining))
+                                .toList(),
+                        remaining)
+                .join();
+    }
+
+    private Steps units(int[] steps) {
+        return new Steps(
+                Arrays.stream(steps).mapToObj(patch.steps.entries()::get).toList());
+    }
+
+    private PointPatch points() {
+        return (PointPatch) patch;
+    }
+
+    private Frames frame(Frames open, int step) {
+        return open.at(patch.steps.frames()[step]);
+    }
+
+    private Frames open(int block) {
+        if (frames[block] != null) {
+            return frames[block];
+        }
+        byte[] bytes = verified(block);
+        Frames open =
+                new Frames(bytes, patch.steps.frameCount(), patch.entry.shape().cells());
+        if (blocks[block] != null && mayKeep(Block.decompressedLength(bytes) + BYTES_PER_OPEN_BLOCK)) {
+            frames[block] = open;
+        }
+        return open;
+    }
+
+    private byte[] verified(int block) {
+        if (blocks[block] != null) {
+            return blocks[block];
+        }
+        byte[] bytes = patch.entry.readBlock(patch.bytes, block);
+        Block.verify(bytes);
+        if (mayKeep(bytes.length)) {
+            blocks[block] = bytes;
+        }
+        return bytes;
+    }
+
+    private boolean mayKeep(long bytes) {
+        if (keptBytes + bytes > MAX_KEPT_BYTES) {
+            return false;
+        }
+        keptBytes += bytes;
+        MemoryAccount.current().raiseTo(MemoryUse.OPEN_BLOCKS, keptBytes);
+        return true;
+    }
+}

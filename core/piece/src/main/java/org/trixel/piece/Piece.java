@@ -1,0 +1,167 @@
+package org.trixel.piece;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.trixel.mesh.Box;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.piece.codec.Damage;
+import org.trixel.piece.codec.value.Frames;
+
+/** The cells that one batch gave one tile. Immutable and thread-safe. Any damage is {@link ErrorCode#CORRUPT_DATA}. */
+public final class Piece {
+    private final PieceBytes bytes;
+    private final Header header;
+
+    private Piece(PieceBytes bytes, Header header) {
+        this.bytes = bytes;
+        this.header = header;
+    }
+
+    /** Reads and verifies the header alone. */
+    public static Piece open(PieceBytes bytes) {
+        return open(bytes, bytes.length());
+    }
+
+    /** For a piece from outside. A header takes up to 50 times its length in the heap. */
+    public static Piece open(PieceBytes bytes, int maxHeaderBytes) {
+        return new Piece(bytes, Header.read(bytes, maxHeaderBytes));
+    }
+
+    /** Likewise, but of a grid's piece with a great many patches it keeps only those that overlap a box. */
+    public static Piece openWithin(PieceBytes bytes, Dataset dataset, Box places) {
+        return new Piece(
+                bytes,
+                Header.read(
+                        bytes,
+                        Integer.MAX_VALUE,
+                        shape -> !(shape instanceof GridShape cells
+                                        && dataset.schema().geometry() instanceof RectilinearGrid grid)
+                                || StoredGridPatch.extentOf(cells, grid).overlaps(places)));
+    }
+
+    /** The most bytes of header that opening these would read, even if they are damaged. */
+    public static int maxHeaderBytes(PieceBytes bytes) {
+        return Header.statedLength(bytes);
+    }
+
+    /** False if {@link #openWithin} has left patches out. */
+    public boolean isWhole() {
+        return header.isWhole();
+    }
+
+    /** For another scan, which then need not read the header. */
+    public Piece reopen() {
+        return new Piece(bytes.reopen(), header);
+    }
+
+    /** Roughly, in the heap. */
+    public int bytesHeld() {
+        return Math.clamp(header.bytesHeld(), 0, Integer.MAX_VALUE);
+    }
+
+    /** Checks every checksum and every bound. It holds one patch at a time, since a rim may have millions. */
+    public static void verify(byte[] bytes) {
+        verify(PieceBytes.of(bytes));
+    }
+
+    /** Likewise, reading a block at a time. */
+    public static void verify(PieceBytes piece) {
+        Header.forEachPatch(piece, (entry, steps) -> verify(piece, entry, steps));
+    }
+
+    /**
+     * Returns the patches, owned and halo, without their hidden steps. No cell is in two of them at one step, but
+     * several may lie in one rectangle of a grid. Each call gives patches of its own, and reads nothing.
+     *
+     * @param unitIsVisible takes a unit's index among the units of its ingest
+     */
+    public List<Patch> patches(Dataset dataset, IntPredicate unitIsVisible) {
+        return patches(dataset, unitIsVisible, _ -> true);
+    }
+
+    /** Leaves out the steps that are not wanted, too. */
+    public List<Patch> patches(Dataset dataset, IntPredicate unitIsVisible, Predicate<Unit> wanted) {
+        Schema schema = dataset.schema();
+        int layers = schema.layerCount();
+        List<VisibleSteps> stepLists = header.stepLists().stream()
+                .map(steps -> VisibleSteps.of(
+                        steps, schema, step -> wanted.test(step.unit()) && unitIsVisible.test(step.index())))
+                .toList();
+        List<Patch> patches = new ArrayList<>(header.patches().size());
+        for (PatchEntry entry : header.patches()) {
+            Damage.check(
+                    suits(entry, schema.geometry(), layers),
+                    "it has another geometry, or other layers, than its dataset");
+            VisibleSteps steps = stepLists.get(entry.steps());
+            if (!steps.entries().isEmpty()) {
+                patches.add(
+                        schema.geometry() instanceof RectilinearGrid grid
+                                ? new StoredGridPatch(bytes, entry, steps, grid)
+                                : new StoredPointPatch(bytes, entry, steps));
+            }
+        }
+        return patches;
+    }
+
+    /** One piece with the patches of several, as they are. Blocks are copied once, straight to their places. */
+    public static byte[] concatenate(List<byte[]> pieces) {
+        PieceWriter headers = new PieceWriter();
+        List<ByteBuffer> blocks = new ArrayList<>();
+        for (byte[] bytes : pieces) {
+            Piece piece = open(PieceBytes.of(bytes));
+            int length = 0;
+            for (PatchEntry entry : piece.header.patches()) {
+                EncodedPatch patch = entry.withoutContent(piece.stepsOf(entry));
+                headers.add(patch);
+                length += patch.size();
+            }
+            blocks.add(ByteBuffer.wrap(bytes, bytes.length - length, length));
+        }
+        MemoryAccount.current().add(MemoryUse.PIECES, headers.size());
+        byte[] header = headers.toBytes();
+        ByteBuffer whole = ByteBuffer.allocate(
+                header.length + blocks.stream().mapToInt(ByteBuffer::remaining).sum());
+        whole.put(header);
+        blocks.forEach(whole::put);
+        return whole.array();
+    }
+
+    private static boolean suits(PatchEntry entry, Geometry geometry, int layers) {
+        boolean suitsGeometry = switch (entry.shape()) {
+            case GridShape _ -> geometry instanceof RectilinearGrid;
+            case PointShape points ->
+                points.hasTimes() ? geometry instanceof Geometry.Swath : geometry instanceof Geometry.CurvilinearGrid;
+        };
+        return suitsGeometry && entry.blockCount() == entry.shape().leadingBlocks() + layers;
+    }
+
+    private static void verify(PieceBytes bytes, PatchEntry entry, Steps steps) {
+        if (entry.shape() instanceof PointShape shape) {
+            PointBuffer points = new PointBuffer(shape.cellCount()).load(bytes, entry);
+            points.times();
+            points.indexesInFile();
+            shape.verifyDigest(entry.readBlock(bytes, 0));
+        }
+        int frameCount = steps.entries().size();
+        for (int block = entry.shape().leadingBlocks(); block < entry.blockCount(); block++) {
+            Frames frames = new Frames(
+                    entry.readBlock(bytes, block), frameCount, entry.shape().cells());
+            IntStream.range(0, frameCount).forEach(frame -> frames.at(frame).verify());
+        }
+    }
+
+    private Steps stepsOf(PatchEntry entry) {
+        return header.stepLists().get(entry.steps());
+    }
+}

@@ -1,0 +1,104 @@
+package org.trixel.piece;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.piece.codec.Block;
+
+/**
+ * Makes one piece of several that belong to the same tile and dataset. Steps of the same cells are joined into patches
+ * as long as a bulk ingest's; a granule's patches stay as they are. No value is encoded again, and the same pieces in
+ * the same order give the same bytes. It holds the result, and one layer of one patch besides, and charges the current
+ * {@link MemoryAccount}. A result too long for a {@link DerivedPiece} is refused. Not thread-safe.
+ */
+public final class PieceMerger {
+    /** The new index of a unit that is to be left out. */
+    public static final int LEFT_OUT = -1;
+
+    /** A step of a patch, while it waits in its stack. */
+    private static final int BYTES_PER_STEP = 80;
+
+    /** A stack, and its key of row masks. */
+    private static final int BYTES_PER_STACK = 1024;
+
+    /** Patches with equal keys have the same cells, in the same order. */
+    private record Cells(boolean isOwned, Place place, int blockCount) {}
+
+    private sealed interface Place {}
+
+    private record Rectangle(int firstRow, int firstColumn, List<Long> rowMasks) implements Place {}
+
+    private record Scattered(PointShape shape, ByteBuffer positions) implements Place {}
+
+    private final DerivedPiece merged = new DerivedPiece();
+    private final Map<Cells, StepStack> stacks = new LinkedHashMap<>();
+
+    /** @param newIndex takes a unit's index in this piece, and gives that in the result or {@link #LEFT_OUT} */
+    public void add(PieceBytes piece, IntUnaryOperator newIndex) {
+        Header header = Header.read(piece, piece.length());
+        MemoryAccount.current().add(MemoryUse.PATCHES, header.bytesHeld());
+        for (PatchEntry patch : header.patches()) {
+            Steps steps = header.stepLists().get(patch.steps());
+            List<StepStack.Step> kept = new ArrayList<>();
+            StepStack.Source source =
+                    new StepStack.Source(piece, patch, steps.entries().size());
+            for (int frame = 0; frame < source.frameCount(); frame++) {
+                Steps.Entry old = steps.entries().get(frame);
+                int index = newIndex.applyAsInt(old.index());
+                if (index != LEFT_OUT) {
+                    kept.add(new StepStack.Step(new Steps.Entry(index, old.unit()), source, frame));
+                }
+            }
+            if (!kept.isEmpty() && steps.isGranule()) {
+                merged.add(copy(source, new Steps(List.of(kept.getFirst().entry()))));
+            } else if (!kept.isEmpty()) {
+                MemoryAccount.current().add(MemoryUse.PATCHES, (long) BYTES_PER_STEP * kept.size());
+                stacks.computeIfAbsent(cellsOf(source), PieceMerger::newStack).addAll(kept);
+            }
+        }
+    }
+
+    /** Call it once, at the end. The piece may have no patch. */
+    public byte[] toBytes() {
+        stacks.values().forEach(stack -> stack.writeTo(merged));
+        return merged.toBytes();
+    }
+
+    private static StepStack newStack(Cells cells) {
+        int positions =
+                cells.place() instanceof Scattered points ? points.positions().capacity() : 0;
+        MemoryAccount.current().add(MemoryUse.PATCHES, BYTES_PER_STACK + positions);
+        return new StepStack();
+    }
+
+    private EncodedPatch copy(StepStack.Source source, Steps steps) {
+        PatchEntry patch = source.patch();
+        List<byte[]> blocks = IntStream.range(0, patch.blockCount())
+                .mapToObj(source::block)
+                .map(merged::count)
+                .toList();
+        blocks.forEach(Block::verify);
+        return EncodedPatch.of(patch.isOwned(), patch.shape(), steps, blocks);
+    }
+
+    private static Cells cellsOf(StepStack.Source source) {
+        PatchEntry patch = source.patch();
+        Place place = switch (patch.shape()) {
+            case GridShape grid ->
+                new Rectangle(
+                        grid.firstRow(),
+                        grid.firstColumn(),
+                        IntStream.range(0, GridPatch.ROWS)
+                                .mapToObj(grid::rowMask)
+                                .toList());
+            case PointShape points -> new Scattered(points, ByteBuffer.wrap(source.block(0)));
+        };
+        return new Cells(patch.isOwned(), place, patch.blockCount());
+    }
+}

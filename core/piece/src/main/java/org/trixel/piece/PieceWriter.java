@@ -1,0 +1,68 @@
+package org.trixel.piece;
+
+import com.google.common.primitives.Bytes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.trixel.piece.codec.ByteWriter;
+
+/** Gathers patches into the bytes of one piece. It shares their blocks until the end. */
+public final class PieceWriter {
+    private final Map<Steps, Integer> stepListNumbers = new HashMap<>();
+    private final ByteWriter stepLists = new ByteWriter(32);
+    private final ByteWriter entries = new ByteWriter(32);
+    private final List<byte[]> blocks = new ArrayList<>();
+    private long blockBytes;
+    private @Nullable Steps lastSteps;
+    private int lastStepsNumber;
+
+    public void add(EncodedPatch patch) {
+        // Many patches in a row share one list, which is slow to hash.
+        if (!patch.steps().equals(lastSteps)) {
+            lastSteps = patch.steps();
+            lastStepsNumber = stepListNumbers.computeIfAbsent(lastSteps, list -> {
+                list.write(stepLists);
+                return stepListNumbers.size();
+            });
+        }
+        PatchEntry.write(patch, lastStepsNumber, entries);
+        patch.blocks().forEach(block -> blocks.addAll(block.parts()));
+        blockBytes += patch.size();
+    }
+
+    public boolean isEmpty() {
+        return stepListNumbers.isEmpty();
+    }
+
+    /** The length of the piece so far, or a few bytes more. */
+    public long size() {
+        return headerSize() + blockBytes;
+    }
+
+    /** Likewise, of its header. */
+    public int headerSize() {
+        return Header.PREFIX_BYTES + Long.BYTES + stepLists.size() + entries.size();
+    }
+
+    public byte[] toBytes() {
+        return join(toParts());
+    }
+
+    /** The piece is these, one after the other. */
+    public List<byte[]> toParts() {
+        ByteWriter body = new ByteWriter(Long.BYTES + stepLists.size() + entries.size());
+        body.writeVarint(stepListNumbers.size());
+        body.write(stepLists.toByteArray());
+        body.write(entries.toByteArray());
+        List<byte[]> parts = new ArrayList<>(1 + blocks.size());
+        parts.add(Header.withPrefix(body.toByteArray()));
+        parts.addAll(blocks);
+        return parts;
+    }
+
+    public static byte[] join(List<byte[]> parts) {
+        return Bytes.concat(parts.toArray(byte[][]::new));
+    }
+}

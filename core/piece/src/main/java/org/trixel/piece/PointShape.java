@@ -1,0 +1,67 @@
+package org.trixel.piece;
+
+import org.trixel.mesh.Box;
+import org.trixel.model.time.TimeRange;
+import org.trixel.piece.codec.ByteReader;
+import org.trixel.piece.codec.ByteWriter;
+import org.trixel.piece.codec.Damage;
+import org.trixel.piece.codec.bitmap.Cells;
+
+/**
+ * The cells of a {@link PointPatch}. Their positions are the patch's first block.
+ *
+ * @param times holds each cell's time for a swath, and is empty for a grid
+ */
+public record PointShape(int cellCount, Box extent, TimeRange times, Digest digest) implements Shape {
+    static final TimeRange NO_TIMES = new TimeRange(0, 0);
+
+    @Override
+    public Cells cells() {
+        return Cells.first(cellCount);
+    }
+
+    @Override
+    public int leadingBlocks() {
+        return 1;
+    }
+
+    boolean hasTimes() {
+        return times.start() < times.end();
+    }
+
+    void verifyDigest(byte[] positions) {
+        Damage.check(
+                Digest.of(cellCount, extent, times, positions).equals(digest),
+                "positions do not have the digest that their patch gives");
+    }
+
+    void write(ByteWriter out) {
+        out.writeVarint(cellCount);
+        out.writeInt(extent.south());
+        out.writeInt(extent.north());
+        out.writeInt(extent.west());
+        out.writeInt(extent.east());
+        Times.writeRange(times, 0, out);
+        out.writeLong(digest.first());
+        out.writeLong(digest.second());
+    }
+
+    static PointShape read(ByteReader in) {
+        int cellCount = in.readBetween(1, Patch.MAX_CELLS);
+        int south = in.readInt();
+        int north = in.readInt();
+        int west = in.readInt();
+        int east = in.readInt();
+        Damage.check(
+                Box.WORLD.south() <= south && south < north && north <= Box.WORLD.north(),
+                "a patch has impossible latitudes");
+        Damage.check(
+                Box.WORLD.west() <= west && west < east && east <= Box.WORLD.east(),
+                "a patch has impossible longitudes");
+        return new PointShape(
+                cellCount,
+                new Box(south, north, west, east),
+                Times.readRange(in, 0),
+                new Digest(in.readLong(), in.readLong()));
+    }
+}

@@ -1,0 +1,95 @@
+package org.trixel.piece;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.trixel.model.cells.Unit;
+import org.trixel.piece.codec.Block;
+import org.trixel.piece.codec.value.Frames;
+import org.trixel.piece.codec.value.WholeBytes;
+
+/** The steps that stored patches have of the very same cells, to be joined into as few patches as possible. */
+final class StepStack {
+    record Source(PieceBytes piece, PatchEntry patch, int frameCount) {
+        byte[] block(int block) {
+            return patch.readBlock(piece, block);
+        }
+
+        Frames frames(int block) {
+            return new Frames(block(block), frameCount, patch.shape().cells());
+        }
+    }
+
+    /** @param frame its place among the steps of its source */
+    record Step(Steps.Entry entry, Source source, int frame) {
+        long time() {
+            return ((Unit.Step) entry.unit()).time();
+        }
+    }
+
+    private final List<Step> steps = new ArrayList<>();
+
+    void addAll(List<Step> more) {
+        steps.addAll(more);
+    }
+
+    void writeTo(DerivedPiece piece) {
+        for (List<Step> lane : lanes()) {
+            int patches = Math.ceilDiv(lane.size(), Patch.MAX_STEPS);
+            Lists.partition(lane, Math.ceilDiv(lane.size(), patches)).forEach(run -> piece.add(join(run, piece)));
+        }
+    }
+
+    /**
+     * A patch's times must rise, but a step that was replaced has the time of its successor. The first lane takes the
+     * last added at each time, so that a scan of the newest version can skip the other lanes.
+     */
+    private List<List<Step>> lanes() {
+        List<List<Step>> lanes = new ArrayList<>();
+        int depth = 0;
+        for (Step step : steps.reversed().stream()
+                .sorted(Comparator.comparingLong(Step::time))
+                .toList()) {
+            depth = !lanes.isEmpty() && lanes.getFirst().getLast().time() == step.time() ? depth + 1 : 0;
+            if (depth == lanes.size()) {
+                lanes.add(new ArrayList<>());
+            }
+            lanes.get(depth).add(step);
+        }
+        return lanes;
+    }
+
+    private static EncodedPatch join(List<Step> run, DerivedPiece piece) {
+        Source first = run.getFirst().source();
+        PatchEntry like = first.patch();
+        List<byte[]> blocks = new ArrayList<>();
+        for (int block = 0; block < like.blockCount(); block++) {
+            blocks.add(piece.count(
+                    block < like.shape().leadingBlocks() ? verified(first.block(block)) : layer(run, block)));
+        }
+        return EncodedPatch.of(
+                like.isOwned(),
+                like.shape(),
+                new Steps(run.stream().map(Step::entry).toList()),
+                blocks);
+    }
+
+    private static byte[] layer(List<Step> run, int block) {
+        Map<Source, Frames> opened = new IdentityHashMap<>();
+        List<byte[]> frames = run.stream()
+                .map(step -> opened.computeIfAbsent(step.source(), source -> source.frames(block))
+                        .at(step.frame()))
+                .map(WholeBytes::narrowed)
+                .toList();
+        return WholeBytes.seal(frames, run.getFirst().source().patch().shape().cells())
+                .join();
+    }
+
+    private static byte[] verified(byte[] block) {
+        Block.verify(block);
+        return block;
+    }
+}

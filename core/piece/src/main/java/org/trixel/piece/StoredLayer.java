@@ -1,0 +1,133 @@
+package org.trixel.piece;
+
+import java.util.Objects;
+import org.trixel.model.cells.Packing;
+import org.trixel.piece.codec.BlockBuffer;
+import org.trixel.piece.codec.value.Frames;
+
+/** A layer whose block has been read and verified. */
+final class StoredLayer implements Layer {
+    private final Frames frames;
+    private final int[] frameOfStep;
+    private final int bytesHeld;
+
+    StoredLayer(Shape shape, VisibleSteps steps, BlockBuffer block) {
+        this.frames = new Frames(block, steps.frameCount(), shape.cells());
+        this.frameOfStep = steps.frames();
+        this.bytesHeld = 2048 + block.capacity();
+    }
+
+    @Override
+    public int bytesHeld() {
+        return bytesHeld;
+    }
+
+    @Override
+    public int verify(int step) {
+        return at(step).verifyValues();
+    }
+
+    @Override
+    public void decode(int step, double[] values) {
+        at(step).decode(values);
+    }
+
+    @Override
+    public long[] missing(int step) {
+        return at(step).missing();
+    }
+
+    @Override
+    public long[] nonZero(int step) {
+        return at(step).nonZero();
+    }
+
+    @Override
+    public boolean hasMissing(int step) {
+        return at(step).hasMissing();
+    }
+
+    @Override
+    public boolean hasNonZeros(int step) {
+        return at(step).hasNonZeros();
+    }
+
+    @Override
+    public boolean hasOnlyNonZeros(int step) {
+        return at(step).hasOnlyNonZeros();
+    }
+
+    @Override
+    public int nonZeros(int step, double[] values) {
+        return at(step).nonZeros(values);
+    }
+
+    @Override
+    public void pick(int step, long[] chosen, int[] places, double[] values, int at) {
+        at(step).pick(chosen, places, values, at);
+    }
+
+    @Override
+    public void addFloats(int step, long[] cells, int[] starts, double[] sums) {
+        at(step).addFloats(cells, starts, sums);
+    }
+
+    @Override
+    public void retainFloats(int step, double limit, boolean keepsBelow, long[] cells) {
+        at(step).retainFloats(limit, keepsBelow, cells);
+    }
+
+    @Override
+    public void bound(int step, double[] bounds) {
+        at(step).bound(bounds);
+    }
+
+    @Override
+    public int palette(int step, double[] values) {
+        return at(step).palette(values);
+    }
+
+    @Override
+    public void match(int step, int chosen, long[] stream) {
+        at(step).match(chosen, stream);
+    }
+
+    @Override
+    public boolean retainClasses(int step, int classes, long whenMissing, long[] cells) {
+        return at(step).retainClasses(classes, whenMissing, cells);
+    }
+
+    @Override
+    public boolean mayHideZeros(int step) {
+        return at(step).mayHideZeros();
+    }
+
+    @Override
+    public double floatQuantum(int step) {
+        return at(step).floatQuantum();
+    }
+
+    @Override
+    public boolean givesFloats(int step) {
+        return at(step).givesFloats();
+    }
+
+    @Override
+    public Packing packing(int step) {
+        return Objects.requireNonNullElse(at(step).packing(), Packing.NONE);
+    }
+
+    @Override
+    public int floats(int step, float[] numbers, int at) {
+        return at(step).floats(numbers, at);
+    }
+
+    @Override
+    public boolean addBits(int step, long[] kept, float scale, float addend, int[] totals) {
+        return at(step).addBits(kept, scale, addend, totals);
+    }
+
+    private Frames at(int step) {
+        return frames.at(frameOfStep[step]);
+    }
+}

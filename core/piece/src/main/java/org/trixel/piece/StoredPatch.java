@@ -1,0 +1,42 @@
+package org.trixel.piece;
+
+import org.trixel.model.cells.Unit;
+import org.trixel.piece.codec.BlockBuffer;
+
+/** What both kinds of {@link Patch} do alike. */
+abstract class StoredPatch {
+    final PieceBytes bytes;
+    final PatchEntry entry;
+    final VisibleSteps steps;
+
+    StoredPatch(PieceBytes bytes, PatchEntry entry, VisibleSteps steps) {
+        this.bytes = bytes;
+        this.entry = entry;
+        this.steps = steps;
+    }
+
+    public boolean isOwned() {
+        return entry.isOwned();
+    }
+
+    public int cellCount() {
+        return entry.shape().cellCount();
+    }
+
+    public int stepCount() {
+        return steps.frames().length;
+    }
+
+    public Unit unit(int step) {
+        return steps.entries().get(step).unit();
+    }
+
+    public int unitIndex(int step) {
+        return steps.entries().get(step).index();
+    }
+
+    public Layer layer(int layer, BlockBuffer buffer) {
+        entry.readBlock(bytes, entry.shape().leadingBlocks() + layer, buffer);
+        return new StoredLayer(entry.shape(), steps, buffer);
+    }
+}

@@ -1,0 +1,40 @@
+package org.trixel.piece;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.time.TimeRange;
+
+/**
+ * The steps of a list that a snapshot sees.
+ *
+ * @param frames for each of them, its place among the {@code frameCount} that are stored
+ * @param times holds the time of each step of a grid
+ * @param stepTimes of a grid's steps
+ */
+record VisibleSteps(List<Steps.Entry> entries, int[] frames, int frameCount, TimeRange times, long[] stepTimes) {
+    static VisibleSteps of(Steps steps, Schema schema, Predicate<Steps.Entry> isVisible) {
+        List<Steps.Entry> all = steps.entries();
+        List<Steps.Entry> entries = new ArrayList<>(all.size());
+        int[] frames = new int[all.size()];
+        for (int frame = 0; frame < frames.length; frame++) {
+            if (isVisible.test(all.get(frame))) {
+                frames[entries.size()] = frame;
+                entries.add(all.get(frame));
+            }
+        }
+        TimeRange times = schema.isTimeless() || steps.isGranule() || entries.isEmpty()
+                ? TimeRange.ALWAYS
+                : new TimeRange(timeOf(entries.getFirst()), timeOf(entries.getLast()) + 1);
+        long[] stepTimes = new long[steps.isGranule() ? 0 : entries.size()];
+        Arrays.setAll(stepTimes, step -> timeOf(entries.get(step)));
+        return new VisibleSteps(entries, Arrays.copyOf(frames, entries.size()), frames.length, times, stepTimes);
+    }
+
+    private static long timeOf(Steps.Entry entry) {
+        return ((Unit.Step) entry.unit()).time();
+    }
+}

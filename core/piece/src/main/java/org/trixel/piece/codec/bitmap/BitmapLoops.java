@@ -1,0 +1,79 @@
+package org.trixel.piece.codec.bitmap;
+
+import java.util.Arrays;
+import org.trixel.piece.codec.BlockBuffer;
+import org.trixel.piece.codec.Bytes;
+import org.trixel.piece.simd.Kernels;
+
+/** The loops that read a frame's bitmaps. This is the plain way, and {@link VectorBitmapLoops} is its twin. */
+public class BitmapLoops {
+    public static final Kernels<BitmapLoops> KERNELS =
+            new Kernels<>(new BitmapLoops(), () -> new VectorBitmapLoops(), BitmapLoops::rehearsal);
+
+    /**
+     * Decodes {@link Edges} from the bytes after their marks, and returns the number of bytes of edges. Damage may make
+     * that too large, but never makes it read beyond the array.
+     */
+    public int decodeEdges(byte[] bytes, int start, int full, int mixed, long[] cells, long[] bitmap) {
+        for (int word = 0; word < Bits.WORDS; word++) {
+            bitmap[word] = cells[word] & -(full >>> word & 1);
+        }
+        int first = start + Integer.bitCount(mixed);
+        int last = bytes.length - Long.BYTES;
+        int at = first;
+        for (int next = start; mixed != 0; mixed &= mixed - 1) {
+            int word = Integer.numberOfTrailingZeros(mixed);
+            int present = bytes[next++] & 0xFF;
+            long edges = Long.expand(Bytes.longAt(bytes, Math.min(at, last)), Edges.BYTE_MASKS[present]);
+            at += Integer.bitCount(present);
+            // Edges start and end runs in turn, and an end minus its start sets all the bits of a run.
+            long starts = Long.expand(0x5555555555555555L, edges);
+            bitmap[word] = (edges ^ starts) - starts & cells[word];
+        }
+        return at - first;
+    }
+
+    /** Keeps the cells whose bits in {@link Planes}, of which those from {@code count} on are empty, are in a set. */
+    public void retain(long[][] planes, int count, int codes, long[] missing, long whenMissing, long[] cells) {
+        for (int word = 0; word < Bits.WORDS; word++) {
+            long low = planes[0][word];
+            long high = planes[1][word];
+            long passed = 0;
+            for (int upper = 0; upper << 2 < 1 << count; upper++) {
+                int four = codes >>> 4 * upper;
+                long ifLow = choose(low, bit(four, 1), bit(four, 0));
+                long ifHigh = choose(low, bit(four, 3), bit(four, 2));
+                passed |= choose(high, ifHigh, ifLow)
+                        & (planes[2][word] ^ ~bit(upper, 0))
+                        & (planes[3][word] ^ ~bit(upper, 1));
+            }
+            cells[word] &= choose(missing[word], whenMissing, passed);
+        }
+    }
+
+    public int count(long[] bitmap) {
+        return Bits.count(bitmap);
+    }
+
+    /** As a whole word. */
+    static long bit(int bits, int number) {
+        return -(bits >>> number & 1);
+    }
+
+    private static long choose(long choice, long ifSet, long ifClear) {
+        return choice & ifSet | ~choice & ifClear;
+    }
+
+    private static Runnable rehearsal(BitmapLoops loops) {
+        byte[] bytes = new byte[BlockBuffer.SPARE_BYTES];
+        Arrays.fill(bytes, (byte) 5);
+        long[] bitmap = new long[Bits.WORDS];
+        long[][] planes = {bitmap, bitmap, bitmap, bitmap};
+        return () -> {
+            for (int count = 1; count <= Planes.MOST; count++) {
+                loops.decodeEdges(bytes, count == 1 ? bytes.length / 2 : 0, 1, 0x5F0F30, bitmap, bitmap);
+                loops.retain(planes, count, loops.count(bitmap), bitmap, 0, bitmap);
+            }
+        };
+    }
+}

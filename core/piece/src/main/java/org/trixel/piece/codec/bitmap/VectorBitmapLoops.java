@@ -1,0 +1,86 @@
+package org.trixel.piece.codec.bitmap;
+
+import static jdk.incubator.vector.VectorOperators.ADD;
+import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.OR;
+import static jdk.incubator.vector.VectorOperators.XOR;
+import static org.trixel.piece.simd.Species.BYTES;
+import static org.trixel.piece.simd.Species.LONGS;
+
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import org.trixel.piece.codec.Bytes;
+
+/** Takes four or eight words at a time, with no branch that depends on the data. */
+public final class VectorBitmapLoops extends BitmapLoops {
+    private static final int LANES = LONGS.length();
+
+    /** Narrower processors have no instruction for it. */
+    private static final boolean EXPANDS_BYTES = LANES == Byte.SIZE;
+
+    /** A byte and eight of edges for each word. */
+    private static final int MOST_BYTES_READ = 9 * Bits.WORDS;
+
+    @Override
+    public int decodeEdges(byte[] bytes, int start, int full, int mixed, long[] cells, long[] bitmap) {
+        return !EXPANDS_BYTES || start + MOST_BYTES_READ > bytes.length
+                ? super.decodeEdges(bytes, start, full, mixed, cells, bitmap)
+                : decode(bytes, start, full, mixed, cells, bitmap);
+    }
+
+    private static int decode(byte[] bytes, int start, int full, int mixed, long[] cells, long[] bitmap) {
+        int first = start + Integer.bitCount(mixed);
+        int at = first;
+        for (int word = 0, next = start; word < Bits.WORDS; word += LANES) {
+            int mixedHere = mixed >>> word & 0xFF;
+            long present = Long.expand(Bytes.longAt(bytes, next), Edges.BYTE_MASKS[mixedHere]);
+            LongVector bits = ByteVector.fromArray(BYTES, bytes, at)
+                    .expand(VectorMask.fromLong(BYTES, present))
+                    .reinterpretAsLongs()
+                    .lanewise(OR, 1L, VectorMask.fromLong(LONGS, full >>> word));
+            next += Integer.bitCount(mixedHere);
+            at += Long.bitCount(present);
+            // A cell is set if there is an odd number of edges up to it.
+            bits = bits.lanewise(XOR, bits.lanewise(LSHL, 1));
+            bits = bits.lanewise(XOR, bits.lanewise(LSHL, 2));
+            bits = bits.lanewise(XOR, bits.lanewise(LSHL, 4));
+            bits = bits.lanewise(XOR, bits.lanewise(LSHL, 8));
+            bits = bits.lanewise(XOR, bits.lanewise(LSHL, 16));
+            bits = bits.lanewise(XOR, bits.lanewise(LSHL, 32));
+            bits.and(LongVector.fromArray(LONGS, cells, word)).intoArray(bitmap, word);
+        }
+        return at - first;
+    }
+
+    @Override
+    public void retain(long[][] planes, int count, int codes, long[] missing, long whenMissing, long[] cells) {
+        if (count > 2) {
+            super.retain(planes, count, codes, missing, whenMissing, cells);
+        } else {
+            retain(planes[0], planes[1], codes, missing, whenMissing, cells);
+        }
+    }
+
+    private static void retain(long[] lows, long[] highs, int codes, long[] missing, long whenMissing, long[] cells) {
+        for (int word = 0; word < Bits.WORDS; word += LANES) {
+            LongVector low = LongVector.fromArray(LONGS, lows, word);
+            LongVector ifLow = LongVector.broadcast(LONGS, bit(codes, 0)).bitwiseBlend(bit(codes, 1), low);
+            LongVector ifHigh = LongVector.broadcast(LONGS, bit(codes, 2)).bitwiseBlend(bit(codes, 3), low);
+            ifLow.bitwiseBlend(ifHigh, LongVector.fromArray(LONGS, highs, word))
+                    .bitwiseBlend(whenMissing, LongVector.fromArray(LONGS, missing, word))
+                    .and(LongVector.fromArray(LONGS, cells, word))
+                    .intoArray(cells, word);
+        }
+    }
+
+    @Override
+    public int count(long[] bitmap) {
+        LongVector counts = LongVector.zero(LONGS);
+        for (int word = 0; word < Bits.WORDS; word += LANES) {
+            counts = counts.add(LongVector.fromArray(LONGS, bitmap, word).lanewise(BIT_COUNT));
+        }
+        return (int) counts.reduceLanes(ADD);
+    }
+}

@@ -1,0 +1,191 @@
+package org.trixel.piece.codec.value;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import org.trixel.model.cells.Packing;
+import org.trixel.model.cells.Values;
+import org.trixel.piece.codec.Block;
+import org.trixel.piece.codec.BlockParts;
+import org.trixel.piece.codec.ByteWriter;
+import org.trixel.piece.codec.bitmap.Bitmaps;
+import org.trixel.piece.codec.bitmap.Cells;
+import org.trixel.piece.codec.bitmap.FrameBitmaps;
+
+/**
+ * Encodes <i>frames</i>: one layer of some cells at one step, as a bitmap of the missing cells, a bitmap of the non-zero
+ * cells, and the codes of those. It holds scratch space, so each thread needs its own.
+ */
+public final class FrameEncoder {
+    /** What a frame can take beyond {@link #MAX_BYTES_PER_CELL} for each cell. */
+    public static final int MAX_OVERHEAD_BYTES = 48;
+
+    public static final double MAX_BYTES_PER_CELL = Double.BYTES + 0.25;
+
+    public static final int NON_ZERO_SHIFT = Bitmaps.FORM_BITS;
+    public static final int CODING_SHIFT = 2 * Bitmaps.FORM_BITS;
+    static final int PACKED_FLAG = 1 << 7;
+
+    /** Decompressing planes costs several times as much as all else that a scan does with them. */
+    private static final double WORTHWHILE_SHARE_OF_PLANES = 0.5;
+
+    /** In bytes for each frame. Less does not pay for the tables that every decompression builds. */
+    private static final int LEAST_SAVING = 24;
+
+    private static final int SHORTEST_REPEAT = 256;
+
+    /** Shorter frames cost more to keep track of than to copy. */
+    private static final int SHORTEST_PART = 2 << 10;
+
+    /** Blocks are put together in these, which stay in the processor's cache. There is one for each thread that seals. */
+    private static final Queue<ByteWriter> CONTENTS = new ConcurrentLinkedQueue<>();
+
+    private double[] numbers = new double[0];
+    private long[] codes = new long[0];
+    private final FloatEncoder floatEncoder;
+    private final long[] missing;
+    private final long[] nonZero;
+    private final FrameWriter writer = new FrameWriter();
+
+    public FrameEncoder(int maxCells) {
+        missing = new long[Bitmaps.words(maxCells)];
+        nonZero = new long[Bitmaps.words(maxCells)];
+        floatEncoder = new FloatEncoder(maxCells, missing, nonZero);
+    }
+
+    /** Whether they are float32 that is not packed, whose cells {@link #encode(float[], Cells)} takes. */
+    public static boolean areUsual(Values values) {
+        return values instanceof Values.Floats && values.packing().equals(Packing.NONE);
+    }
+
+    /** Encodes a value for each cell. */
+    public byte[] encode(float[] values, Cells cells) {
+        int count = cells.count();
+        if (!floatEncoder.classify(values, count)) {
+            return encode(
+                    new Values.Floats(values, Packing.NONE),
+                    IntStream.range(0, count).toArray(),
+                    cells);
+        }
+        return writer.end(floatEncoder.writeNonZeros(writer.begin(missing, nonZero, cells)));
+    }
+
+    /** Encodes any values, at an index for each cell. The usual ones get the same bytes either way. */
+    public byte[] encode(Values values, int[] indexes, Cells cells) {
+        int count = cells.count();
+        if (numbers.length < count) {
+            numbers = new double[missing.length * Long.SIZE];
+            codes = new long[numbers.length];
+        }
+        gather(values, indexes, count);
+        int nonZeros = classify(values.packing(), count);
+        ByteWriter out = writer.begin(missing, nonZero, cells);
+        return writer.end(nonZeros == 0 ? 0 : writeNonZeros(values.packing(), nonZeros, out));
+    }
+
+    /** Joins the frames of successive steps into a {@link Block}, which {@link Frames} reads. */
+    public static byte[] seal(List<byte[]> frames) {
+        return sealInParts(frames).join();
+    }
+
+    /** Likewise, but long frames that would not compress become parts of the block as they are. */
+    public static BlockParts sealInParts(List<byte[]> frames) {
+        ByteWriter content = Objects.requireNonNullElseGet(CONTENTS.poll(), () -> new ByteWriter(256));
+        content.clear();
+        frames.forEach(frame -> content.writeVarint(frame.length));
+        double share = worthwhileShare(frames, content.size());
+        boolean maySample = !hasRepeats(frames);
+        byte[] middle = frames.get(frames.size() / 2);
+        BlockParts block;
+        if (middle.length >= SHORTEST_PART && maySample && Block.isNoise(middle, middle.length, share)) {
+            block = Block.sealUncompressed(content.toByteArray(), frames);
+        } else {
+            frames.forEach(content::write);
+            block = BlockParts.of(share > 0 ? Block.seal(content, share, maySample) : Block.sealUncompressed(content));
+        }
+        CONTENTS.add(content);
+        return block;
+    }
+
+    private static double worthwhileShare(List<byte[]> frames, int headBytes) {
+        int size = headBytes;
+        int inPlanes = 0;
+        for (byte[] frame : frames) {
+            size += frame.length;
+            inPlanes += FrameBitmaps.planesIn(frame[0] & 0xFF) > 0 ? frame.length : 0;
+        }
+        double share = 2 * inPlanes > size ? WORTHWHILE_SHARE_OF_PLANES : Block.WORTHWHILE_SHARE;
+        return Math.min(share, 1 - (double) LEAST_SAVING * frames.size() / size);
+    }
+
+    /** A sample would not show that whole frames repeat. */
+    private static boolean hasRepeats(List<byte[]> frames) {
+        for (int step = 1; step < frames.size(); step++) {
+            if (frames.get(step).length >= SHORTEST_REPEAT && Arrays.equals(frames.get(step), frames.get(step - 1))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void gather(Values values, int[] indexes, int count) {
+        switch (values) {
+            case Values.Floats floats -> {
+                float[] stored = floats.stored();
+                for (int i = 0; i < count; i++) {
+                    numbers[i] = stored[indexes[i]];
+                }
+            }
+            case Values.Doubles doubles -> {
+                double[] stored = doubles.stored();
+                for (int i = 0; i < count; i++) {
+                    numbers[i] = stored[indexes[i]];
+                }
+            }
+        }
+    }
+
+    /** Fills the bitmaps and moves the non-zero numbers to the front. It has no branch for the data to mispredict. */
+    private int classify(Packing packing, int count) {
+        double scale = packing.scale();
+        double offset = packing.offset();
+        int nonZeros = 0;
+        for (int first = 0; first < count; first += Long.SIZE) {
+            long missingBits = 0;
+            long nonZeroBits = 0;
+            for (int cell = first, end = Math.min(count, first + Long.SIZE); cell < end; cell++) {
+                double stored = numbers[cell];
+                long bits = Double.doubleToRawLongBits(stored * scale + offset);
+                long isMissing = ((bits >>> 52 & 0x7FF) + 1) >>> 11;
+                long isNonZero = ((bits | -bits) >>> 63) - isMissing;
+                missingBits |= isMissing << cell;
+                nonZeroBits |= isNonZero << cell;
+                numbers[nonZeros] = stored;
+                nonZeros += (int) isNonZero;
+            }
+            missing[first / Long.SIZE] = missingBits;
+            nonZero[first / Long.SIZE] = nonZeroBits;
+        }
+        return nonZeros;
+    }
+
+    /** Returns the flags that describe what it wrote. */
+    private int writeNonZeros(Packing packing, int count, ByteWriter out) {
+        int flags = Coding.encode(numbers, count, codes).ordinal() << CODING_SHIFT;
+        if (!packing.equals(Packing.NONE)) {
+            flags |= writePacking(packing, out);
+        }
+        PackedCodes.write(codes, count, out);
+        return flags;
+    }
+
+    /** Returns the flag that says it is there. */
+    static int writePacking(Packing packing, ByteWriter out) {
+        out.writeLong(Double.doubleToRawLongBits(packing.scale()));
+        out.writeLong(Double.doubleToRawLongBits(packing.offset()));
+        return PACKED_FLAG;
+    }
+}

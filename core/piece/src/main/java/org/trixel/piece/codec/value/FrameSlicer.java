@@ -1,0 +1,65 @@
+package org.trixel.piece.codec.value;
+
+import java.util.Arrays;
+import org.trixel.model.cells.Packing;
+import org.trixel.piece.codec.ByteWriter;
+import org.trixel.piece.codec.bitmap.Bitmaps;
+import org.trixel.piece.codec.bitmap.Bits;
+import org.trixel.piece.codec.bitmap.Cells;
+
+/**
+ * Makes a frame of some cells of another, from its codes: no value is decoded, and coding and packing stay as they were.
+ * It holds scratch space, so each thread needs its own.
+ */
+public final class FrameSlicer {
+    private final long[] codes;
+    private final long[] missing;
+    private final long[] nonZero;
+    private final FrameWriter writer = new FrameWriter();
+
+    public FrameSlicer(int maxCells) {
+        codes = new long[maxCells];
+        missing = new long[Bitmaps.words(maxCells) + 2];
+        nonZero = new long[missing.length];
+    }
+
+    /** Keeps the cells of a bitmap, which is laid out as {@link Frames#missing} is. They become {@code cells}. */
+    public byte[] slice(Frames frame, long[] kept, Cells cells) {
+        ByteWriter out =
+                writer.begin(compress(frame.missing(), kept, missing), compress(frame.nonZero(), kept, nonZero), cells);
+        int flags = 0;
+        int nonZeros = gatherCodes(frame, kept);
+        if (nonZeros > 0) {
+            flags |= frame.coding().ordinal() << FrameEncoder.CODING_SHIFT;
+            if (frame.packing() instanceof Packing packing) {
+                flags |= FrameEncoder.writePacking(packing, out);
+            }
+            PackedCodes.write(codes, nonZeros, out);
+        }
+        return writer.end(flags);
+    }
+
+    private static long[] compress(long[] bits, long[] kept, long[] bitmap) {
+        Arrays.fill(bitmap, 0);
+        for (int word = 0, cell = 0; word < Math.min(kept.length, Bits.WORDS); word++) {
+            long some = Long.compress(bits[word], kept[word]);
+            bitmap[cell >> 6] |= some << cell;
+            bitmap[(cell >> 6) + 1] |= some >>> 1 >>> ~cell;
+            cell += Long.bitCount(kept[word]);
+        }
+        return bitmap;
+    }
+
+    private int gatherCodes(Frames frame, long[] kept) {
+        long[] coded = frame.nonZero();
+        PackedCodes stored = frame.codes();
+        int count = 0;
+        for (int word = 0, rank = 0; word < Math.min(kept.length, Bits.WORDS); word++) {
+            for (long ranks = Long.compress(kept[word], coded[word]); ranks != 0; ranks &= ranks - 1) {
+                codes[count++] = stored.get(rank + Long.numberOfTrailingZeros(ranks));
+            }
+            rank += Long.bitCount(coded[word]);
+        }
+        return count;
+    }
+}

@@ -1,0 +1,88 @@
+package org.trixel.piece.codec.value;
+
+import java.util.Arrays;
+import org.trixel.piece.codec.ByteReader;
+import org.trixel.piece.codec.ByteWriter;
+import org.trixel.piece.codec.bitmap.Bitmaps;
+import org.trixel.piece.codec.bitmap.Bits;
+import org.trixel.piece.codec.bitmap.Cells;
+import org.trixel.piece.codec.bitmap.Planes;
+
+/** Lays out a frame: flags, bitmaps, and the values that its caller writes; or {@link Planes}, if those are shorter. */
+final class FrameWriter {
+    private final ByteWriter out = new ByteWriter(256);
+    private final ByteWriter planes = new ByteWriter(0);
+    private final long[] byRank = new long[Bits.WORDS];
+    private final long[] plane = new long[Bits.WORDS];
+    private final long[] nonZero = new long[Bits.WORDS];
+    private final long[] scratch = new long[Bits.WORDS];
+    private Cells cells = Cells.first(Cells.MOST);
+    private int missingForm;
+    private int nonZeroForm;
+    private int nonZeroStart;
+    private int valuesStart;
+
+    /** Takes streams of {@link Bits}, one for each cell. Returns where the non-zero values are to be written, if any. */
+    ByteWriter begin(long[] missing, long[] nonZero, Cells cells) {
+        int words = Bitmaps.words(cells.count());
+        System.arraycopy(nonZero, 0, this.nonZero, 0, words);
+        Arrays.fill(this.nonZero, words, Bits.WORDS, 0);
+        this.cells = cells;
+        out.clear();
+        out.writeByte(0);
+        missingForm = Bitmaps.write(missing, cells, scratch, out);
+        nonZeroStart = out.size();
+        nonZeroForm = Bitmaps.write(nonZero, cells, scratch, out);
+        valuesStart = out.size();
+        return out;
+    }
+
+    /** @param flags those that describe the values */
+    byte[] end(int flags) {
+        boolean areWhole = flags == Coding.INTEGER.ordinal() << FrameEncoder.CODING_SHIFT;
+        int planeCount = areWhole && nonZeroForm != Bitmaps.EMPTY ? writePlanes() : 0;
+        if (planeCount == 0 || planes.size() >= out.size() - nonZeroStart) {
+            out.array()[0] = (byte) (missingForm | nonZeroForm << FrameEncoder.NON_ZERO_SHIFT | flags);
+            return out.toByteArray();
+        }
+        byte[] frame = Arrays.copyOf(out.array(), nonZeroStart + planes.size());
+        frame[0] = (byte) (missingForm | planeCount << FrameEncoder.CODING_SHIFT);
+        System.arraycopy(planes.array(), 0, frame, nonZeroStart, planes.size());
+        return frame;
+    }
+
+    /** Returns how many it wrote, which is none unless all the values are classes. */
+    private int writePlanes() {
+        int count = Bits.count(nonZero);
+        int end = out.claim(0);
+        PackedCodes codes = PackedCodes.read(new ByteReader(out.array(), valuesStart, end), count);
+        if (codes.width() + codes.shift() > Planes.MOST
+                || codes.base() < 0
+                || codes.codeOf(codes.largest()) >= Planes.CLASSES) {
+            return 0;
+        }
+        int planeCount = Long.SIZE - Long.numberOfLeadingZeros(codes.codeOf(codes.largest()));
+        int forms = 0;
+        planes.clear();
+        planes.writeByte(0);
+        for (int bit = 0; bit < planeCount; bit++) {
+            findPlane(codes, count, bit);
+            forms |= Bitmaps.write(plane, cells, scratch, planes) << Bitmaps.FORM_BITS * bit;
+        }
+        planes.array()[0] = (byte) forms;
+        return planeCount;
+    }
+
+    private void findPlane(PackedCodes codes, int count, int bit) {
+        int offsets = 0;
+        for (int offset = 0; offset <= codes.largest(); offset++) {
+            offsets |= (Planes.grayCode((int) codes.codeOf(offset)) >> bit & 1) << offset;
+        }
+        if (codes.areAllEqual()) {
+            Arrays.fill(byRank, -offsets);
+        } else {
+            codes.match(offsets, count, byRank);
+        }
+        Bits.deposit(byRank, nonZero, plane);
+    }
+}

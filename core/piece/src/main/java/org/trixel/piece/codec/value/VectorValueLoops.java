@@ -1,0 +1,210 @@
+package org.trixel.piece.codec.value;
+
+import static jdk.incubator.vector.VectorOperators.F2D;
+import static jdk.incubator.vector.VectorOperators.LT;
+import static jdk.incubator.vector.VectorOperators.NE;
+import static org.trixel.piece.simd.Species.BYTES;
+import static org.trixel.piece.simd.Species.DOUBLES;
+import static org.trixel.piece.simd.Species.FLOATS;
+import static org.trixel.piece.simd.Species.LONGS;
+
+import java.util.stream.IntStream;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorShuffle;
+import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
+import org.trixel.piece.codec.Bytes;
+import org.trixel.piece.codec.bitmap.BitmapLoops;
+import org.trixel.piece.codec.bitmap.Bits;
+import org.trixel.piece.codec.bitmap.Cells;
+import org.trixel.piece.codec.bitmap.Edges;
+
+/**
+ * Unpacks all of a frame's floats, which on vectors costs less than finding a few. It then lists the <i>octets</i>, the
+ * bytes of the bitmap, that have wanted cells, and takes each of those whole.
+ */
+public final class VectorValueLoops extends ValueLoops {
+    private static final VectorSpecies<Float> EIGHT_FLOATS = FloatVector.SPECIES_256;
+    private static final VectorSpecies<Integer> EIGHT_INTS = IntVector.SPECIES_256;
+    /** Otherwise an octet takes two vectors of doubles, and no instruction compresses bytes. */
+    private static final boolean IS_WIDE = DOUBLES.length() == Byte.SIZE;
+
+    private static final int OCTETS = Cells.MOST / Byte.SIZE;
+
+    /** Unpacking this many values costs as much as decoding an octet's on their own. */
+    private static final int VALUES_AN_OCTET_PAYS_FOR = 128;
+
+    private static final long EACH_OCTET = 0x0706050403020100L;
+    private static final long EACH_WORD = 0x0808080808080808L;
+    private static final VectorShuffle<Float> UPPER_HALF = VectorShuffle.iota(EIGHT_FLOATS, 4, 1, true);
+    private static final int[] PLACES = IntStream.range(0, Cells.MOST).toArray();
+    private static final byte[] OCTET_NUMBERS = new byte[OCTETS];
+    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+
+    static {
+        IntStream.range(0, OCTETS).forEach(octet -> OCTET_NUMBERS[octet] = (byte) octet);
+    }
+
+    private static final class Scratch {
+        final byte[] octets = new byte[OCTETS];
+        final float[] floats = new float[Cells.MOST + Long.SIZE];
+        final int[] firstRanks = new int[Bits.WORDS];
+        final long[] stream = new long[Bits.WORDS + 1];
+        /** Whose floats these are. A frame has new codes each time that it is moved to. */
+        @Nullable
+        PackedCodes unpacked;
+
+        /** Returns false if so few octets are not worth it. */
+        boolean unpack(Frames frame, int octetCount) {
+            if (unpacked == frame.codes()) {
+                return true;
+            }
+            if (octetCount * VALUES_AN_OCTET_PAYS_FOR < frame.nonZeroCount() || !frame.givesFloats()) {
+                return false;
+            }
+            frame.floats(floats, 0);
+            long[] nonZero = frame.nonZero();
+            for (int word = 0, rank = 0; word < Bits.WORDS; rank += Long.bitCount(nonZero[word++])) {
+                firstRanks[word] = rank;
+            }
+            unpacked = frame.codes();
+            return true;
+        }
+    }
+
+    @Override
+    public int pick(Frames frame, long[] chosen, int[] places, double[] numbers, int at) {
+        Scratch scratch = SCRATCH.get();
+        int count = listOctets(chosen, chosen, scratch.octets);
+        int reach = at + Math.min(Byte.SIZE * count, BitmapLoops.KERNELS.best().count(chosen) + Byte.SIZE);
+        return reach <= Math.min(places.length, numbers.length) && scratch.unpack(frame, count)
+                ? pick(scratch, count, frame.nonZero(), chosen, places, numbers, at)
+                : super.pick(frame, chosen, places, numbers, at);
+    }
+
+    @Override
+    public void add(Frames frame, long[] cells, int[] starts, double[] sums) {
+        Scratch scratch = SCRATCH.get();
+        int count = listOctets(cells, frame.nonZero(), scratch.octets);
+        if (count > 0 && scratch.unpack(frame, count)) {
+            add(scratch, count, frame.nonZero(), cells, starts, sums);
+        } else if (count > 0) {
+            super.add(frame, cells, starts, sums);
+        }
+    }
+
+    @Override
+    public void retain(Frames frame, double limit, boolean keepsBelow, long[] cells) {
+        Scratch scratch = SCRATCH.get();
+        long[] nonZero = frame.nonZero();
+        int count = listOctets(cells, nonZero, scratch.octets);
+        if (count > 0 && scratch.unpack(frame, count)) {
+            float leastNotBelow = (float) limit < limit ? Math.nextUp((float) limit) : (float) limit;
+            long[] failed = scratch.stream;
+            findBelow(scratch.floats, frame.nonZeroCount(), leastNotBelow, keepsBelow ? -1 : 0, failed);
+            for (int word = 0; word < Bits.WORDS; word++) {
+                int rank = scratch.firstRanks[word];
+                long bits = failed[rank >> 6] >>> rank | failed[Math.min(Bits.WORDS, (rank >> 6) + 1)] << 1 << ~rank;
+                cells[word] &= ~Long.expand(bits, nonZero[word]);
+            }
+        } else if (count > 0) {
+            super.retain(frame, limit, keepsBelow, cells);
+        }
+    }
+
+    /** Lists the octets in which two bitmaps share cells, and returns their number. */
+    private static int listOctets(long[] first, long[] second, byte[] octets) {
+        int count = 0;
+        for (int word = 0; word < Bits.WORDS; word += LONGS.length()) {
+            VectorMask<Byte> wanted = LongVector.fromArray(LONGS, first, word)
+                    .and(LongVector.fromArray(LONGS, second, word))
+                    .reinterpretAsBytes()
+                    .compare(NE, (byte) 0);
+            if (IS_WIDE) {
+                ByteVector.fromArray(BYTES, OCTET_NUMBERS, word * Long.BYTES)
+                        .compress(wanted)
+                        .intoArray(octets, count);
+                count += wanted.trueCount();
+            } else {
+                count = listWords(wanted.toLong(), word, octets, count);
+            }
+        }
+        return count;
+    }
+
+    /** Takes a byte of marks for each of four words. */
+    private static int listWords(long marks, int firstWord, byte[] octets, int count) {
+        for (int word = firstWord; word < firstWord + 4; word++, marks >>>= Byte.SIZE) {
+            int some = (int) marks & 0xFF;
+            Bytes.putLong(octets, count, Long.compress(EACH_OCTET + word * EACH_WORD, Edges.BYTE_MASKS[some]));
+            count += Integer.bitCount(some);
+        }
+        return count;
+    }
+
+    private static int pick(
+            Scratch scratch, int count, long[] nonZero, long[] chosen, int[] places, double[] numbers, int at) {
+        byte[] octets = scratch.octets;
+        int[] firstRanks = scratch.firstRanks;
+        float[] floats = scratch.floats;
+        for (int i = 0; i < count; i++) {
+            int place = (octets[i] & 0xFF) * Byte.SIZE;
+            long coded = nonZero[place >> 6];
+            long wanted = chosen[place >> 6] >>> place & 0xFF;
+            int rank = firstRanks[place >> 6] + Long.bitCount(coded & (1L << place) - 1);
+            FloatVector picked = FloatVector.fromArray(EIGHT_FLOATS, floats, rank)
+                    .compress(VectorMask.fromLong(EIGHT_FLOATS, Long.compress(wanted, coded >>> place)));
+            ((DoubleVector) picked.convertShape(F2D, DOUBLES, 0)).intoArray(numbers, at);
+            if (!IS_WIDE) {
+                ((DoubleVector) picked.rearrange(UPPER_HALF).convertShape(F2D, DOUBLES, 0)).intoArray(numbers, at + 4);
+            }
+            IntVector.fromArray(EIGHT_INTS, PLACES, place)
+                    .compress(VectorMask.fromLong(EIGHT_INTS, wanted))
+                    .intoArray(places, at);
+            at += Long.bitCount(wanted);
+        }
+        return at;
+    }
+
+    private static void add(Scratch scratch, int count, long[] nonZero, long[] cells, int[] starts, double[] sums) {
+        byte[] octets = scratch.octets;
+        int[] firstRanks = scratch.firstRanks;
+        float[] floats = scratch.floats;
+        for (int i = 0; i < count; i++) {
+            int place = (octets[i] & 0xFF) * Byte.SIZE;
+            long coded = nonZero[place >> 6];
+            int rank = firstRanks[place >> 6] + Long.bitCount(coded & (1L << place) - 1);
+            int at = starts[place >> 6] + (place & Long.SIZE - 1);
+            FloatVector values = FloatVector.fromArray(EIGHT_FLOATS, floats, rank)
+                    .expand(VectorMask.fromLong(EIGHT_FLOATS, coded >>> place))
+                    .blend(0, VectorMask.fromLong(EIGHT_FLOATS, ~cells[place >> 6] >>> place));
+            DoubleVector.fromArray(DOUBLES, sums, at)
+                    .add(values.convertShape(F2D, DOUBLES, 0))
+                    .intoArray(sums, at);
+            if (!IS_WIDE) {
+                DoubleVector.fromArray(DOUBLES, sums, at + 4)
+                        .add(values.rearrange(UPPER_HALF).convertShape(F2D, DOUBLES, 0))
+                        .intoArray(sums, at + 4);
+            }
+        }
+    }
+
+    /** Writes a stream of {@link Bits}, each turned over if {@code flip} is all ones. */
+    private static void findBelow(float[] floats, int count, float limit, long flip, long[] stream) {
+        for (int i = 0; i < count; i += Long.SIZE) {
+            long below = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += FLOATS.length()) {
+                below |= FloatVector.fromArray(FLOATS, floats, i + lane)
+                                .compare(LT, limit)
+                                .toLong()
+                        << lane;
+            }
+            stream[i >> 6] = below ^ flip;
+        }
+    }
+}

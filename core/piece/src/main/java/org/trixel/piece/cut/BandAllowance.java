@@ -1,0 +1,48 @@
+package org.trixel.piece.cut;
+
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.trixel.piece.codec.value.FrameEncoder;
+
+/**
+ * Accounts for the memory that a band will take once it is encoded, while its selections are still being made. Its
+ * cells do not bound that: a wide halo copies them many times, and scattered points make a patch each. Thread-safe.
+ */
+final class BandAllowance {
+    /** A patch's objects, and those of each of its layers, beyond their values. */
+    private static final int PATCH_BYTES = 256;
+
+    private static final int LAYER_BYTES = 96;
+
+    private static final class Exceeded extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private final int layers;
+    private final AtomicLong left;
+
+    private BandAllowance(long bytes, int layers) {
+        this.layers = layers;
+        this.left = new AtomicLong(bytes);
+    }
+
+    /** Makes a band's selections. Empty if they would take too much, so that the band must be cut in halves. */
+    static <T> Optional<T> within(Budget budget, Function<UnaryOperator<Selection>, T> selector) {
+        BandAllowance allowance = new BandAllowance(budget.confinement().bandBytes(), budget.layers());
+        try {
+            return Optional.of(budget.confinement().compute(() -> selector.apply(allowance::charge)));
+        } catch (Exceeded _) {
+            return Optional.empty();
+        }
+    }
+
+    private Selection charge(Selection selection) {
+        long layerBytes = LAYER_BYTES + (long) (selection.shape().cellCount() * FrameEncoder.MAX_BYTES_PER_CELL);
+        if (left.addAndGet(-(PATCH_BYTES + selection.weight() + layers * layerBytes)) < 0) {
+            throw new Exceeded();
+        }
+        return selection;
+    }
+}

@@ -1,0 +1,43 @@
+package org.trixel.piece.cut;
+
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.SortedMap;
+import org.trixel.model.tile.OwnedTimes;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.piece.PieceWriter;
+
+/**
+ * A part of an ingest that fits in memory.
+ *
+ * @param number counts the batches of an ingest from 0
+ * @param parts of each piece, which can be sent without being joined
+ * @param units the indexes in {@link Cutter#units} of those that have cells here, ascending
+ * @param times holds the time of every cell and the bounds of every step; {@link TimeRange#ALWAYS} if timeless
+ * @param ownedTimes one for each period in which it owns cells, earliest first
+ * @param cells those that the pieces own, which leaves out halo copies and the second copy of long steps
+ */
+public record Batch(
+        int number,
+        SortedMap<Tile, List<byte[]>> parts,
+        int[] units,
+        TimeRange times,
+        List<OwnedTimes> ownedTimes,
+        long cells) {
+    /** No piece reaches this. */
+    public static final int MAX_PIECE_BYTES = 16 << 20;
+
+    /** Nodes walk a batch's footprint, and a coarse grid over decades has a great many tiny pieces. */
+    public static final int MAX_PIECES = 1 << 13;
+
+    /** Of each piece. With {@link #MAX_UNITS}, this bounds the heap that a node needs to verify a parcel. */
+    public static final int MAX_HEADER_BYTES = 512 << 10;
+
+    public static final int MAX_UNITS = 1 << 17;
+
+    /** A view, which joins a piece whenever it is asked for. */
+    public SortedMap<Tile, byte[]> pieces() {
+        return Maps.transformValues(parts, PieceWriter::join);
+    }
+}

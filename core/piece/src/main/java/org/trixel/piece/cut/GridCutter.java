@@ -1,0 +1,127 @@
+package org.trixel.piece.cut;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.time.TimeRange;
+import org.trixel.piece.Steps;
+
+/**
+ * Cuts the steps of a rectilinear or curvilinear grid. It encodes each step as it is read, which shrinks it severalfold,
+ * and holds as many as the budget allows, across files, before it joins them into patches.
+ */
+final class GridCutter implements UnitCutter {
+    /** Says which trixels get the cells of a band. */
+    interface Selector {
+        List<Selection> select(CellSource source, Band band, UnaryOperator<Selection> charge);
+    }
+
+    private final Selector selector;
+    private final int bandRows;
+    private final Function<Unit.Step, Set<TimeRange>> bucketsOf;
+    private final Budget budget;
+    private final BatchBuilder batches;
+
+    private final Map<Band, List<Selection>> remembered = new HashMap<>();
+    private final Map<Band, StagedBand> staged = new LinkedHashMap<>();
+    private final Set<Band> halved = new HashSet<>();
+    private long rememberedBytes;
+    private long stagedBytes;
+
+    GridCutter(
+            Selector selector,
+            int bandRows,
+            Function<Unit.Step, Set<TimeRange>> bucketsOf,
+            Budget budget,
+            BatchBuilder batches) {
+        this.selector = selector;
+        this.bandRows = bandRows;
+        this.bucketsOf = bucketsOf;
+        this.budget = budget;
+        this.batches = batches;
+    }
+
+    @Override
+    public long add(CellSource source, int firstUnit) {
+        List<Unit> units = source.units();
+        List<Integer> inOrderOfTime = IntStream.range(0, units.size())
+                .boxed()
+                .sorted(Comparator.comparingLong(unit -> ((Unit.Step) units.get(unit)).time()))
+                .toList();
+        long cells = 0;
+        for (int unit : inOrderOfTime) {
+            Steps.Entry entry = new Steps.Entry(firstUnit + unit, units.get(unit));
+            for (Band band : Band.covering(source.rows(), bandRows)) {
+                source.fetch(unit, band.firstRow(), band.rowCount());
+                cells += stage(source, unit, entry, band);
+            }
+        }
+        return cells;
+    }
+
+    @Override
+    public void finish() {
+        staged.values().forEach(band -> band.drainTo(batches, budget));
+        staged.clear();
+        stagedBytes = 0;
+    }
+
+    private long stage(CellSource source, int unit, Steps.Entry entry, Band band) {
+        Optional<List<Selection>> selections = halved.contains(band) ? Optional.empty() : selectionsOf(source, band);
+        if (selections.isPresent()) {
+            return stage(source, unit, entry, band, selections.get());
+        }
+        halved.add(band);
+        return band.halves().stream()
+                .mapToLong(half -> stage(source, unit, entry, half))
+                .sum();
+    }
+
+    private long stage(CellSource source, int unit, Steps.Entry entry, Band band, List<Selection> selections) {
+        Set<TimeRange> buckets = bucketsOf.apply((Unit.Step) entry.unit());
+        BandFrames frames = budget.confinement().compute(() -> new BandFrames(source, unit, band, selections));
+        long weight = frames.weight() * buckets.size();
+        if (stagedBytes + weight > budget.stageBytes()) {
+            finish();
+            batches.flushIfHalfFull();
+        }
+        if (!staged.containsKey(band)) {
+            staged.put(band, new StagedBand(selections));
+            stagedBytes += remembered.containsKey(band) ? 0 : weightOf(selections);
+        }
+        staged.get(band).add(entry, frames, buckets);
+        stagedBytes += weight;
+        return staged.get(band).cells();
+    }
+
+    /** Steps visit the bands in a cycle, so evicting old maps for new ones would never give a hit. */
+    private Optional<List<Selection>> selectionsOf(CellSource source, Band band) {
+        List<Selection> known = staged.containsKey(band) ? staged.get(band).selections() : remembered.get(band);
+        if (known != null) {
+            return Optional.of(known);
+        }
+        Optional<List<Selection>> made = BandAllowance.within(budget, charge -> selector.select(source, band, charge));
+        made.ifPresent(selections -> {
+            long weight = weightOf(selections);
+            if (rememberedBytes + weight <= budget.batchBytes()) {
+                remembered.put(band, selections);
+                rememberedBytes += weight;
+            }
+        });
+        return made;
+    }
+
+    private static long weightOf(List<Selection> selections) {
+        return selections.stream().mapToLong(Selection::weight).sum();
+    }
+}

@@ -1,0 +1,73 @@
+package org.trixel.piece.cut;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.trixel.mesh.HtmLocator;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.Positions;
+import org.trixel.piece.Points;
+
+/** Maps the positions of a swath or a curvilinear grid to trixels, a cluster of neighbours at a time. */
+record PointMap(HaloRule rule, int level, int patchCells) {
+    /** With more trixels than this near a cluster, descending from the roots for each cell beats trying them all. */
+    private static final int MAX_CANDIDATES = 16;
+
+    /** Cells that a trixel holds, or has in its halo, as ascending indexes into their band. */
+    record Share(Trixel trixel, boolean isInside, int[] cells) {
+        /** Encodes some of its cells. {@code firstIndex} is the index in the file of the band's first cell. */
+        Selection.OfPoints select(int[] some, Positions positions, long firstIndex) {
+            Points.Encoded points = Points.encode(positions, some, cell -> firstIndex + cell);
+            return new Selection.OfPoints(trixel, isInside, some, points);
+        }
+    }
+
+    /** For a band of a curvilinear grid. */
+    List<Selection> select(CellSource source, Band band, UnaryOperator<Selection> charge) {
+        Positions positions = source.positions(band.firstRow(), band.rowCount());
+        long firstIndex = (long) band.firstRow() * source.columns();
+        return map(positions, share -> List.of(charge.apply(share.select(share.cells(), positions, firstIndex))));
+    }
+
+    /** Applies a function to every share, on several threads, and joins the results in a fixed order. */
+    <T> List<T> map(Positions positions, Function<Share, List<T>> function) {
+        List<PointClusters.Cluster> clusters = PointClusters.of(positions, patchCells);
+        return Parallel.collect(clusters.size(), positions.latitudes().length, index -> {
+            List<T> results = new ArrayList<>();
+            shares(positions, clusters.get(index)).forEach(share -> results.addAll(function.apply(share)));
+            return results;
+        });
+    }
+
+    private List<Share> shares(Positions positions, PointClusters.Cluster cluster) {
+        List<Trixel> near = rule.trixelsNear(cluster.extent(), level);
+        if (near.size() == 1) {
+            return List.of(new Share(near.getFirst(), true, cluster.cells()));
+        }
+        Map<Trixel, IntStream.Builder> inside = new TreeMap<>();
+        Map<Trixel, IntStream.Builder> halo = new TreeMap<>();
+        HtmLocator locator = new HtmLocator(level);
+        for (int cell : cluster.cells()) {
+            int latitude = positions.latitudes()[cell];
+            int longitude = positions.longitudes()[cell];
+            Trixel owner = locator.trixelOf(latitude, longitude);
+            inside.computeIfAbsent(owner, _ -> IntStream.builder()).add(cell);
+            for (Trixel trixel : near.size() > MAX_CANDIDATES ? rule.trixelsNear(latitude, longitude, level) : near) {
+                if (!trixel.equals(owner) && rule.reaches(trixel, latitude, longitude)) {
+                    halo.computeIfAbsent(trixel, _ -> IntStream.builder()).add(cell);
+                }
+            }
+        }
+        List<Share> shares = new ArrayList<>();
+        inside.forEach((trixel, cells) ->
+                shares.add(new Share(trixel, true, cells.build().toArray())));
+        halo.forEach((trixel, cells) ->
+                shares.add(new Share(trixel, false, cells.build().toArray())));
+        return shares;
+    }
+}

@@ -1,0 +1,167 @@
+package org.trixel.piece.cut;
+
+import com.google.common.base.Ascii;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.dataset.Accumulation;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/** Refuses a file that does not fit its dataset, and says in what. */
+record SchemaCheck(Dataset dataset, CellSource source) {
+    void run() {
+        Schema wanted = dataset.schema();
+        Schema found = source.schema();
+        if (wanted.geometry() instanceof Geometry.CurvilinearGrid own
+                && found.geometry() instanceof Geometry.CurvilinearGrid other
+                && !own.equals(other)) {
+            throw new TrixelException(
+                    ErrorCode.SCHEMA_MISMATCH,
+                    "%s has %s, but dataset '%s' has %s. Convert the file, or create a dataset for it with --like. If"
+                            + " these are granules of a swath, create the dataset again with --swath, or after giving each"
+                            + " a time variable along its rows.",
+                    source.name(),
+                    describe(other),
+                    dataset.name(),
+                    describeOther(own, other));
+        }
+        if (!wanted.geometry().equals(found.geometry())) {
+            throw mismatch("has", describe(found.geometry()), describeOther(wanted.geometry(), found.geometry()));
+        }
+        if (wanted.timing() != found.timing()) {
+            throw mismatch("has", describe(found.timing()), describe(wanted.timing()));
+        }
+        if (wanted.calendar() != found.calendar()) {
+            throw mismatch(
+                    "has",
+                    "the calendar " + found.calendar().cfName(),
+                    wanted.calendar().cfName());
+        }
+        if (!names(wanted).equals(names(found))) {
+            throw mismatch("has", "the variables " + names(found), names(wanted).toString());
+        }
+        for (int index = 0; index < wanted.variables().size(); index++) {
+            compare(wanted.variables().get(index), found.variables().get(index));
+        }
+        wanted.accumulation().ifPresent(this::checkLengths);
+    }
+
+    /** By the steps' own bounds, whatever length the source claims. */
+    private void checkLengths(Accumulation wanted) {
+        for (Unit unit : source.units()) {
+            if (unit instanceof Unit.Step step
+                    && !wanted.admits(step.bounds(), dataset.schema().calendar())) {
+                throw mismatch(
+                        "has",
+                        "an accumulation over "
+                                + Accumulation.describe(step.bounds().length()),
+                        "accumulations over " + wanted);
+            }
+        }
+    }
+
+    private void compare(Variable wanted, Variable found) {
+        String verb = "gives '" + wanted.name() + "'";
+        if (!wanted.units().equals(found.units())) {
+            throw mismatch(verb, "the units '" + found.units() + "'", "'" + wanted.units() + "'");
+        }
+        if (!allMatch(wanted.dimensions(), found.dimensions(), SchemaCheck::isSameDimension)) {
+            throw mismatch(verb, describe(found.dimensions()), describe(wanted.dimensions()));
+        }
+        if (!wanted.scalars().equals(found.scalars())) {
+            throw mismatch(verb, describeScalars(found), describeScalars(wanted));
+        }
+        if (wanted.sampling().contradicts(found.sampling())) {
+            throw mismatch(
+                    verb,
+                    "steps of another kind (" + found.sampling().describe() + ")",
+                    "its own (" + wanted.sampling().describe() + ")");
+        }
+    }
+
+    /** Units or labels that only one side states contradict nothing. */
+    private static boolean isSameDimension(Variable.Dimension wanted, Variable.Dimension found) {
+        return wanted.name().equals(found.name())
+                && allMatch(wanted.values(), found.values(), SchemaCheck::isSameValue)
+                && (wanted.meaning().equals(found.meaning())
+                        || wanted.meaning().isEmpty()
+                        || found.meaning().isEmpty());
+    }
+
+    /** One file may keep a level as float32, and the next as float64. */
+    private static boolean isSameValue(Double one, Double other) {
+        return one.equals(other) || isFloat32Of(one, other) || isFloat32Of(other, one);
+    }
+
+    private static boolean isFloat32Of(double narrow, double wide) {
+        return (float) narrow == narrow && Double.parseDouble(Float.toString((float) narrow)) == wide;
+    }
+
+    private static <T> boolean allMatch(List<T> wanted, List<T> found, BiPredicate<T, T> isSame) {
+        return wanted.size() == found.size()
+                && IntStream.range(0, wanted.size())
+                        .allMatch(index -> isSame.test(wanted.get(index), found.get(index)));
+    }
+
+    private TrixelException mismatch(String verb, String found, String wanted) {
+        return new TrixelException(
+                ErrorCode.SCHEMA_MISMATCH,
+                "%s %s %s, but dataset '%s' has %s. Convert the file, or create a dataset for it with --like.",
+                source.name(),
+                verb,
+                found,
+                dataset.name(),
+                wanted);
+    }
+
+    private static List<String> names(Schema schema) {
+        return schema.variables().stream().map(Variable::name).toList();
+    }
+
+    private static String describeScalars(Variable variable) {
+        return variable.scalars().isEmpty()
+                ? "no scalar coordinate"
+                : variable.scalars().stream().map(Object::toString).collect(Collectors.joining(" and "));
+    }
+
+    private static String describeOther(Geometry wanted, Geometry found) {
+        return describe(wanted).equals(describe(found)) ? "such a grid with other positions" : describe(wanted);
+    }
+
+    private static String describe(Geometry geometry) {
+        return switch (geometry) {
+            case RectilinearGrid grid ->
+                "a rectilinear grid of %d x %d cells from latitude %s and longitude %s"
+                        .formatted(grid.rows(), grid.columns(), grid.latitude(0) / 1e6, grid.longitude(0) / 1e6);
+            case Geometry.CurvilinearGrid grid ->
+                "a curvilinear grid of %d x %d cells".formatted(grid.rows(), grid.columns());
+            case Geometry.Swath _ -> "the geometry of a swath";
+        };
+    }
+
+    private static String describe(Schema.Timing timing) {
+        return switch (timing) {
+            case TIMELESS -> "no time";
+            case INSTANTS -> "times without bounds";
+            case BOUNDED -> "times with bounds";
+        };
+    }
+
+    private static String describe(List<Variable.Dimension> dimensions) {
+        return dimensions.isEmpty()
+                ? "no further dimension"
+                : dimensions.stream()
+                        .map(dimension -> Ascii.truncate(dimension.name() + " = " + dimension.values(), 200, "...]")
+                                + (dimension.meaning().isEmpty() ? "" : " (" + dimension.meaning() + ")"))
+                        .collect(Collectors.joining(" and "));
+    }
+}

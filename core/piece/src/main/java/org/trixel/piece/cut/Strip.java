@@ -1,0 +1,28 @@
+package org.trixel.piece.cut;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.trixel.piece.GridPatch;
+
+/** Rows of a band that are few enough to stay in the processor's cache while they are read, and their selections. */
+record Strip(Band rows, int firstSelection, int endSelection) {
+    private static final int CELLS = 128 << 10;
+
+    /** The selections of a grid must be in the order of their rows. Points may lie anywhere, so theirs is one strip. */
+    static List<Strip> covering(Band band, List<? extends Selection> selections, int columns, int chunkRows) {
+        int fewestRows = Math.max(chunkRows, CELLS / columns - GridPatch.ROWS);
+        List<Strip> strips = new ArrayList<>();
+        int top = band.firstRow();
+        int first = 0;
+        for (int index = 0; index < selections.size(); index++) {
+            if (selections.get(index) instanceof Selection.OfGrid grid
+                    && grid.shape().firstRow() - top >= fewestRows) {
+                strips.add(new Strip(new Band(top, grid.shape().firstRow() - top), first, index));
+                top = grid.shape().firstRow();
+                first = index;
+            }
+        }
+        strips.add(new Strip(new Band(top, band.endRow() - top), first, selections.size()));
+        return strips;
+    }
+}

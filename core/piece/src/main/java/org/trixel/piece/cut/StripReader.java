@@ -1,0 +1,69 @@
+package org.trixel.piece.cut;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.Values;
+import org.trixel.model.error.TrixelException;
+
+/** Lets several threads read one layer's strips from a source, in order and one at a time. */
+final class StripReader {
+    private record Read(Strip strip, Values values) {}
+
+    private final CellSource source;
+    private final int unit;
+    private final int layer;
+    private final Iterator<Strip> strips;
+    private volatile boolean hasEnded;
+
+    StripReader(CellSource source, int unit, int layer, List<Strip> strips) {
+        this.source = source;
+        this.unit = unit;
+        this.layer = layer;
+        this.strips = strips.iterator();
+    }
+
+    /** Uses those strips that no other thread takes first. If one thread fails, the others take no more. */
+    void forEach(BiConsumer<Strip, Values> use) {
+        try {
+            for (Read read = next(null); read != null; read = next(read)) {
+                use.accept(read.strip(), read.values());
+            }
+        } finally {
+            hasEnded = true;
+        }
+    }
+
+    private synchronized @Nullable Read next(@Nullable Read used) {
+        if (used != null) {
+            source.recycle(used.values());
+        }
+        if (hasEnded || !strips.hasNext()) {
+            return null;
+        }
+        Strip strip = strips.next();
+        try {
+            return new Read(strip, read(strip.rows()));
+        } catch (RuntimeException | Error e) {
+            // Before the lock is let go, since a source that has failed may be in any state.
+            hasEnded = true;
+            throw e;
+        }
+    }
+
+    private Values read(Band rows) {
+        if (Thread.interrupted()) {
+            throw TrixelException.interrupted();
+        }
+        Values values = source.read(unit, layer, rows.firstRow(), rows.rowCount());
+        checkState(
+                values.length() == (long) rows.rowCount() * source.columns(),
+                "%s gave the wrong number of values",
+                source.name());
+        return values;
+    }
+}

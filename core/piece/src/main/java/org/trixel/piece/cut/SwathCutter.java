@@ -1,0 +1,151 @@
+package org.trixel.piece.cut;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.Positions;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.TimeRange;
+import org.trixel.piece.EncodedPatch;
+import org.trixel.piece.Steps;
+
+/** Cuts granules. Each cell has a time of its own, so it alone decides which buckets get it. */
+record SwathCutter(PointMap map, Tiling tiling, Budget budget, BatchBuilder batches) implements UnitCutter {
+
+    private record Placement(TimeRange bucket, boolean isOwned, Selection selection) {}
+
+    @Override
+    public long add(CellSource source, int firstUnit) {
+        checkArgument(source.units().size() == 1, "%s must be one granule", source.name());
+        Steps granule =
+                new Steps(List.of(new Steps.Entry(firstUnit, source.units().getFirst())));
+        long cells = 0;
+        for (Band band : Band.covering(source.rows(), budget.pointBandRows(source.columns()))) {
+            source.fetch(0, band.firstRow(), band.rowCount());
+            cells += add(source, band, granule);
+        }
+        return cells;
+    }
+
+    private long add(CellSource source, Band band, Steps granule) {
+        return add(source, band, granule, 0, source.columns());
+    }
+
+    /**
+     * What takes too much memory is halved: first by rows, and then by columns, since a swath's rows are not known when its
+     * halo is accepted. So only a band of one row is ever asked for some of its columns.
+     */
+    private long add(CellSource source, Band band, Steps granule, int firstColumn, int endColumn) {
+        Optional<List<Placement>> placements = place(source, band, firstColumn, endColumn);
+        if (placements.isPresent()) {
+            return add(source, band, granule, placements.get());
+        }
+        if (band.rowCount() > 1) {
+            return band.halves().stream()
+                    .mapToLong(half -> add(source, half, granule))
+                    .sum();
+        }
+        if (endColumn - firstColumn == 1) {
+            throw Budget.rowTooLarge();
+        }
+        int middle = (firstColumn + endColumn) >>> 1;
+        return add(source, band, granule, firstColumn, middle) + add(source, band, granule, middle, endColumn);
+    }
+
+    private Optional<List<Placement>> place(CellSource source, Band band, int firstColumn, int endColumn) {
+        Positions all = source.positions(band.firstRow(), band.rowCount());
+        Positions positions = endColumn - firstColumn == source.columns() ? all : only(all, firstColumn, endColumn);
+        long firstIndex = (long) band.firstRow() * source.columns();
+        return BandAllowance.within(
+                budget, charge -> map.map(positions, share -> place(share, positions, firstIndex, charge)));
+    }
+
+    /** The other cells count as dropped, so that all keep their indexes. */
+    private static Positions only(Positions all, int from, int to) {
+        int[] latitudes = new int[all.latitudes().length];
+        Arrays.fill(latitudes, Positions.DROPPED);
+        System.arraycopy(all.latitudes(), from, latitudes, from, to - from);
+        return new Positions(latitudes, all.longitudes(), all.times());
+    }
+
+    private long add(CellSource source, Band band, Steps granule, List<Placement> placements) {
+        List<EncodedPatch> patches = budget.confinement().compute(() -> encode(source, band, granule, placements));
+        long cells = 0;
+        for (int index = 0; index < patches.size(); index++) {
+            EncodedPatch patch = patches.get(index);
+            Placement placement = placements.get(index);
+            batches.add(new Tile(placement.selection().trixel(), placement.bucket()), patch);
+            cells += patch.isOwned() ? patch.shape().cellCount() : 0;
+        }
+        return cells;
+    }
+
+    private static List<EncodedPatch> encode(CellSource source, Band band, Steps granule, List<Placement> placements) {
+        List<Selection> selections =
+                placements.stream().map(Placement::selection).toList();
+        List<BandFrames> frames = List.of(new BandFrames(source, 0, band, selections));
+        return Parallel.range(placements.size(), (long) band.rowCount() * source.columns())
+                .mapToObj(index -> {
+                    Selection selection = selections.get(index);
+                    return selection.toPatch(
+                            placements.get(index).isOwned(),
+                            granule,
+                            BandFrames.seal(frames, index, selection.shape().cells()));
+                })
+                .toList();
+    }
+
+    private List<Placement> place(
+            PointMap.Share share, Positions positions, long firstIndex, UnaryOperator<Selection> charge) {
+        long[] times = positions.times();
+        List<Placement> placements = new ArrayList<>();
+        for (TimeRange bucket : bucketsReached(share.cells(), times)) {
+            IntPredicate isOwned = cell -> share.isInside() && bucket.contains(times[cell]);
+            int[] owned = filter(share.cells(), isOwned);
+            int[] halo = filter(
+                    share.cells(), cell -> !isOwned.test(cell) && map.rule().reaches(bucket, times[cell]));
+            if (owned.length > 0) {
+                placements.add(new Placement(bucket, true, charge.apply(share.select(owned, positions, firstIndex))));
+            }
+            if (halo.length > 0) {
+                placements.add(new Placement(bucket, false, charge.apply(share.select(halo, positions, firstIndex))));
+            }
+        }
+        return placements;
+    }
+
+    /** Goes by the cells rather than by their span, which one stray time can stretch over centuries. */
+    private Set<TimeRange> bucketsReached(int[] cells, long[] times) {
+        Set<TimeRange> buckets = new LinkedHashSet<>();
+        long reach = map.rule().halo().millis();
+        TimeRange known = new TimeRange(0, 0);
+        for (int cell : cells) {
+            if (!known.contains(times[cell] - reach) || !known.contains(times[cell] + reach)) {
+                List<TimeRange> reached = map.rule().bucketsOf(times[cell], tiling);
+                buckets.addAll(reached);
+                known = reached.getFirst().span(reached.getLast());
+            }
+        }
+        return buckets;
+    }
+
+    private static int[] filter(int[] cells, IntPredicate keep) {
+        int[] kept = new int[cells.length];
+        int count = 0;
+        for (int cell : cells) {
+            if (keep.test(cell)) {
+                kept[count++] = cell;
+            }
+        }
+        return count == cells.length ? cells : Arrays.copyOf(kept, count);
+    }
+}

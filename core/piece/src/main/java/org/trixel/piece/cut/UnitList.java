@@ -1,0 +1,55 @@
+package org.trixel.piece.cut;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/** The units of one ingest, in the order in which they came, each only once. */
+final class UnitList {
+    private final Schema schema;
+    private final List<Unit> units = new ArrayList<>();
+    private final Map<Unit, String> fileOf = new HashMap<>();
+
+    UnitList(Schema schema) {
+        this.schema = schema;
+    }
+
+    /** Returns the index of the source's first unit. */
+    int add(CellSource source) {
+        int first = units.size();
+        for (Unit unit : source.units()) {
+            // A step is known by its time alone, whatever its bounds.
+            Unit identity = unit instanceof Unit.Step step ? Unit.Step.at(step.time()) : unit;
+            String other = fileOf.putIfAbsent(identity, source.name());
+            if (other != null) {
+                throw new TrixelException(
+                        ErrorCode.BAD_FILE,
+                        "This ingest has %s twice: in %s and in %s. Leave one out, or ingest them one after the other,"
+                                + " so that the second replaces the first.",
+                        describe(unit),
+                        other,
+                        source.name());
+            }
+            units.add(unit);
+        }
+        return first;
+    }
+
+    List<Unit> toList() {
+        return List.copyOf(units);
+    }
+
+    private String describe(Unit unit) {
+        return switch (unit) {
+            case Unit.Granule granule -> "the granule '" + granule.name() + "'";
+            case Unit.Step _ when schema.isTimeless() -> "the one unit of a timeless dataset";
+            case Unit.Step step -> "the step " + schema.calendar().format(step.time());
+        };
+    }
+}

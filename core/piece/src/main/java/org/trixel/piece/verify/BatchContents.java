@@ -1,0 +1,105 @@
+package org.trixel.piece.verify;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.OwnedTimes;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.piece.cut.Batch;
+
+/**
+ * What some pieces of one batch were found to hold. For all of them, it is what their {@link Batch} says. Additions that
+ * contradict it, or that no batch has room for, are refused with {@link ErrorCode#BAD_PIECE}. Not thread-safe.
+ */
+public final class BatchContents {
+    private final SortedSet<Tile> tiles = new TreeSet<>();
+    private final SortedMap<Integer, Unit> units = new TreeMap<>();
+    private final Map<TimeRange, TimeRange> ownedTimes = new TreeMap<>(Comparator.comparingLong(TimeRange::start));
+    private @Nullable TimeRange times;
+    private long cells;
+    private long bytes;
+    private long largestPiece;
+
+    public void addTile(Tile tile) {
+        if (!tiles.add(tile)) {
+            throw refusal("two pieces for " + tile);
+        }
+        if (tiles.size() > Batch.MAX_PIECES) {
+            throw refusal("over " + Batch.MAX_PIECES + " pieces");
+        }
+    }
+
+    public void addUnit(int index, Unit unit) {
+        Unit known = units.putIfAbsent(index, unit);
+        if (known != null && !known.equals(unit)) {
+            throw refusal("both %s and %s as unit %d".formatted(known, unit, index));
+        }
+        if (units.size() > Batch.MAX_UNITS) {
+            throw refusal("over " + Batch.MAX_UNITS + " units");
+        }
+    }
+
+    public void addTimes(TimeRange more) {
+        times = times == null ? more : times.span(more);
+    }
+
+    public void addOwnedTimes(OwnedTimes owned) {
+        ownedTimes.merge(owned.period(), owned.times(), TimeRange::span);
+    }
+
+    public void addCells(long owned) {
+        cells += owned;
+    }
+
+    public void addBytes(long all, long largest) {
+        bytes += all;
+        largestPiece = Math.max(largestPiece, largest);
+    }
+
+    public SortedSet<Tile> tiles() {
+        return Collections.unmodifiableSortedSet(tiles);
+    }
+
+    /** By their indexes in the ingest. */
+    public SortedMap<Integer, Unit> units() {
+        return Collections.unmodifiableSortedMap(units);
+    }
+
+    /** There must be a piece. */
+    public TimeRange times() {
+        return Objects.requireNonNull(times);
+    }
+
+    public List<OwnedTimes> ownedTimes() {
+        return ownedTimes.entrySet().stream()
+                .map(entry -> new OwnedTimes(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    public long cells() {
+        return cells;
+    }
+
+    public long bytes() {
+        return bytes;
+    }
+
+    public long largestPiece() {
+        return largestPiece;
+    }
+
+    private static TrixelException refusal(String what) {
+        return new TrixelException(ErrorCode.BAD_PIECE, "A batch of the ingest has %s. %s", what, PieceVerifier.REMEDY);
+    }
+}

@@ -1,0 +1,89 @@
+package org.trixel.piece.verify;
+
+import org.trixel.model.cells.Unit;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.tile.OwnedTimes;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.TimeRange;
+import org.trixel.piece.Patch;
+import org.trixel.piece.codec.Damage;
+import org.trixel.piece.cut.HaloRule;
+
+/** Checks a patch's units and times against its dataset and its tile's period, and adds them to the batch's contents. */
+record TimeCheck(Schema schema, Halo halo, Tiling tiling, BatchContents contents) {
+    private static final String NOT_OWNED = "it owns cells outside its tile's period";
+    private static final String TOO_FAR = "it has cells further from its tile's period than the halo reaches";
+
+    void checkTile(Tile tile) {
+        TimeRange period = tile.period();
+        boolean isPeriod = tile.isTimeless()
+                ? schema.timing() != Schema.Timing.INSTANTS && !(schema.geometry() instanceof Geometry.Swath)
+                : !schema.isTimeless()
+                        && TimeRange.ALWAYS.contains(period)
+                        && period.equals(tiling.bucketOf(period.start()));
+        Damage.check(isPeriod && tile.trixel().level() == tiling.level(), "its dataset has no such base tile");
+    }
+
+    /** Returns whether any of the patch's times may lie in the tile's period. */
+    boolean check(Tile tile, Patch patch) {
+        // The second copy of a long step is marked as owned, but counts for nothing.
+        boolean counts = patch.isOwned() && tile.isTimeless() == schema.isTimeless();
+        contents.addCells(counts ? (long) patch.cellCount() * patch.stepCount() : 0);
+        boolean meetsPeriod = false;
+        for (int index = 0; index < patch.stepCount(); index++) {
+            Unit unit = patch.unit(index);
+            contents.addUnit(patch.unitIndex(index), unit);
+            meetsPeriod |= switch (unit) {
+                case Unit.Step step -> checkStep(tile, step, patch.isOwned());
+                case Unit.Granule _ -> checkGranule(tile.period(), patch.times(), patch.isOwned());
+            };
+            contents.addTimes(spanOf(unit, patch));
+            if (counts) {
+                contents.addOwnedTimes(new OwnedTimes(tile.period(), ownedSpanOf(unit, patch)));
+            }
+        }
+        return meetsPeriod;
+    }
+
+    private boolean checkStep(Tile tile, Unit.Step step, boolean isOwned) {
+        boolean suitsTiming = switch (schema.timing()) {
+            case TIMELESS -> step.equals(Unit.Step.TIMELESS);
+            case INSTANTS -> step.bounds().length() == 0;
+            case BOUNDED -> true;
+        };
+        Damage.check(suitsTiming, "a step has a time or bounds that its dataset cannot have");
+        schema.accumulation()
+                .ifPresent(length -> Damage.check(
+                        length.admits(step.bounds(), schema.calendar()),
+                        "a step is an accumulation of another length than its dataset's"));
+        boolean isInPeriod = tile.period().contains(step.time());
+        Damage.check(isInPeriod || !isOwned, NOT_OWNED);
+        if (tile.isTimeless()) {
+            Damage.check(
+                    schema.isTimeless() || step.isLong(tiling.bucketMillis()),
+                    "a timeless tile has a step that is not long");
+        } else {
+            Damage.check(new HaloRule(halo).reaches(tile.period(), step, tiling), TOO_FAR);
+        }
+        return isInPeriod;
+    }
+
+    private boolean checkGranule(TimeRange period, TimeRange times, boolean isOwned) {
+        Damage.check(period.contains(times) || !isOwned, NOT_OWNED);
+        Damage.check(period.widenedBy(halo.millis()).contains(times), TOO_FAR);
+        return period.overlaps(times);
+    }
+
+    private TimeRange spanOf(Unit unit, Patch patch) {
+        return unit instanceof Unit.Step step && !schema.isTimeless() ? step.span() : patch.times();
+    }
+
+    private TimeRange ownedSpanOf(Unit unit, Patch patch) {
+        return unit instanceof Unit.Step step && step.isLong(tiling.bucketMillis())
+                ? Unit.Step.at(step.time()).span()
+                : spanOf(unit, patch);
+    }
+}

@@ -1,0 +1,35 @@
+package org.trixel.piece.verify;
+
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.work.Pause;
+
+/** Bounds the time that one parcel's checks take. Its size does not, since a block may expand ten thousandfold. */
+final class WorkLimit {
+    /** About a millisecond's work. */
+    private static final long BYTES_BETWEEN_PAUSES = 1 << 20;
+
+    private final long maxBytes;
+    private long decodedBytes;
+    private long nextPause = BYTES_BETWEEN_PAUSES;
+
+    WorkLimit(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    /** Counts bytes that were decoded, or work that takes as long. */
+    void spend(long bytes) {
+        decodedBytes += bytes;
+        if (decodedBytes > maxBytes) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "A parcel of the ingest decodes to over %d MiB, too much for a node to verify. Ingest fewer files"
+                            + " at a time, or unset TRIXEL_LOADER_TOKEN, so that the node cuts them.",
+                    maxBytes >> 20);
+        }
+        if (decodedBytes >= nextPause) {
+            nextPause = decodedBytes + BYTES_BETWEEN_PAUSES;
+            Pause.offer();
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package org.trixel.piece;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.piece.SamplePieces.Sample;
+import org.trixel.piece.codec.Bytes;
+import org.trixel.piece.cut.CellOwners;
+import org.trixel.piece.verify.PieceVerifier;
+import org.trixel.testing.Search;
+
+/**
+ * Whatever the bytes, the decoder reads them or reports damage; and if the verifier accepts them, all that scans are
+ * told about their values is true. Checksums are made right first, so that the fuzzer gets
+ * past them. The suite replays the seeds; with {@code JAZZER_FUZZ=1} set, running this test searches for new inputs.
+ */
+class PieceFuzzTest {
+    static Stream<byte[]> seeds() {
+        return SamplePieces.ALL.stream().map(Sample::bytes);
+    }
+
+    @MethodSource("seeds")
+    @FuzzTest(maxDuration = "2m")
+    void onlyDamageIsEverReported(byte[] input) {
+        if (input == null) {
+            return;
+        }
+        byte[] bytes = input.clone();
+        if (survives(() -> repairChecksums(bytes))) {
+            survives(() -> Piece.verify(bytes));
+            for (Sample sample : SamplePieces.ALL) {
+                boolean isReadable = survives(() -> SamplePieces.readFully(bytes, sample.dataset()));
+                if (isAccepted(bytes, sample)) {
+                    assertThat(isReadable).isTrue();
+                    Piece.verify(bytes);
+                    assertTruthful(bytes, sample.dataset());
+                }
+            }
+        }
+    }
+
+    @Test
+    void randomMutationsAreSurvived() {
+        Random random = Search.random();
+        for (int trial = 0; trial < Search.tries(3000); trial++) {
+            byte[] bytes = SamplePieces.ALL
+                    .get(trial % SamplePieces.ALL.size())
+                    .bytes()
+                    .clone();
+            for (int changes = 1 + random.nextInt(3); changes > 0; changes--) {
+                bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(256);
+            }
+            onlyDamageIsEverReported(bytes);
+        }
+    }
+
+    private static boolean isAccepted(byte[] bytes, Sample as) {
+        CellOwners owners = new CellOwners(as.tiling().level(), 1 << 20);
+        try {
+            new PieceVerifier(as.dataset(), as.dataset().halo(), as.tiling(), owners)
+                    .verify(as.tile(), PieceBytes.of(bytes));
+            return true;
+        } catch (TrixelException e) {
+            assertThat(e.code()).isEqualTo(ErrorCode.BAD_PIECE);
+            return false;
+        }
+    }
+
+    private static void assertTruthful(byte[] bytes, Dataset dataset) {
+        for (Patch patch : Piece.open(PieceBytes.of(bytes)).patches(dataset, _ -> true)) {
+            for (int index = 0; index < dataset.schema().layerCount(); index++) {
+                Layer layer = patch.layer(index);
+                IntStream.range(0, patch.stepCount()).forEach(step -> assertTruthful(layer, step));
+            }
+        }
+    }
+
+    private static void assertTruthful(Layer layer, int step) {
+        double[] values = new double[Patch.MAX_CELLS];
+        int count = layer.nonZeros(step, values);
+        double[] bounds = new double[2];
+        layer.bound(step, bounds);
+        double[] palette = new double[Layer.LARGEST_PALETTE];
+        int paletteSize = layer.palette(step, palette);
+        double quantum = layer.floatQuantum(step);
+        float[] floats = new float[Patch.MAX_CELLS + 16];
+        if (quantum > 0) {
+            layer.floats(step, floats, 0);
+        }
+        for (int rank = 0; rank < count; rank++) {
+            double value = values[rank];
+            boolean isAsTold = Double.isFinite(value)
+                    && (value != 0 || layer.mayHideZeros(step))
+                    && !(value < bounds[0] || value > bounds[1])
+                    && (paletteSize == 0
+                            || Arrays.stream(palette, 0, paletteSize).anyMatch(one -> one == value))
+                    && (quantum == 0 || (value % quantum == 0 && value == floats[rank]));
+            assertThat(isAsTold).as("%s, in the bounds %s", value, bounds).isTrue();
+        }
+    }
+
+    private static void repairChecksums(byte[] bytes) {
+        int length = bytes.length < Header.PREFIX_BYTES ? -1 : Bytes.intAt(bytes, 2 * Integer.BYTES);
+        if (length >= 0 && length <= bytes.length - Header.PREFIX_BYTES) {
+            Bytes.putInt(bytes, 3 * Integer.BYTES, Bytes.checksum(bytes, Header.PREFIX_BYTES, length));
+        }
+        for (PatchEntry patch : Header.read(PieceBytes.of(bytes), bytes.length).patches()) {
+            for (int block = 0; block < patch.blockCount(); block++) {
+                int start = patch.blockStarts()[block];
+                int end = patch.blockStarts()[block + 1] - Integer.BYTES;
+                Bytes.putInt(bytes, end, Bytes.checksum(bytes, start, end - start));
+            }
+        }
+    }
+
+    private static boolean survives(Runnable read) {
+        try {
+            read.run();
+            return true;
+        } catch (TrixelException e) {
+            assertThat(e.code()).isEqualTo(ErrorCode.CORRUPT_DATA);
+            return false;
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package org.trixel.piece.codec.value;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.trixel.model.cells.Packing;
+import org.trixel.model.cells.Values;
+import org.trixel.piece.codec.bitmap.Cells;
+
+class FloatEncoderTest {
+    private static final int MAX_CELLS = 2048;
+    private static final double[] ODD = {
+        -0.0, Double.NaN, Double.NEGATIVE_INFINITY, Float.MIN_VALUE, Float.MAX_VALUE, 0x1p30, -0x1p31, 0x1p30 - 64, 0.5
+    };
+    private static final List<ToDoubleFunction<Random>> FIELDS = List.of(
+            _ -> 7,
+            random -> random.nextInt(4),
+            random -> random.nextInt() >> 1,
+            random -> random.nextInt(-5000, 5000) / 16.0,
+            random -> random.nextInt(-3_000_000, 3_000_000) * 0.1,
+            random -> random.nextInt(9000) * 0.01,
+            random -> random.nextInt(9000) * 0.0001,
+            random -> 280 + random.nextGaussian(),
+            Random::nextGaussian,
+            random -> Float.intBitsToFloat(random.nextInt() & ~0x30000000),
+            random -> Float.intBitsToFloat(random.nextInt()));
+
+    @Test
+    void floatsGiveTheSameBytesAsTheSameNumbersInDoubles() {
+        Random random = new Random(1);
+        FrameEncoder reused = new FrameEncoder(MAX_CELLS);
+        for (int round = 0; round < 10_000; round++) {
+            int count = random.nextBoolean() ? MAX_CELLS : 1 + random.nextInt(1 << random.nextInt(12));
+            float[] floats = field(random, count);
+            double[] doubles =
+                    IntStream.range(0, count).mapToDouble(i -> floats[i]).toArray();
+            int[] indexes = IntStream.range(0, count).toArray();
+            assertThat(reused.encode(floats, Cells.first(count)))
+                    .as("round %d", round)
+                    .isEqualTo(new FrameEncoder(count)
+                            .encode(new Values.Doubles(doubles, Packing.NONE), indexes, Cells.first(count)));
+        }
+    }
+
+    /** With runs of zeros and of missing cells, and a few odd numbers. */
+    private static float[] field(Random random, int count) {
+        ToDoubleFunction<Random> field = FIELDS.get(random.nextInt(FIELDS.size()));
+        int kinds = 1 + random.nextInt(3);
+        int meanRun = 1 << random.nextInt(11);
+        float[] floats = new float[count];
+        for (int i = 0, kind = random.nextInt(kinds); i < count; i++) {
+            kind = random.nextInt(meanRun) == 0 ? random.nextInt(kinds) : kind;
+            floats[i] = kind == 0 ? (float) field.applyAsDouble(random) : kind == 1 ? 0 : Float.NaN;
+        }
+        while (random.nextInt(3) == 0) {
+            floats[random.nextInt(count)] = (float) ODD[random.nextInt(ODD.length)];
+        }
+        return floats;
+    }
+}

@@ -1,0 +1,349 @@
+package org.trixel.piece.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.google.common.primitives.Ints;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.PropertyDefaults;
+import net.jqwik.api.ShrinkingMode;
+import org.trixel.mesh.Htm;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.cells.ArraySource;
+import org.trixel.model.cells.Packing;
+import org.trixel.model.cells.Positions;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.Values;
+import org.trixel.model.dataset.Accumulation;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.TimeRange;
+import org.trixel.piece.DerivedPiece;
+import org.trixel.piece.Digest;
+import org.trixel.piece.EncodedPatch;
+import org.trixel.piece.GridPatch;
+import org.trixel.piece.Patch;
+import org.trixel.piece.PatchSlicer;
+import org.trixel.piece.Piece;
+import org.trixel.piece.PieceBytes;
+import org.trixel.piece.PieceWriter;
+import org.trixel.piece.PointShape;
+import org.trixel.piece.Points;
+import org.trixel.piece.Steps;
+import org.trixel.piece.codec.bitmap.Cells;
+import org.trixel.piece.codec.value.FrameEncoder;
+import org.trixel.piece.codec.value.FrameSlicer;
+import org.trixel.piece.cut.Batch;
+import org.trixel.piece.cut.CellOwners;
+import org.trixel.piece.cut.Scenario;
+
+/** Lies about values are in {@code CodeCheckTest} and {@code PieceFuzzTest}. */
+@PropertyDefaults(tries = 100, shrinking = ShrinkingMode.OFF)
+class PieceVerifierTest {
+    private static final Scenario TRACK = emptyTrack();
+    private static final Tile TRACK_TILE = new Tile(Htm.trixelOf(1000, 1000, 2), Tiling.DEFAULT.bucketOf(0));
+
+    @Example
+    void theHeapThatIsAskedForFollowsTheStatedHeaders() {
+        ByteBuffer piece = ByteBuffer.allocate(1 << 20).order(ByteOrder.LITTLE_ENDIAN);
+        List<PieceBytes> parcel = List.of(PieceBytes.of(piece.array()), PieceBytes.of(new byte[3]));
+
+        piece.putInt(2 * Integer.BYTES, 1000);
+        assertThat(PieceVerifier.maxHeapBytes(TRACK.dataset(), parcel)).isLessThan(PieceVerifier.MAX_HEAP_BYTES / 3);
+        piece.putInt(2 * Integer.BYTES, Batch.MAX_HEADER_BYTES);
+        assertThat(PieceVerifier.maxHeapBytes(TRACK.dataset(), parcel)).isEqualTo(PieceVerifier.MAX_HEAP_BYTES);
+    }
+
+    @Property(tries = 200)
+    void allThatTheCutterMakesIsAcceptedAndFoundToBeWhatItSays(@ForAll long seed) {
+        assertAccepted(Scenario.random(seed));
+    }
+
+    @Property
+    void aPatchThatIsFlaggedWronglyIsRefused(@ForAll long seed) {
+        Sample sample = Sample.random(seed);
+        assertRefused(sample.changingOne(
+                patch -> new EncodedPatch(!patch.isOwned(), patch.shape(), patch.steps(), patch.blocks())));
+    }
+
+    @Property
+    void aCellTwiceIsRefusedEvenUnderAnotherListOfSteps(@ForAll long seed) {
+        Sample sample = Sample.random(seed);
+        Patch patch = sample.patches().getLast();
+        long[] oneCell = cellsOf(patch).clone();
+        int word = IntStream.range(0, oneCell.length)
+                .filter(at -> oneCell[at] != 0)
+                .findFirst()
+                .orElseThrow();
+        long cell = Long.highestOneBit(oneCell[word]);
+        Arrays.fill(oneCell, 0);
+        oneCell[word] = cell;
+        List<EncodedPatch> patches = sample.encodedPatches();
+        patches.add(
+                slicerOf(patch).slice(patch.isOwned(), oneCell, new int[] {patch.stepCount() - 1}, new DerivedPiece()));
+
+        assertThat(assertRefused(sample.with(patches))).contains("twice");
+    }
+
+    @Property
+    void ownedCellsUnderAnotherTileAreRefused(@ForAll long seed) {
+        Sample sample = Sample.random(seed);
+        Trixel trixel = sample.tile().trixel();
+        TimeRange period = sample.tile().period();
+        if (sample.patches().stream().anyMatch(Patch::isOwned)) {
+            assertRefused(sample.under(new Tile(new Trixel(trixel.id() ^ 1), period)));
+            assertRefused(
+                    sample.under(new Tile(trixel, sample.scenario().tiling().bucketOf(period.end()))));
+        }
+        assertRefused(sample.under(new Tile(new Trixel(trixel.id() << 2), period)));
+        assertRefused(sample.under(new Tile(trixel, period.widenedBy(1))));
+    }
+
+    @Property
+    void aPatchWithALayerTooManyIsRefused(@ForAll long seed) {
+        Sample sample = Sample.random(seed);
+        assertRefused(sample.changingOne(patch -> {
+            var blocks = new ArrayList<>(patch.blocks());
+            blocks.add(blocks.getLast());
+            return new EncodedPatch(patch.isOwned(), patch.shape(), patch.steps(), blocks);
+        }));
+    }
+
+    @Example
+    void oneIndexCannotNameTwoUnits() {
+        Sample sample = track(points("a", 0), points("b", 1));
+        assertThat(assertRefused(sample)).contains("as unit 0");
+    }
+
+    @Example
+    void anAccumulationOfAnotherLengthIsRefused() {
+        Schema bounded =
+                Scenario.schema(new RectilinearGrid(new int[] {1, 2}, new int[] {1, 2}), Schema.Timing.BOUNDED, 1);
+        List<Unit> step = List.of(new Unit.Step(6000, new TimeRange(0, 6000)));
+        List<Values> zeros = List.of(new Values.Floats(new float[4], Packing.NONE));
+        LongFunction<Scenario> sumsOver = millis -> new Scenario(
+                new Dataset(
+                        "data",
+                        new Schema(
+                                bounded.geometry(),
+                                bounded.timing(),
+                                bounded.calendar(),
+                                bounded.variables(),
+                                Optional.of(new Accumulation(millis))),
+                        Halo.NONE,
+                        Map.of()),
+                Tiling.DEFAULT,
+                1 << 20,
+                List.of(ArraySource.ofGrid(bounded, step, List.of(zeros))));
+
+        assertAccepted(sumsOver.apply(6000));
+        Map.Entry<Tile, byte[]> piece = sumsOver.apply(6000)
+                .cut()
+                .getFirst()
+                .pieces()
+                .entrySet()
+                .iterator()
+                .next();
+        assertThat(assertRefused(new Sample(sumsOver.apply(1000), piece.getKey(), piece.getValue())))
+                .contains("accumulation");
+    }
+
+    @Example
+    void aFalseDigestIsRefused() {
+        EncodedPatch patch = points("a", 0);
+        PointShape shape = (PointShape) patch.shape();
+        PointShape forged = new PointShape(shape.cellCount(), shape.extent(), shape.times(), new Digest(1, 2));
+        assertThat(assertRefused(track(new EncodedPatch(true, forged, patch.steps(), patch.blocks()))))
+                .contains("digest");
+    }
+
+    @Example
+    void cellsAreToldApartHoweverLongTheirFile() {
+        long far = 1L << 40;
+        track(points("a", 5, far), points("a", 6, far + 5, 2 * far)).verify();
+        assertThat(assertRefused(track(points("a", 5, far), points("a", 6, far))))
+                .contains("twice");
+        assertThat(assertRefused(track(points("a", 5, 5)))).contains("out of order");
+    }
+
+    @Example
+    void aHeaderThatWouldFillTheHeapIsNotRead() {
+        Sample sample = track().with(Collections.nCopies(20_000, points("a", 0)));
+        assertThat(assertRefused(sample)).contains("header is longer");
+    }
+
+    @Example
+    void theCutterKeepsWithinTheLimitOnUnitsAndOnHeaders() {
+        Schema schema = Scenario.schema(
+                new RectilinearGrid(new int[] {10_000_000, 10_000_001}, new int[] {20_000_000, 20_000_001}),
+                Schema.Timing.INSTANTS,
+                1);
+        for (long spacing : new long[] {1, 1_000_000}) {
+            List<Unit> steps = LongStream.range(0, Batch.MAX_UNITS + 1)
+                    .<Unit>mapToObj(step -> Unit.Step.at(step * spacing))
+                    .toList();
+            List<Values> zeros = List.of(new Values.Floats(new float[4], Packing.NONE));
+            assertAccepted(new Scenario(
+                    new Dataset("data", schema, Halo.NONE, Map.of()),
+                    Tiling.DEFAULT,
+                    1 << 28,
+                    List.of(ArraySource.ofGrid(schema, steps, Collections.nCopies(steps.size(), zeros)))));
+        }
+    }
+
+    @Example
+    void workIsBoundedAndCanBeCancelled() {
+        // Each index is in a window of its own, so there is a pass for each.
+        Sample sample = track(
+                points("a", LongStream.range(0, 2000).map(cell -> cell << 30).toArray()));
+        WorkLimit limit = new WorkLimit(10 << 20);
+        PieceVerifier verifier = new PieceVerifier(TRACK.dataset(), Halo.NONE, TRACK.tiling(), ownersFor(TRACK), limit);
+        assertThatThrownBy(() -> verifier.verify(TRACK_TILE, PieceBytes.of(sample.bytes())))
+                .hasMessageContaining("decodes to over 10 MiB");
+
+        Thread.currentThread().interrupt();
+        try {
+            assertThatThrownBy(sample::verify)
+                    .isInstanceOfSatisfying(
+                            TrixelException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.CANCELLED));
+        } finally {
+            Thread.interrupted();
+        }
+    }
+
+    private static void assertAccepted(Scenario scenario) {
+        CellOwners owners = ownersFor(scenario);
+        for (Batch batch : scenario.cut()) {
+            PieceVerifier verifier = verifierFor(scenario, owners);
+            batch.pieces().forEach((tile, piece) -> verifier.verify(tile, PieceBytes.of(piece)));
+            BatchContents found = verifier.contents();
+            assertThat(List.copyOf(found.units().keySet())).isEqualTo(Ints.asList(batch.units()));
+            assertThat(found.times()).isEqualTo(batch.times());
+            assertThat(found.ownedTimes()).isEqualTo(batch.ownedTimes());
+            assertThat(found.cells()).isEqualTo(batch.cells());
+        }
+    }
+
+    /** Returns the message. */
+    private static String assertRefused(Sample sample) {
+        TrixelException refusal = catchThrowableOfType(TrixelException.class, sample::verify);
+        assertThat(refusal).isNotNull().extracting(TrixelException::code).isEqualTo(ErrorCode.BAD_PIECE);
+        return refusal.getMessage();
+    }
+
+    private static CellOwners ownersFor(Scenario scenario) {
+        return new CellOwners(scenario.tiling().level(), 8 << 20);
+    }
+
+    private static PieceVerifier verifierFor(Scenario scenario, CellOwners owners) {
+        return new PieceVerifier(scenario.dataset(), scenario.dataset().halo(), scenario.tiling(), owners);
+    }
+
+    private static Scenario emptyTrack() {
+        Schema schema = Scenario.schema(new Geometry.Swath(), Schema.Timing.INSTANTS, 1);
+        return new Scenario(new Dataset("data", schema, Halo.NONE, Map.of()), Tiling.DEFAULT, 1, List.of());
+    }
+
+    private static Sample track(EncodedPatch... patches) {
+        return new Sample(TRACK, TRACK_TILE, new byte[0]).with(List.of(patches));
+    }
+
+    /** Cells at one place and time, of a granule that is unit 0. */
+    private static EncodedPatch points(String granule, long... indexesInFile) {
+        int count = indexesInFile.length;
+        int[] coordinates = IntStream.generate(() -> 1000).limit(count).toArray();
+        byte[] frame = new FrameEncoder(count).encode(new float[count], Cells.first(count));
+        return Points.encode(
+                        new Positions(coordinates, coordinates, new long[count]),
+                        IntStream.range(0, count).toArray(),
+                        cell -> indexesInFile[cell])
+                .toPatch(
+                        true,
+                        new Steps(List.of(new Steps.Entry(0, new Unit.Granule(granule)))),
+                        List.of(FrameEncoder.seal(List.of(frame))));
+    }
+
+    private static PatchSlicer slicerOf(Patch patch) {
+        return new PatchSlicer(patch, new FrameSlicer(Patch.MAX_CELLS));
+    }
+
+    private static long[] cellsOf(Patch patch) {
+        return patch instanceof GridPatch grid
+                ? grid.rowMasks()
+                : Cells.first(patch.cellCount()).words();
+    }
+
+    private record Sample(Scenario scenario, Tile tile, byte[] bytes) {
+        /** An honest piece. */
+        static Sample random(long seed) {
+            Random random = new Random(seed);
+            while (true) {
+                Scenario scenario = Scenario.random(random.nextLong());
+                List<Sample> all = scenario.cut().stream()
+                        .flatMap(batch -> batch.pieces().entrySet().stream())
+                        .map(piece -> new Sample(scenario, piece.getKey(), piece.getValue()))
+                        .toList();
+                if (!all.isEmpty()) {
+                    return all.get(random.nextInt(all.size()));
+                }
+            }
+        }
+
+        void verify() {
+            verifierFor(scenario, ownersFor(scenario)).verify(tile, PieceBytes.of(bytes));
+        }
+
+        List<Patch> patches() {
+            return Piece.open(PieceBytes.of(bytes)).patches(scenario.dataset(), _ -> true);
+        }
+
+        List<EncodedPatch> encodedPatches() {
+            List<EncodedPatch> encoded = new ArrayList<>();
+            for (Patch patch : patches()) {
+                int[] steps = IntStream.range(0, patch.stepCount()).toArray();
+                encoded.add(slicerOf(patch).slice(patch.isOwned(), cellsOf(patch), steps, new DerivedPiece()));
+            }
+            return encoded;
+        }
+
+        Sample changingOne(UnaryOperator<EncodedPatch> change) {
+            List<EncodedPatch> patches = encodedPatches();
+            int index = bytes.length % patches.size();
+            patches.set(index, change.apply(patches.get(index)));
+            return with(patches);
+        }
+
+        Sample with(List<EncodedPatch> patches) {
+            PieceWriter writer = new PieceWriter();
+            patches.forEach(writer::add);
+            return new Sample(scenario, tile, writer.toBytes());
+        }
+
+        Sample under(Tile other) {
+            return new Sample(scenario, other, bytes);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package org.trixel.catalog;
+
+import io.grpc.BindableService;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.UUID;
+import org.trixel.catalog.state.Compactions;
+import org.trixel.catalog.state.Custody;
+import org.trixel.catalog.state.Enrolment;
+import org.trixel.catalog.state.Keeping;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.protocol.v1.DeleteRequest;
+import org.trixel.protocol.v1.IngestManifest;
+import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.SplittingProto;
+
+/**
+ * The federation's one record of datasets, commits and jobs, as one node sees it. Thread-safe.
+ *
+ * <p>Writes work from any node, may be repeated, and return only once this node's {@link #view()} includes them. After
+ * their timeout they fail with {@code CATALOG_UNAVAILABLE}; the write then happens wholly or not at all. One that is
+ * too large fails with {@code LIMIT_EXCEEDED}.
+ */
+public interface Catalog extends AutoCloseable {
+    /** Refuses a name that another request has taken ({@code DATASET_EXISTS}), and what {@code DatasetCheck} does. */
+    void create(UUID request, Dataset dataset, Duration timeout);
+
+    /**
+     * Makes every later commit store at least this halo, in place of the one that is pending. If it does not cover that one,
+     * the widenings under way are cancelled. Refuses a halo that does not cover the usable one, and any if the dataset's
+     * {@code ingestHalo} is no longer as it was seen ({@code BAD_ARGUMENT}) or a widening was cancelled since ({@code WIDENING_CANCELLED}).
+     *
+     * @return the dataset's {@code cancelledWidenings} after this
+     */
+    int beginWidening(Dataset seen, Halo ingestHalo, Duration timeout);
+
+    /**
+     * Lets jobs rely on a halo whose widening was begun; does nothing if the usable halo covers it. Refuses with {@code
+     * WIDENING_CANCELLED} if a widening was cancelled since the dataset was seen. Two widenings at once, one in space and one in
+     * time, do not add up to their union: the later is refused ({@code BAD_ARGUMENT}), and must gather rims for both.
+     */
+    void finishWidening(Dataset seen, Halo halo, Duration timeout);
+
+    /**
+     * Returns the ingest's version, which is the same for a repeat. Refuses with {@code STALE_INGEST} if it was
+     * barred, if the halo is too narrow by now, or if the receipts that have not lapsed break the copy rule for any tile.
+     * Refuses with {@code WRITE_CONFLICT} if one of its units was written or deleted after its {@code seen_version}.
+     * {@link Custody#outcomeOf} says how many units it replaced.
+     */
+    long commit(IngestManifest manifest, Duration timeout);
+
+    /** Returns the delete's version, which is the same for a repeat. May refuse with {@code WRITE_CONFLICT} too. */
+    long delete(DeleteRequest request, Duration timeout);
+
+    /**
+     * Records a job and fixes its snapshot: the one asked for ({@code UNKNOWN_SNAPSHOT} if it is in the future,
+     * {@code EXPIRED_SNAPSHOT} if it is too old), or else
+     * a version that holds all that was acknowledged before this call. A known id returns its first record.
+     * Refuses a job that names a dropped dataset ({@code UNKNOWN_DATASET}).
+     */
+    JobRecord confirm(JobRecord job, OptionalLong snapshot, Duration timeout);
+
+    /** Changes those of the settings that are given. Refuses bad ones ({@code BAD_ARGUMENT}). */
+    void setSplitting(SplittingProto change, Duration timeout);
+
+    /** Returns when the view holds all that was acknowledged, through any node, before this call. */
+    void sync(Duration timeout);
+
+    /** Returns when the view has reached a version, without a write. */
+    void awaitVersion(long version, Duration timeout);
+
+    /** Whether this node has caught up since it started, and its disk is registered and not completely full. */
+    boolean isReady();
+
+    /**
+     * This node's disk incarnation, for its receipts once it is ready. It is drawn anew when the node starts on an empty
+     * folder, or finds that its folder was rolled back.
+     */
+    String disk();
+
+    /**
+     * Whether every voter's seat is held by its node's current disk, and no seat's log has lagged for more than a few
+     * seconds. Says nothing of who is up.
+     */
+    boolean votersHealthy();
+
+    /** Says which pieces may be removed, and makes it so. */
+    Custody custody();
+
+    /** Changes who the members are. */
+    Enrolment enrolment();
+
+    /** Says how long versions and jobs are kept, drops datasets, and collects what has expired. */
+    Keeping keeping();
+
+    Compactions compactions();
+
+    Reshaping reshaping();
+
+    /** Whether this node leads the log. Only a hint: for a moment, two may think so. */
+    boolean leads();
+
+    /** Always the same object, which moves forward with the log. */
+    CatalogView view();
+
+    /** Calls back, on a catalog thread that must not be held up, after the version, a dataset or a disk has changed. */
+    void onChange(Runnable listener);
+
+    /** To be served on the node's port, to peers only. */
+    BindableService service();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,149 @@
+package org.trixel.catalog;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import org.trixel.catalog.peer.CatalogTimeout;
+import org.trixel.catalog.peer.SharedWrites;
+import org.trixel.catalog.state.Compactions;
+import org.trixel.catalog.state.Custody;
+import org.trixel.catalog.state.Enrolment;
+import org.trixel.catalog.state.Keeping;
+import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.DeleteRequest;
+import org.trixel.protocol.v1.IngestManifest;
+import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.SplittingProto;
+
+/** What a catalog does whoever orders its log: each write is a command, and each read is of this node's replica. */
+public abstract class LoggedCatalog implements Catalog {
+    private final SharedWrites sharedWrites;
+
+    protected LoggedCatalog(Executor threads) {
+        sharedWrites = new SharedWrites(this::write, () -> replica().index(), threads);
+    }
+
+    public abstract Replica replica();
+
+    /** Returns the command's value once the replica has applied it, or throws its refusal. */
+    public abstract long write(Command command, Duration timeout);
+
+    @Override
+    public void create(UUID request, Dataset dataset, Duration timeout) {
+        Command.Create.Builder create =
+                Command.Create.newBuilder().setRequest(request.toString()).setDataset(DatasetWire.encode(dataset));
+        write(Command.newBuilder().setCreate(create).build(), timeout);
+    }
+
+    @Override
+    public int beginWidening(Dataset seen, Halo ingestHalo, Duration timeout) {
+        return (int) write(
+                Command.newBuilder().setBeginWidening(widen(seen, ingestHalo)).build(), timeout);
+    }
+
+    @Override
+    public void finishWidening(Dataset seen, Halo halo, Duration timeout) {
+        write(Command.newBuilder().setFinishWidening(widen(seen, halo)).build(), timeout);
+    }
+
+    @Override
+    public long commit(IngestManifest manifest, Duration timeout) {
+        return write(Command.newBuilder().setCommit(manifest).build(), timeout);
+    }
+
+    @Override
+    public long delete(DeleteRequest request, Duration timeout) {
+        return write(Command.newBuilder().setDelete(request).build(), timeout);
+    }
+
+    @Override
+    public JobRecord confirm(JobRecord job, OptionalLong snapshot, Duration timeout) {
+        Command.Job entry = Command.Job.newBuilder()
+                .setRecord(job.toBuilder().setSnapshot(snapshot.orElse(0)))
+                .setPinned(snapshot.isPresent())
+                .build();
+        replica().checkRoom(entry.getRecord());
+        sharedWrites.write(Optional.of(entry), timeout);
+        return view().job(job.getId()).orElseThrow(() -> {
+            JobRecord refused = job.toBuilder()
+                    .setSnapshot(snapshot.orElseGet(view()::version))
+                    .build();
+            keeping().check(refused);
+            replica().checkRoom(refused);
+            // It was refused by the log, and would not be now.
+            return new TrixelException(
+                    ErrorCode.UNKNOWN_SNAPSHOT, "The version did not exist yet when the job arrived. Submit it again.");
+        });
+    }
+
+    @Override
+    public void setSplitting(SplittingProto change, Duration timeout) {
+        write(Command.newBuilder().setSplitting(change).build(), timeout);
+    }
+
+    @Override
+    public void sync(Duration timeout) {
+        sharedWrites.write(Optional.empty(), timeout);
+    }
+
+    @Override
+    public void awaitVersion(long version, Duration timeout) {
+        CatalogTimeout failure = new CatalogTimeout(replica()::index);
+        try {
+            if (!replica().await(head -> head.getVersion() >= version, timeout)) {
+                throw failure.describe();
+            }
+        } catch (InterruptedException e) {
+            throw TrixelException.interrupted();
+        }
+    }
+
+    @Override
+    public Custody custody() {
+        return replica().custody(this::write);
+    }
+
+    @Override
+    public Enrolment enrolment() {
+        return replica().enrolment(this::write);
+    }
+
+    @Override
+    public Compactions compactions() {
+        return replica().compactions(this::write);
+    }
+
+    @Override
+    public Keeping keeping() {
+        return replica().keeping(this::write);
+    }
+
+    @Override
+    public Reshaping reshaping() {
+        return new Reshaping(this::write);
+    }
+
+    @Override
+    public CatalogView view() {
+        return replica().view();
+    }
+
+    /** The command that begins or finishes a widening of a dataset as it was seen. */
+    public static Command.Widen.Builder widen(Dataset seen, Halo halo) {
+        return Command.Widen.newBuilder()
+                .setDataset(seen.id())
+                .setHalo(ModelWire.encode(halo))
+                .setCancelledWidenings(seen.cancelledWidenings())
+                .setIngestHalo(ModelWire.encode(seen.ingestHalo()));
+    }
+}

@@ -1,0 +1,51 @@
+package org.trixel.catalog.membership;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.peer.LocalNode;
+import org.trixel.catalog.peer.Writer;
+import org.trixel.catalog.state.commands.ReserveQuotas;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Head;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.DiskReserve;
+
+/** Tells the log when a voter's disk is down to its reserve, and when it no longer is. See {@link ReserveQuotas}. */
+public final class DiskReporter {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskReporter.class);
+    private static final Duration PAUSE = Duration.ofMillis(250);
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
+
+    private final LocalNode node;
+    private final Writer writer;
+    private final File folder;
+
+    public DiskReporter(LocalNode node, Writer writer, Path folder) {
+        this.node = node;
+        this.writer = writer;
+        this.folder = folder.toFile();
+    }
+
+    /** To be called in a loop, by one thread. It compares with the state, so a lost or late report is put right. */
+    public void step() throws InterruptedException {
+        Thread.sleep(PAUSE);
+        String seat = node.identity().seat().id();
+        Head head = node.replica().head();
+        long reserve = DiskReserve.bytesOf(folder.getTotalSpace());
+        boolean isFull = folder.getUsableSpace() < reserve;
+        if (head.getSeatsList().contains(seat) && isFull != head.containsFullDisks(seat)) {
+            Command.DiskReport.Builder report = Command.DiskReport.newBuilder()
+                    .setSeat(seat)
+                    .setIsFull(isFull)
+                    .setReserveBytes(reserve);
+            try {
+                var _ = writer.write(Command.newBuilder().setDiskReport(report).build(), WRITE_TIMEOUT);
+            } catch (TrixelException e) {
+                LOG.debug("{} could not report on its disk: {}", node.self(), e.getMessage());
+            }
+        }
+    }
+}

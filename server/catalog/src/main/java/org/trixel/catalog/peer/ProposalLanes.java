@@ -1,0 +1,52 @@
+package org.trixel.catalog.peer;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.trixel.catalog.state.tables.CostClasses;
+import org.trixel.catalog.v1.CostClass;
+import org.trixel.catalog.v1.Proposal;
+import org.trixel.catalog.v1.ProposeReply;
+
+/**
+ * Admission control by cost. What is in the log must be applied by every node, even after its client has left, so the
+ * leader keeps little work there. The rest waits in a queue for each of the {@link CostClasses}, from which it can be
+ * dropped. Small entries go many at a time. Those of each other class go singly, with a duty cycle of a half, which leaves
+ * time for small ones and lets slower nodes keep up. Thread-safe.
+ */
+final class ProposalLanes {
+    /** Seconds of work at most, and enough to keep a link between continents busy. */
+    static final int MAX_SMALL_UNAPPLIED = 256;
+
+    /** An entry seems to take longer only if the machine was frozen. */
+    private static final Duration MAX_REST = Duration.ofSeconds(10);
+
+    private final Map<CostClass, ProposalQueue> lanes = new EnumMap<>(CostClass.class);
+
+    /** @param lastApplyTime how long this node took over the latest entry of a class */
+    ProposalLanes(
+            Function<Proposal, CompletableFuture<ProposeReply>> append,
+            Function<CostClass, Duration> lastApplyTime,
+            Executor threads) {
+        for (CostClass costClass : CostClass.values()) {
+            lanes.put(
+                    costClass,
+                    costClass == CostClass.SMALL
+                            ? new ProposalQueue(append, threads, MAX_SMALL_UNAPPLIED, () -> Duration.ZERO)
+                            : new ProposalQueue(
+                                    append,
+                                    threads,
+                                    1,
+                                    () -> Comparators.min(lastApplyTime.apply(costClass), MAX_REST)));
+        }
+    }
+
+    /** See {@link ProposalQueue#submit}. */
+    CompletableFuture<ProposeReply> submit(Proposal proposal) {
+        return lanes.get(proposal.getCostClass()).submit(proposal);
+    }
+}

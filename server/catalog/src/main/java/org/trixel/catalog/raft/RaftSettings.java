@@ -1,0 +1,149 @@
+package org.trixel.catalog.raft;
+
+import com.google.common.net.HostAndPort;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.placement.Voters;
+import org.trixel.catalog.raft.workarounds.AddresseeGuard;
+import org.trixel.catalog.raft.workarounds.Backtrack;
+import org.trixel.catalog.raft.workarounds.CommitIndexGuard;
+import org.trixel.catalog.raft.workarounds.HandshakeLimit;
+import org.trixel.catalog.raft.workarounds.PreVoteMemory;
+import org.trixel.catalog.raft.workarounds.Turnstile;
+import org.trixel.catalog.state.tables.Proposals;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.LocalHealth;
+import org.trixel.protocol.security.Credentials;
+
+/**
+ * How a node runs Ratis. Whatever is not set here keeps its default: the log is synced, and commits are logged.
+ *
+ * @param longestSilence after which a voter's seat passes to another node of its site
+ */
+public record RaftSettings(
+        Configured configured,
+        Member self,
+        Credentials credentials,
+        String bindAddress,
+        Retention retention,
+        Duration longestSilence,
+        LocalHealth health) {
+    /** Longer than a restart takes, so that one moves no seat. */
+    public static final Duration LONGEST_SILENCE = Duration.ofSeconds(30);
+
+    /** A proposal and its stamps. */
+    static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf(Proposals.MOST_PACKED_BYTES + (64 << 10));
+
+    static RaftPeer peer(Seat seat, Federation federation) {
+        Member member = federation.member(seat.node());
+        return RaftPeer.newBuilder()
+                .setId(seat.id())
+                .setAddress(
+                        HostAndPort.fromParts(member.host(), member.raftPort()).toString())
+                .build();
+    }
+
+    Parameters parameters(Seat seat, ReplicaFeeder feeder) {
+        Parameters parameters = new Parameters();
+        parameters.put(PacedRpcType.HEALTH_PARAMETER, health, LocalHealth.class);
+        GrpcConfigKeys.TLS.setConf(
+                parameters,
+                new GrpcTlsConfig(
+                        credentials.key().toFile(),
+                        credentials.certificate().toFile(),
+                        credentials.authority().toFile(),
+                        true));
+        GrpcConfigKeys.Server.setServicesCustomizer(
+                parameters,
+                (server, _) -> server.channelFactory(HandshakeLimit::newServerChannel)
+                        .intercept(new PreVoteMemory(feeder::division))
+                        .intercept(new Backtrack(feeder::log))
+                        .intercept(new CommitIndexGuard())
+                        .intercept(new Turnstile(feeder::log, feeder.data()))
+                        .intercept(new AddresseeGuard(seat)));
+        return parameters;
+    }
+
+    RaftProperties properties(Path folder) {
+        RaftProperties properties = new RaftProperties();
+        RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
+        setNetwork(properties);
+        setTimeouts(properties);
+        setLog(properties);
+        setCheckpoints(properties);
+        return properties;
+    }
+
+    private void setNetwork(RaftProperties properties) {
+        RaftConfigKeys.Rpc.setType(properties, new PacedRpcType());
+        GrpcConfigKeys.Server.setHost(properties, bindAddress);
+        GrpcConfigKeys.Server.setPort(properties, self.raftPort());
+        GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
+        GrpcConfigKeys.Server.setWorkerGroupSize(properties, 2);
+        // All that a leader sends and hears passes these threads. A busy machine shares its cores by thread, so two
+        // fell behind.
+        GrpcConfigKeys.Client.setWorkerGroupSize(properties, 7);
+        // Across sites, a full window would make a write wait a round trip before it is even sent.
+        GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 64);
+        // By default a leader comes to try a dead voter only every 5 s, and a voter that returns waits that long.
+        // But each try at a seat whose node has a new disk costs a handshake, so those that go on failing get fewer.
+        Log.Appender.setRetryPolicy(properties, "20ms,5, 400ms,15, 1s," + (Integer.MAX_VALUE - 20));
+    }
+
+    private void setTimeouts(RaftProperties properties) {
+        Rpc.setTimeoutMin(properties, millis(1000));
+        Rpc.setTimeoutMax(properties, millis(2000));
+        // Until a leader is first heard of. Standing early is harmless, since a pre-vote comes first.
+        boolean alone = Voters.of(configured.founders()).size() == 1
+                && configured.joined().isEmpty();
+        Rpc.setFirstElectionTimeoutMin(properties, millis(alone ? 10 : 400));
+        Rpc.setFirstElectionTimeoutMax(properties, millis(alone ? 20 : 1500));
+        // A leader that lost its majority may have the longest log, and so be the only one that can win.
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(3000));
+        // On a machine busy with scans, timers are late without any pause.
+        RaftServerConfigKeys.setSleepDeviationThreshold(properties, millis(1000));
+        // By default a server shuts itself down after a pause of a minute.
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+    }
+
+    private void setLog(RaftProperties properties) {
+        Log.Appender.setBufferByteLimit(properties, LARGEST_ENTRY);
+        Log.setWriteBufferSize(properties, SizeInBytes.valueOf(LARGEST_ENTRY.getSize() + Long.BYTES));
+        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(retention.segmentBytes()));
+        Log.setPreallocatedSize(properties, SizeInBytes.valueOf(Math.min(retention.segmentBytes(), 1 << 20)));
+        // By default a write torn by a crash bars every later start. LogFiles sees to it that no more is cut off.
+        Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+        // By default each append is chained to the one before, so one failure fails all later ones. See Turnstile.
+        Log.setAppendEntriesComposeEnabled(properties, false);
+        Log.setSegmentCacheNumMax(properties, 2);
+        Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(32 << 20));
+    }
+
+    private void setCheckpoints(RaftProperties properties) {
+        // Ratis asks for a checkpoint only as it stops. It counts entries and not bytes, so LogPurger does the rest.
+        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, Long.MAX_VALUE);
+        Log.setPurgeGap(properties, 1);
+        // The leader only tells a voter that it is too far behind. The state then comes from a peer at its own site.
+        Log.Appender.setInstallSnapshotEnabled(properties, false);
+    }
+
+    private static TimeDuration millis(long millis) {
+        return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,74 @@
+package org.trixel.catalog.raft.workarounds;
+
+import java.net.InetAddress;
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelHandlerContext;
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelInboundHandlerAdapter;
+import org.apache.ratis.thirdparty.io.netty.channel.ServerChannel;
+import org.apache.ratis.thirdparty.io.netty.channel.epoll.Epoll;
+import org.apache.ratis.thirdparty.io.netty.channel.epoll.EpollServerSocketChannel;
+import org.apache.ratis.thirdparty.io.netty.channel.socket.SocketChannel;
+import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketChannel;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslHandler;
+import org.trixel.protocol.rpc.ConnectionLimit;
+
+/**
+ * Caps the connections to the Raft port that have not finished their TLS handshake, which only a node can. Netty ends each
+ * after 10 s, but in that time a stranger could use up the process's files.
+ */
+public final class HandshakeLimit extends ChannelInboundHandlerAdapter {
+    private final ConnectionLimit limit;
+
+    private HandshakeLimit(ServerChannel port) {
+        limit = ConnectionLimit.forAnonymous(port.config()::setAutoRead);
+    }
+
+    /** Of the kind that Ratis would choose for its event loops. */
+    public static ServerChannel newServerChannel() {
+        ServerChannel port = Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+        port.pipeline().addLast(new HandshakeLimit(port));
+        return port;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext port, Object accepted) {
+        SocketChannel socket = (SocketChannel) accepted;
+        if (socket.remoteAddress() == null) {
+            // It was reset already.
+            socket.unsafe().closeForcibly();
+            return;
+        }
+        limit.add(new Handshake(socket));
+        port.fireChannelRead(socket);
+    }
+
+    private final class Handshake extends ChannelInboundHandlerAdapter implements ConnectionLimit.Evictable {
+        private final InetAddress source;
+        private final ChannelHandlerContext belowTls;
+
+        Handshake(SocketChannel socket) {
+            source = socket.remoteAddress().getAddress();
+            belowTls = socket.pipeline().addFirst(this).firstContext();
+            var _ = socket.closeFuture().addListener(_ -> limit.remove(this));
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            SslHandler tls = context.pipeline().get(SslHandler.class);
+            context.fireChannelReadComplete();
+            if (tls != null && tls.handshakeFuture().isSuccess()) {
+                limit.remove(this);
+                context.pipeline().remove(this);
+            }
+        }
+
+        @Override
+        public InetAddress source() {
+            return source;
+        }
+
+        @Override
+        public void evict() {
+            var _ = belowTls.close();
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package org.trixel.catalog.state;
+
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.trixel.catalog.state.tables.Format;
+import org.trixel.catalog.state.tables.Table;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.StatePage;
+
+/** Another node's whole state, gathered beside the store so that a transfer which breaks off changes nothing. */
+public final class StateCopy implements AutoCloseable {
+    private final Store.Replacement replacement;
+
+    StateCopy(Store store) {
+        this.replacement = store.beginReplacement();
+    }
+
+    static void export(Store store, Consumer<StatePage> pages) throws IOException {
+        store.export((file, part) -> pages.accept(StatePage.newBuilder()
+                .setFile(file)
+                .setPart(UnsafeByteOperations.unsafeWrap(part))
+                .build()));
+    }
+
+    public void add(StatePage page) throws IOException {
+        replacement.append(page.getFile(), page.getPart().toByteArray());
+    }
+
+    /** Checks the whole copy, and returns its index. */
+    long finish() throws IOException {
+        Head head = Head.parseFrom(
+                replacement.finish(Table.HEAD.key).orElseThrow(() -> new IOException("The copied state is empty")));
+        Format.check(head);
+        return head.getIndex();
+    }
+
+    void install() {
+        replacement.install();
+    }
+
+    @Override
+    public void close() throws IOException {
+        replacement.close();
+    }
+}

@@ -1,0 +1,128 @@
+package org.trixel.catalog.state.commands;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.trixel.catalog.state.tables.MeteredTiles;
+import org.trixel.catalog.state.tables.Transition;
+import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.BatchManifest;
+import org.trixel.protocol.v1.IngestManifest;
+import org.trixel.protocol.v1.OwnedTimesProto;
+
+/** Decides whether an ingest may commit, and turns its manifest into the records that are kept. */
+final class ManifestCheck {
+    private final Tiling tiling;
+    private final MeteredTiles tiles;
+    private final ReceiptCheck receipts;
+
+    ManifestCheck(Transition transition) {
+        this.tiling = transition.map().tiling();
+        this.tiles = transition.tiles();
+        this.receipts = new ReceiptCheck(transition);
+    }
+
+    /** The records lack only their version. */
+    List<BatchRecord.Builder> check(IngestManifest manifest, Dataset dataset) {
+        int unitCount = checkUnits(manifest, dataset);
+        Halo halo = ModelWire.decode(manifest.getHalo());
+        if (!halo.covers(dataset.ingestHalo())) {
+            throw new TrixelException(
+                    ErrorCode.STALE_INGEST,
+                    "The halo of dataset '%s' was widened to %s during the ingest. Ingest again.",
+                    dataset.name(),
+                    dataset.ingestHalo());
+        }
+        UUID ingest = UUID.fromString(manifest.getIngest());
+        List<BatchRecord.Builder> records = new ArrayList<>();
+        for (BatchManifest batch : manifest.getBatchesList()) {
+            List<Tile> footprint = tiles.decode(batch.getFootprint());
+            footprint.forEach(tile -> checkTile(tile, dataset));
+            records.add(record(batch, unitCount)
+                    .setId(ModelWire.encode(new BatchId(ingest, records.size())))
+                    .setDataset(dataset.id())
+                    .setHalo(manifest.getHalo())
+                    .setFootprint(tiles.encode(footprint))
+                    .addAllStandIns(receipts.check(footprint, batch.getReceiptsList())));
+        }
+        return records;
+    }
+
+    private static int checkUnits(IngestManifest manifest, Dataset dataset) {
+        boolean swath = dataset.schema().geometry() instanceof Geometry.Swath;
+        List<?> units = swath ? manifest.getGranulesList() : manifest.getStepsList();
+        checkArgument(
+                units.size() == manifest.getGranulesCount() + manifest.getStepsCount(),
+                "a swath's units are granules, and a grid's are steps");
+        checkArgument(ImmutableSet.copyOf(units).size() == units.size(), "it has a unit twice");
+        checkArgument(manifest.getStepsList().stream().allMatch(TimeRange.ALWAYS::contains), "a step is out of range");
+        checkArgument(
+                !dataset.schema().isTimeless() || units.equals(List.of(0L)),
+                "a timeless dataset has the single step 0");
+        checkArgument(
+                manifest.getExperimentsCount() == 0
+                        || (manifest.getExperimentsCount() == manifest.getStepsCount()
+                                && !dataset.schema().isTimeless()),
+                "it must have an experiment for each time step, or none");
+        return units.size();
+    }
+
+    private void checkTile(Tile tile, Dataset dataset) {
+        boolean hasLongSteps = tile.isTimeless() && dataset.schema().timing() == Schema.Timing.BOUNDED;
+        TimeRange period = dataset.schema().isTimeless() || hasLongSteps
+                ? TimeRange.ALWAYS
+                : tiling.bucketOf(tile.period().start());
+        checkArgument(
+                tile.trixel().level() == tiling.level() && tile.period().equals(period),
+                "%s is not a tile of %s",
+                tile,
+                tiling);
+    }
+
+    private static BatchRecord.Builder record(BatchManifest batch, int unitCount) {
+        TimeRange times = ModelWire.decode(batch.getTimes());
+        checkArgument(
+                times.start() < times.end() && TimeRange.ALWAYS.span(times).equals(TimeRange.ALWAYS),
+                "a batch has the times %s",
+                times);
+        checkArgument(batch.getCells() >= 0 && batch.getBytes() >= 0, "a batch has a negative size");
+        for (OwnedTimesProto owned : batch.getOwnedTimesList()) {
+            checkArgument(
+                    times.span(ModelWire.decode(owned).times()).equals(times), "a batch owns cells outside its times");
+        }
+        int[] units = IntStream.range(0, batch.getUnitsCount())
+                .map(batch::getUnits)
+                .sorted()
+                .toArray();
+        checkArgument(
+                units.length > 0 && units[0] >= 0 && units[units.length - 1] < unitCount,
+                "a batch must have units, and only those of its ingest");
+        BatchRecord.Builder record = BatchRecord.newBuilder()
+                .setTimes(batch.getTimes())
+                .addAllOwnedTimes(batch.getOwnedTimesList())
+                .setCells(batch.getCells())
+                .setBytes(batch.getBytes())
+                .setLargestPiece(Math.clamp(batch.getLargestPiece(), 0, batch.getBytes()));
+        for (int place = 0; place < units.length; place++) {
+            if (place == 0 || units[place] != units[place - 1]) {
+                record.addUnits(units[place]).addHiddenAt(0);
+            }
+        }
+        return record;
+    }
+}

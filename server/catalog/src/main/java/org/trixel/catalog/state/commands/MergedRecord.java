@@ -1,0 +1,95 @@
+package org.trixel.catalog.state.commands;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.trixel.catalog.state.tables.MeteredTiles;
+import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.model.tile.OwnedTimes;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.TileSetWire;
+
+/** Gathers the record of a merged batch from those of its sources. Each unit remembers what its own ingest said of it. */
+final class MergedRecord {
+    private final BatchRecord.Builder merged;
+    private final SortedSet<Tile> footprint = new TreeSet<>();
+    private final Map<TimeRange, TimeRange> ownedTimes = new TreeMap<>(Comparator.comparingLong(TimeRange::start));
+
+    MergedRecord(BatchRecord like) {
+        merged = BatchRecord.newBuilder().setDataset(like.getDataset()).setHalo(like.getHalo());
+    }
+
+    /** @param places of the units that are kept, among the source's */
+    void add(BatchRecord source, List<Integer> places, List<Tile> itsFootprint) {
+        checkArgument(
+                source.getDataset().equals(merged.getDataset())
+                        && source.getHalo().equals(merged.getHalo()),
+                "its batches differ in dataset or halo");
+        checkArgument(!places.isEmpty(), "it keeps nothing of a batch");
+        places.forEach(place -> addUnit(source, place));
+        footprint.addAll(itsFootprint);
+        MeteredTiles.checkFitsBatch(footprint.size());
+        source.getOwnedTimesList().stream()
+                .map(ModelWire::decode)
+                .forEach(owned -> ownedTimes.merge(owned.period(), owned.times(), TimeRange::span));
+        merged.setBytes(merged.getBytes() + source.getBytes() * places.size() / source.getUnitsCount());
+        merged.setLargestPiece(merged.getLargestPiece() + source.getLargestPiece());
+    }
+
+    List<Tile> footprint() {
+        return List.copyOf(footprint);
+    }
+
+    /** It lacks its id, its serial and its stand-ins. */
+    BatchRecord.Builder toRecord() {
+        List<BatchRecord.Origin> origins = merged.getOriginsList();
+        TimeRange times = origins.stream()
+                .map(origin -> ModelWire.decode(origin.getTimes()))
+                .reduce(TimeRange::span)
+                .orElseThrow();
+        return merged.clone()
+                .setVersion(origins.stream()
+                        .mapToLong(BatchRecord.Origin::getVersion)
+                        .min()
+                        .orElseThrow())
+                .setCells(
+                        origins.stream().mapToLong(BatchRecord.Origin::getCells).sum())
+                .setTimes(ModelWire.encode(times))
+                .setFootprint(TileSetWire.encode(footprint))
+                .addAllOwnedTimes(ownedTimes.entrySet().stream()
+                        .filter(owned -> owned.getValue().overlaps(times))
+                        .map(owned -> ModelWire.encode(
+                                new OwnedTimes(owned.getKey(), owned.getValue().intersection(times))))
+                        .toList());
+    }
+
+    private void addUnit(BatchRecord source, int place) {
+        merged.addUnits(merged.getUnitsCount())
+                .addHiddenAt(source.getHiddenAt(place))
+                .addOrigins(originOf(source, place));
+        if (source.getGranulesCount() > 0) {
+            merged.addGranules(source.getGranules(place));
+        } else {
+            merged.addSteps(source.getSteps(place));
+        }
+    }
+
+    private static BatchRecord.Origin originOf(BatchRecord source, int place) {
+        if (source.getOriginsCount() > 0) {
+            return source.getOrigins(place);
+        }
+        int units = source.getUnitsCount();
+        return BatchRecord.Origin.newBuilder()
+                .setVersion(source.getVersion())
+                .setTimes(source.getTimes())
+                .setCells(source.getCells() / units + (place < source.getCells() % units ? 1 : 0))
+                .build();
+    }
+}

@@ -1,0 +1,116 @@
+package org.trixel.catalog.state.commands;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.state.tables.Disks;
+import org.trixel.catalog.state.tables.Transition;
+import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.catalog.v1.Registration;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.protocol.v1.Receipt;
+import org.trixel.protocol.v1.TileSetProto;
+
+/**
+ * Holds one manifest's receipts against the copy rule. They may be for tiles that have been split or moved since:
+ * such copies count, and become loans. Its batches mostly name the same disks and sets of nodes, so verdicts are kept.
+ */
+final class ReceiptCheck {
+    private static final int MAX_VERDICTS_KEPT = 1 << 14;
+
+    private final Transition transition;
+    private final TileMap map;
+    private final List<Member> members;
+    private final Map<String, Integer> numbers = new HashMap<>();
+    private final Map<String, Optional<Registration>> disks = new HashMap<>();
+    /** Sets of nodes, by their numbers, that meet the copy rule. */
+    private final Set<BitSet> enough = new HashSet<>();
+
+    ReceiptCheck(Transition transition) {
+        this.transition = transition;
+        this.map = transition.map();
+        this.members = map.federation().members();
+        members.forEach(member -> numbers.put(member.name(), numbers.size()));
+    }
+
+    /** Returns the stand-ins. */
+    List<BatchRecord.StandIn> check(List<Tile> footprint, List<Receipt> receipts) {
+        Map<Tile, BitSet> copiesByTile = new HashMap<>();
+        List<Tile> leaves = transition.tiles().leaves(map, footprint);
+        for (Tile leaf : leaves) {
+            copiesByTile.put(leaf, new BitSet());
+            map.lineage(leaf).forEach(former -> copiesByTile.putIfAbsent(former, new BitSet()));
+        }
+        Map<String, List<Receipt>> byNode = receipts.stream()
+                .filter(receipt -> numbers.containsKey(receipt.getNode()) && isCurrent(receipt))
+                .collect(Collectors.groupingBy(Receipt::getNode, TreeMap::new, Collectors.toList()));
+        List<BatchRecord.StandIn> standIns = new ArrayList<>();
+        byNode.forEach((node, its) -> {
+            List<Tile> lent = noteCopies(numbers.get(node), its, copiesByTile);
+            if (!lent.isEmpty()) {
+                TileSetProto tiles = transition.tiles().encode(lent);
+                standIns.add(BatchRecord.StandIn.newBuilder()
+                        .setNode(node)
+                        .setTiles(tiles)
+                        .build());
+            }
+        });
+        leaves.forEach(leaf -> checkRule(leaf, copiesByTile));
+        return standIns;
+    }
+
+    /** Returns the tiles for which the node stands in. */
+    private List<Tile> noteCopies(int node, List<Receipt> receipts, Map<Tile, BitSet> copiesByTile) {
+        List<Tile> lent = new ArrayList<>();
+        for (Receipt receipt : receipts) {
+            for (Tile tile : transition.tiles().decode(receipt.getTiles())) {
+                BitSet copies = copiesByTile.get(tile);
+                if (copies != null && !copies.get(node)) {
+                    copies.set(node);
+                    if (!map.holds(members.get(node), tile)) {
+                        lent.add(tile);
+                    }
+                }
+            }
+        }
+        return lent;
+    }
+
+    private boolean isCurrent(Receipt receipt) {
+        return disks.computeIfAbsent(receipt.getNode(), node -> Disks.of(transition.store(), node))
+                .filter(start -> Disks.honours(start, receipt))
+                .isPresent();
+    }
+
+    private void checkRule(Tile leaf, Map<Tile, BitSet> copiesByTile) {
+        BitSet nodes = (BitSet) copiesByTile.get(leaf).clone();
+        map.lineage(leaf).forEach(former -> nodes.or(copiesByTile.get(former)));
+        if (enough.contains(nodes)) {
+            return;
+        }
+        transition.budget().chargeSteps(nodes.cardinality());
+        List<Member> copies = nodes.stream().mapToObj(members::get).toList();
+        if (!transition.copyRule().isMet(copies)) {
+            throw new TrixelException(
+                    ErrorCode.STALE_INGEST,
+                    "Only %s still hold the ingest's cells in trixel %d, too few to survive %s. Ingest again.",
+                    copies,
+                    leaf.trixel().id(),
+                    transition.copyRule().description());
+        }
+        if (enough.size() < MAX_VERDICTS_KEPT) {
+            enough.add(nodes);
+        }
+    }
+}

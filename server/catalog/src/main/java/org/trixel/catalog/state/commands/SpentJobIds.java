@@ -1,0 +1,54 @@
+package org.trixel.catalog.state.commands;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.trixel.catalog.state.tables.Table;
+import org.trixel.catalog.state.tables.Transition;
+import org.trixel.catalog.store.Key;
+import org.trixel.catalog.store.StoreReader;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/**
+ * The ids of jobs that were forgotten soon after their confirmation. A late repeat of the submission would otherwise
+ * confirm the id at a newer snapshot, and the chunks that were kept or delivered under it would mix two versions.
+ */
+final class SpentJobIds {
+    /** No submission is on its way for longer. A job that is kept this long guards its id by itself. */
+    private static final Duration KEPT = Duration.ofHours(12);
+
+    private static final int BYTES_AN_ID = 2 * ReserveQuotas.BYTES_A_ROW;
+
+    private SpentJobIds() {}
+
+    static void check(StoreReader store, String id) {
+        if (store.get(Table.SPENT_JOB_IDS.key.and(id)).isPresent()) {
+            throw new TrixelException(ErrorCode.UNKNOWN_JOB, "Job '%s' has expired. Submit it again.", id);
+        }
+    }
+
+    static void add(Transition transition, String id) {
+        if (Horizon.policy(transition.head()).jobs().compareTo(KEPT) < 0) {
+            Key age = Table.SPENT_JOB_AGES
+                    .key
+                    .and(transition.head().getClockMillis())
+                    .and(id);
+            transition.changes().put(Table.SPENT_JOB_IDS.key.and(id), new byte[0]);
+            transition.changes().put(age, id.getBytes(UTF_8));
+            ReserveQuotas.chargeJobs(transition.head(), BYTES_AN_ID);
+        }
+    }
+
+    static void removeOld(Transition transition, int most) {
+        Key before = Table.SPENT_JOB_AGES.key.and(transition.head().getClockMillis() - KEPT.toMillis());
+        AtomicInteger removed = new AtomicInteger();
+        transition.store().scan(Table.SPENT_JOB_AGES.key, before, (age, id) -> {
+            transition.changes().remove(age);
+            transition.changes().remove(Table.SPENT_JOB_IDS.key.and(new String(id, UTF_8)));
+            ReserveQuotas.chargeJobs(transition.head(), -BYTES_AN_ID);
+            return removed.incrementAndGet() < most;
+        });
+    }
+}

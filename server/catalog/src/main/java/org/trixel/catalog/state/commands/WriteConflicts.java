@@ -1,0 +1,110 @@
+package org.trixel.catalog.state.commands;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.trixel.catalog.state.tables.Drops;
+import org.trixel.catalog.state.tables.Table;
+import org.trixel.catalog.state.tables.Transition;
+import org.trixel.catalog.store.Key;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.UnitRecord;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.v1.DeleteRequest;
+import org.trixel.protocol.v1.IngestManifest;
+
+/**
+ * Optimistic concurrency control for one ingest, delete or drop. A write names a version that its client had seen when
+ * it last asked, and is refused if it would undo anything newer. A request can be held up for any time, at a frozen node
+ * say, but only a client that is still waiting can raise that version. So a write that was given up on cannot later
+ * overwrite a newer one.
+ */
+final class WriteConflicts {
+    /** An ingest that has missed more deletes than this is refused unread, which costs its client one more try. */
+    static final int MAX_TOMBSTONES_READ = 1024;
+
+    private final Transition transition;
+    private final Dataset dataset;
+    private final long seenVersion;
+
+    /** To be made before the write takes its version. */
+    WriteConflicts(Transition transition, Dataset dataset, long seenVersion) {
+        long newest = transition.head().getVersion();
+        if (seenVersion < 0 || seenVersion > newest) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "The request claims to have seen version %d, but the newest is %d. Send a version that a node gave.",
+                    seenVersion,
+                    newest);
+        }
+        this.transition = transition;
+        this.dataset = dataset;
+        this.seenVersion = seenVersion;
+    }
+
+    /** Every delete leaves a tombstone, since even one that removed nothing must outlast an older ingest. */
+    static void putTombstone(Transition transition, Dataset dataset, DeleteRequest delete, long version) {
+        DeleteRequest.Builder units = delete.hasGranule()
+                ? DeleteRequest.newBuilder().setGranule(delete.getGranule())
+                : DeleteRequest.newBuilder().setSteps(delete.getSteps());
+        transition.changes().put(Table.TOMBSTONES.key.and(dataset.id()).and(version), units.build());
+    }
+
+    /** For a unit that the write would replace or remove. */
+    void checkUnit(UnitRecord unit) {
+        if (unit.getVersion() > seenVersion) {
+            throw conflict();
+        }
+    }
+
+    /** Deletes need no such check, since two of them have the same effect in either order. */
+    void checkTombstones(IngestManifest manifest) {
+        Key prefix = Table.TOMBSTONES.key.and(dataset.id());
+        List<DeleteRequest> missed = new ArrayList<>();
+        transition.store().scan(prefix.and(seenVersion + 1), prefix.end(), (_, units) -> {
+            missed.add(Store.parse(units, DeleteRequest.parser()));
+            return missed.size() <= MAX_TOMBSTONES_READ;
+        });
+        if (missed.size() > MAX_TOMBSTONES_READ || (!missed.isEmpty() && anyConcerns(missed, manifest))) {
+            throw conflict();
+        }
+    }
+
+    /** A drop removes every unit, and goes by a name that may have passed to a newer dataset. */
+    void checkWholeDataset() {
+        if (Units.totals(transition.store(), dataset.id()).getLastIngest() > seenVersion
+                || Drops.firstVersionOf(transition.store(), dataset) > seenVersion) {
+            throw conflict();
+        }
+    }
+
+    private static boolean anyConcerns(List<DeleteRequest> deletes, IngestManifest manifest) {
+        Set<String> granules = new HashSet<>();
+        RangeSet<Long> times = TreeRangeSet.create();
+        for (DeleteRequest delete : deletes) {
+            if (delete.hasGranule()) {
+                granules.add(delete.getGranule());
+            } else {
+                times.add(Range.closedOpen(
+                        delete.getSteps().getStart(), delete.getSteps().getEnd()));
+            }
+        }
+        return manifest.getGranulesList().stream().anyMatch(granules::contains)
+                || manifest.getStepsList().stream().anyMatch(times::contains);
+    }
+
+    private TrixelException conflict() {
+        return new TrixelException(
+                ErrorCode.WRITE_CONFLICT,
+                "Others have written to the same part of dataset '%s' since version %d, so nothing was changed. Try"
+                        + " again, or stop the other writers first.",
+                dataset.name(),
+                seenVersion);
+    }
+}

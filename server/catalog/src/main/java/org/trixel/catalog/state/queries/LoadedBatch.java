@@ -1,0 +1,207 @@
+package org.trixel.catalog.state.queries;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.state.tables.TileRuns;
+import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.OwnedTimes;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.ModelWire;
+
+/**
+ * A batch in memory. Nothing tells it when its units are hidden: it reads its record again when asked about a snapshot
+ * that may know more. So it can be cached, or held by a scan, for any time.
+ */
+public final class LoadedBatch implements StoredBatch {
+    static final int FIXED_HEAP_BYTES = 320;
+
+    private static final int OWNED_TIMES_HEAP_BYTES = 96;
+
+    private record StandIn(Member member, TileRuns tiles) {}
+
+    /** Only a change to the tile map adds to them. */
+    private record Loans(long mapIndex, List<StandIn> standIns) {}
+
+    /** Has every hiding up to a version, and perhaps later ones. */
+    private record Hidings(long completeThrough, long[] hiddenAt) {}
+
+    private final StateView view;
+    private final BatchId id;
+    private final long serial;
+    private final long version;
+    private final Halo halo;
+    private final TimeRange times;
+    private final List<OwnedTimes> ownedTimes;
+    private final long cells;
+    private final long bytes;
+    private final TileRuns footprint;
+    private volatile Loans loans;
+    private final long largestPiece;
+    private final int[] units;
+    /** For each unit; empty unless the batch was merged. */
+    private final long[] addedAt;
+
+    private volatile Hidings hidings;
+
+    /** The version and the map's index must be the view's from before the record was read. */
+    public LoadedBatch(StateView view, long completeThrough, long mapIndex, BatchRecord record) {
+        this.view = view;
+        this.id = ModelWire.decode(record.getId());
+        this.serial = record.getSerial();
+        this.version = record.getVersion();
+        this.halo = ModelWire.decode(record.getHalo());
+        this.times = ModelWire.decode(record.getTimes());
+        this.ownedTimes =
+                record.getOwnedTimesList().stream().map(ModelWire::decode).toList();
+        this.cells = record.getCells();
+        this.bytes = record.getBytes();
+        this.footprint = new TileRuns(record.getFootprint());
+        this.loans = loansOf(record, mapIndex);
+        this.units = Ints.toArray(record.getUnitsList());
+        this.largestPiece = record.getLargestPiece();
+        this.addedAt = record.getOriginsList().stream()
+                .mapToLong(BatchRecord.Origin::getVersion)
+                .toArray();
+        this.hidings = new Hidings(completeThrough, Longs.toArray(record.getHiddenAtList()));
+    }
+
+    @Override
+    public BatchId id() {
+        return id;
+    }
+
+    @Override
+    public long serial() {
+        return serial;
+    }
+
+    @Override
+    public long version() {
+        return version;
+    }
+
+    @Override
+    public Halo halo() {
+        return halo;
+    }
+
+    @Override
+    public TimeRange times() {
+        return times;
+    }
+
+    @Override
+    public List<OwnedTimes> ownedTimes() {
+        return ownedTimes;
+    }
+
+    @Override
+    public long cells() {
+        return cells;
+    }
+
+    @Override
+    public long bytes() {
+        return bytes;
+    }
+
+    @Override
+    public long largestPiece() {
+        return largestPiece;
+    }
+
+    @Override
+    public int unitCount() {
+        return units.length;
+    }
+
+    @Override
+    public List<Integer> unitsNeededFrom(long first) {
+        long[] hiddenAt = hidingsThrough(first).hiddenAt();
+        return IntStream.range(0, units.length)
+                .filter(place -> hiddenAt[place] == 0 || hiddenAt[place] > first)
+                .mapToObj(place -> units[place])
+                .toList();
+    }
+
+    @Override
+    public List<Tile> footprint() {
+        return footprint.toList();
+    }
+
+    @Override
+    public boolean has(Tile tile) {
+        return footprint.contains(view.tileMap().tiling().baseOf(tile));
+    }
+
+    @Override
+    public boolean isVisible(int unit, long snapshot) {
+        int place = Arrays.binarySearch(units, unit);
+        if (place < 0 || snapshot < (addedAt.length == 0 ? version : addedAt[place])) {
+            return false;
+        }
+        long hiddenAt = hidingsThrough(snapshot).hiddenAt()[place];
+        return hiddenAt == 0 || hiddenAt > snapshot;
+    }
+
+    @Override
+    public List<Member> standIns(Tile tile) {
+        TileMap map = view.tileMap();
+        if (loans.mapIndex() < map.index()) {
+            loans = loansOf(view.findRecord(serial, id.number()).orElse(BatchRecord.getDefaultInstance()), map.index());
+        }
+        return loans.standIns().stream()
+                .filter(standIn -> standIn.tiles().contains(tile)
+                        || map.lineage(tile).stream().anyMatch(standIn.tiles()::contains))
+                .map(StandIn::member)
+                .toList();
+    }
+
+    private Loans loansOf(BatchRecord record, long mapIndex) {
+        return new Loans(
+                mapIndex,
+                record.getStandInsList().stream()
+                        .map(standIn -> new StandIn(view.member(standIn.getNode()), new TileRuns(standIn.getTiles())))
+                        .toList());
+    }
+
+    @Override
+    public String toString() {
+        return "batch %d of version %d".formatted(id.number(), version);
+    }
+
+    @Override
+    public int heapBytes() {
+        return FIXED_HEAP_BYTES
+                + units.length * (Integer.BYTES + Long.BYTES)
+                + addedAt.length * Long.BYTES
+                + ownedTimes.size() * OWNED_TIMES_HEAP_BYTES
+                + footprint.heapBytes()
+                + loans.standIns().stream()
+                        .mapToInt(standIn -> standIn.tiles().heapBytes())
+                        .sum();
+    }
+
+    private Hidings hidingsThrough(long snapshot) {
+        Hidings known = hidings;
+        if (snapshot > known.completeThrough()) {
+            Head head = view.headAt(snapshot);
+            long[] hiddenAt = head.getLastHiding() > known.completeThrough()
+                    ? Longs.toArray(view.record(serial, id.number()).getHiddenAtList())
+                    : known.hiddenAt();
+            known = new Hidings(head.getVersion(), hiddenAt);
+            hidings = known;
+        }
+        return known;
+    }
+}

@@ -1,0 +1,505 @@
+package org.trixel.catalog.state.queries;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Striped;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.placement.CopyRule;
+import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.placement.SeatPlan;
+import org.trixel.catalog.placement.Splitting;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.placement.Voters;
+import org.trixel.catalog.state.commands.Datasets;
+import org.trixel.catalog.state.commands.Horizon;
+import org.trixel.catalog.state.commands.Jobs;
+import org.trixel.catalog.state.commands.Units;
+import org.trixel.catalog.state.tables.DatasetCheck;
+import org.trixel.catalog.state.tables.Disks;
+import org.trixel.catalog.state.tables.Drops;
+import org.trixel.catalog.state.tables.EntryBudget;
+import org.trixel.catalog.state.tables.Format;
+import org.trixel.catalog.state.tables.Outlines;
+import org.trixel.catalog.state.tables.Roll;
+import org.trixel.catalog.state.tables.StoredMap;
+import org.trixel.catalog.state.tables.Table;
+import org.trixel.catalog.state.tables.TimeIndex;
+import org.trixel.catalog.store.Key;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.Registration;
+import org.trixel.catalog.v1.Totals;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.Outline;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.TimeRange;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.JobRecord;
+
+/**
+ * Reads the state without a lock. The store may be a little ahead of the published head, so every answer is cut to a
+ * version; and what is true of a version stays true, so no cache is ever invalidated. A merge changes only which
+ * batches hold it, and answers from before a merge are not used after it.
+ */
+public final class StateView implements CatalogView {
+    private static final long CACHED_BATCH_BYTES = 48 << 20;
+    private static final long CACHED_ANSWER_BYTES = 48 << 20;
+    private static final int FIXED_ANSWER_BYTES = 200;
+    private static final int MAX_PAGE_BATCHES = 1024;
+    private static final int CACHED_PAGES = 4096;
+    private static final int SEARCH_STRIPES = 256;
+
+    /** Each makes a copy of a record that may have tens of megabytes, however small the request that names its id. */
+    private static final int MAX_JOB_READS = 2;
+
+    private record Published(
+            Head head, SortedMap<String, Dataset> datasets, Dropped dropped, Roll roll, TileMap tileMap) {}
+
+    private record Place(long serial, int number) {
+        static final Comparator<Place> ORDER =
+                Comparator.comparingLong(Place::serial).thenComparingInt(Place::number);
+    }
+
+    private record Search(String dataset, TimeRange times, long snapshot, long lastMerge) {}
+
+    private record Answer(List<StoredBatch> batches, long heapBytes) {}
+
+    private record Paging(String dataset, TimeRange times, long version) {}
+
+    private final Store store;
+    private final Federation founders;
+    private final TileMap firstMap;
+    private final MergeGuard mergeGuard = new MergeGuard(() -> storedHead().getLastMerge());
+    private final Cache<Place, LoadedBatch> batches = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .softValues()
+            .maximumWeight(CACHED_BATCH_BYTES)
+            .weigher((Place _, LoadedBatch batch) -> batch.heapBytes())
+            .build();
+    /** Caffeine would turn a large new answer away; Guava keeps the latest. */
+    private final com.google.common.cache.Cache<Search, Answer> answers = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .softValues()
+            .maximumWeight(CACHED_ANSWER_BYTES)
+            .weigher((Search _, Answer answer) -> Ints.saturatedCast(answer.heapBytes()))
+            .build();
+    /** Many scans of a job ask the same, at once. A loading cache would hand one's lack of memory on to the others. */
+    private final Striped<Lock> searches = Striped.lock(SEARCH_STRIPES);
+    /** Pages may end with any bucket, so one that is out of date does no harm. */
+    private final com.google.common.cache.Cache<Paging, TimeRange> firstPages = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(CACHED_PAGES)
+            .build();
+
+    private final Semaphore jobReads = new Semaphore(MAX_JOB_READS);
+
+    private volatile Published published;
+    private volatile long datasetBytes;
+    private volatile @Nullable EntryBudget applying;
+
+    public StateView(Store store, Federation founders) {
+        this.store = store;
+        this.founders = founders;
+        this.firstMap = TileMap.of(founders);
+        Format.check(storedHead());
+        Roll roll = Roll.load(store, founders);
+        this.published = new Published(
+                storedHead(),
+                Datasets.load(store, Map.of()),
+                Dropped.load(store, _ -> Optional.empty()),
+                roll,
+                storedMap(roll));
+        weighDatasets();
+    }
+
+    /** Applies one entry, whose charges count towards {@link #heapBytes} meanwhile. */
+    public <T> T whileApplying(Function<EntryBudget, T> work) {
+        EntryBudget budget = new EntryBudget(residentBytes());
+        applying = budget;
+        try {
+            return work.apply(budget);
+        } finally {
+            applying = null;
+        }
+    }
+
+    private void weighDatasets() {
+        datasetBytes = Stream.concat(datasetsByName().values().stream(), droppedDatasets().stream())
+                .mapToLong(DatasetCheck::heapBytes)
+                .sum();
+    }
+
+    public void publish(Head head, TileMap map) {
+        published = new Published(head, published.datasets(), published.dropped(), roll(), map);
+    }
+
+    public void publishFromStore() {
+        publishFromStore(Datasets.load(store, published.datasets()), Dropped.load(store, _ -> Optional.empty()));
+    }
+
+    /** Decodes no dataset but the one that the entry changed, since all of them may take a hundred megabytes. */
+    public void publishAfterEntry(Optional<String> changedDataset) {
+        SortedMap<String, Dataset> known = published.datasets();
+        publishFromStore(
+                changedDataset.map(name -> Datasets.reload(store, known, name)).orElse(known),
+                Dropped.load(store, this::datasetById));
+    }
+
+    private void publishFromStore(SortedMap<String, Dataset> datasets, Dropped dropped) {
+        Roll roll = Roll.load(store, founders);
+        published = new Published(
+                storedHead(),
+                datasets,
+                dropped,
+                roll,
+                storedHead().getMapIndex() == tileMap().index()
+                        ? tileMap().withFederation(roll.federation())
+                        : storedMap(roll));
+        weighDatasets();
+    }
+
+    private TileMap storedMap(Roll roll) {
+        return StoredMap.load(store, firstMap.withFederation(roll.federation()), storedHead());
+    }
+
+    public Head head() {
+        return published.head();
+    }
+
+    public MergeGuard mergeGuard() {
+        return mergeGuard;
+    }
+
+    public Roll roll() {
+        return published.roll();
+    }
+
+    Head headAt(long snapshot) {
+        Head head = head();
+        if (snapshot < 0 || snapshot > head.getVersion()) {
+            throw new TrixelException(
+                    ErrorCode.UNKNOWN_SNAPSHOT,
+                    "There is no version %d; the newest is %d.",
+                    snapshot,
+                    head.getVersion());
+        }
+        return head;
+    }
+
+    public Map<String, Dataset> datasetsByName() {
+        return published.datasets();
+    }
+
+    /** Those that jobs may still read. */
+    public Collection<Dataset> droppedDatasets() {
+        return published.dropped().readable().values();
+    }
+
+    Optional<BatchRecord> findRecord(long serial, int number) {
+        return store.get(Units.batchKey(serial, number), BatchRecord.parser());
+    }
+
+    BatchRecord record(long serial, int number) {
+        return findRecord(serial, number)
+                .orElseThrow(() -> new TrixelException(
+                        ErrorCode.DATA_UNAVAILABLE, "Batch %d of entry %d has been removed.", number, serial));
+    }
+
+    Member member(String name) {
+        return federation().member(name);
+    }
+
+    @Override
+    public long version() {
+        return head().getVersion();
+    }
+
+    @Override
+    public long index() {
+        return head().getIndex();
+    }
+
+    @Override
+    public List<Dataset> datasets() {
+        return List.copyOf(datasetsByName().values());
+    }
+
+    @Override
+    public Optional<Dataset> dataset(String name) {
+        return Optional.ofNullable(datasetsByName().get(name));
+    }
+
+    @Override
+    public Optional<Dataset> datasetById(String id) {
+        Published now = published;
+        return Optional.ofNullable(now.datasets().get(Dataset.nameOf(id)))
+                .filter(dataset -> dataset.id().equals(id))
+                .or(() -> Optional.ofNullable(now.dropped().readable().get(id)));
+    }
+
+    @Override
+    public long horizon() {
+        return head().getExpiry().getHorizon();
+    }
+
+    public boolean hasDropsToClear() {
+        return published.dropped().isAnyLeft();
+    }
+
+    @Override
+    public Optional<JobRecord> job(String id) {
+        Waits.acquire(jobReads, 1);
+        try {
+            return Jobs.named(store, id).filter(job -> job.getSnapshot() <= version());
+        } finally {
+            jobReads.release();
+        }
+    }
+
+    @Override
+    public Optional<String> diskOf(Member member) {
+        return Disks.of(store, member.name()).map(Registration::getDisk);
+    }
+
+    @Override
+    public long startsOf(Member member) {
+        return Disks.of(store, member.name()).map(Registration::getStarts).orElse(0L);
+    }
+
+    @Override
+    public List<Member> voters() {
+        List<String> seats = head().getSeatsList();
+        return seats.isEmpty()
+                ? Voters.of(founders)
+                : seats.stream().map(id -> member(Seat.parse(id).node())).toList();
+    }
+
+    @Override
+    public TileMap tileMap() {
+        return published.tileMap();
+    }
+
+    @Override
+    public Splitting splitting() {
+        return Splitting.of(head().getSplitting());
+    }
+
+    @Override
+    public CopyRule copyRule() {
+        return seatPlan().copyRule();
+    }
+
+    @Override
+    public Federation federation() {
+        return roll().federation();
+    }
+
+    @Override
+    public SeatPlan seatPlan() {
+        return roll().seats();
+    }
+
+    @Override
+    public List<StoredBatch> batches(String dataset, TimeRange times, long snapshot) {
+        Horizon.checkKept(headAt(snapshot), snapshot);
+        if (datasetById(dataset).isEmpty()) {
+            Drops.checkNotCondemned(store, dataset);
+        }
+        Search search = new Search(dataset, times, snapshot, head().getLastMerge());
+        Answer known = answers.getIfPresent(search);
+        Answer answer = known != null ? known : searchOnce(search);
+        MemoryAccount.current().raiseTo(MemoryUse.BATCHES, answer.heapBytes());
+        return answer.batches();
+    }
+
+    @Override
+    public void visitBatches(String dataset, TimeRange times, Predicate<StoredBatch> visitor) {
+        long version = version();
+        long mapIndex = tileMap().index();
+        AtomicBoolean goesOn = new AtomicBoolean(true);
+        TimeIndex.search(store, dataset, times, version, (serial, number) -> {
+            TrixelException.throwIfInterrupted();
+            if (goesOn.get()) {
+                findRecord(serial, number)
+                        .map(record -> new LoadedBatch(this, version, mapIndex, record))
+                        .ifPresent(batch -> goesOn.set(visitor.test(batch)));
+            }
+        });
+    }
+
+    @Override
+    public TimeRange firstPage(String dataset, TimeRange times) {
+        Tiling tiling = federation().tiling();
+        TimeRange kept = times.intersection(TimeRange.ALWAYS);
+        if (kept.length() <= tiling.bucketMillis()) {
+            return times;
+        }
+        Paging paging = new Paging(dataset, times, version());
+        TimeRange page = firstPages.getIfPresent(paging);
+        if (page == null) {
+            long full = TimeIndex.startAfter(store, dataset, kept, MAX_PAGE_BATCHES);
+            long end = full == kept.end()
+                    ? times.end()
+                    : Math.max(
+                            tiling.bucketOf(full).start(),
+                            tiling.bucketOf(kept.start()).end());
+            page = new TimeRange(times.start(), end);
+            firstPages.put(paging, page);
+        }
+        return page;
+    }
+
+    @Override
+    public List<Outline> outlines(String dataset, TimeRange times, long snapshot, int limit) {
+        Horizon.checkKept(headAt(snapshot), snapshot);
+        List<Outline> outlines = Outlines.search(store, dataset, times, snapshot, limit);
+        if (!outlines.isEmpty()) {
+            checkNotCollected(dataset, snapshot);
+        }
+        return outlines;
+    }
+
+    @Override
+    public List<Ingest> ingestsAfter(long serial, int limit) {
+        return new IngestPages(store, this).after(serial, limit);
+    }
+
+    @Override
+    public Stream<Ingest> ingestsAround(List<Tile> baseTiles) {
+        Published now = published;
+        List<TimeRange> periods =
+                baseTiles.stream().map(Tile::period).distinct().toList();
+        Consumer<TimeIndex.Visitor> search = visitor -> periods.forEach(
+                period -> Stream.concat(now.datasets().values().stream(), now.dropped().readable().values().stream())
+                        .forEach(dataset -> TimeIndex.searchAround(store, dataset, period, visitor)));
+        return new IngestPages(store, this).foundBy(search, now.head().getIndex());
+    }
+
+    @Override
+    public Stream<Ingest> ingestsOf(String dataset, long lastSerial) {
+        return new IngestPages(store, this)
+                .foundBy(visitor -> TimeIndex.searchAll(store, dataset, visitor), Math.min(lastSerial, index()));
+    }
+
+    @Override
+    public long heapBytes() {
+        EntryBudget entry = applying;
+        return residentBytes() + (entry == null ? 0 : entry.heapBytes());
+    }
+
+    private long residentBytes() {
+        return datasetBytes + tileMap().heapBytesOfSplits();
+    }
+
+    @Override
+    public Summary summary(String name) {
+        Dataset dataset = Datasets.named(datasetsByName(), name);
+        Totals totals = Units.totals(store, dataset.id());
+        return new Summary(totals.getUnits(), liveTimes(dataset), totals.getCells(), totals.getBytes());
+    }
+
+    private Answer searchOnce(Search search) {
+        Lock turn = searches.get(search);
+        turn.lock();
+        try {
+            Answer answer = answers.getIfPresent(search);
+            if (answer == null) {
+                answer = mergeGuard.read(() -> search(search));
+                answers.put(search, answer);
+            }
+            return answer;
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    private Answer search(Search search) {
+        MemoryAccount account = MemoryAccount.current();
+        List<Place> places = new ArrayList<>();
+        TimeIndex.search(store, search.dataset(), search.times(), search.snapshot(), (serial, number) -> {
+            places.add(new Place(serial, number));
+            account.raiseTo(MemoryUse.BATCHES, (long) places.size() * LoadedBatch.FIXED_HEAP_BYTES);
+        });
+        places.sort(Place.ORDER);
+        try {
+            List<StoredBatch> found = new ArrayList<>(places.size());
+            long heapBytes = FIXED_ANSWER_BYTES;
+            for (Place place : places) {
+                // Records that outgrow the cache are parsed anew for each tile, by callers that may not look up
+                // between.
+                TrixelException.throwIfInterrupted();
+                LoadedBatch batch = load(place);
+                found.add(batch);
+                heapBytes += batch.heapBytes();
+                account.raiseTo(MemoryUse.BATCHES, heapBytes);
+            }
+            return new Answer(Collections.unmodifiableList(found), heapBytes);
+        } finally {
+            checkNotCollected(search.dataset(), search.snapshot());
+        }
+    }
+
+    /**
+     * Asked of the store, and only after the search: an entry that removes a batch says so in the same write, so a search
+     * that has missed one is refused, and never reads as empty.
+     */
+    private void checkNotCollected(String dataset, long snapshot) {
+        Horizon.checkKept(storedHead(), snapshot);
+        Drops.checkNotCondemned(store, dataset);
+    }
+
+    private LoadedBatch load(Place place) {
+        return batches.get(place, _ -> {
+            // In this order: the store is never behind the view's version.
+            long completeThrough = version();
+            long mapIndex = tileMap().index();
+            return new LoadedBatch(this, completeThrough, mapIndex, record(place.serial(), place.number()));
+        });
+    }
+
+    private Optional<TimeRange> liveTimes(Dataset dataset) {
+        if (dataset.schema().isTimeless()) {
+            return Optional.empty();
+        }
+        if (dataset.schema().geometry() instanceof Geometry.Swath) {
+            return mergeGuard.read(() -> TimeIndex.span(store, dataset.id()));
+        }
+        Key steps = Table.UNITS.key.and(dataset.id());
+        return Stream.concat(store.firstKey(steps).stream(), store.lastKey(steps).stream())
+                .map(step -> new TimeRange(step.numberFromEnd(0), step.numberFromEnd(0) + 1))
+                .reduce(TimeRange::span);
+    }
+
+    public Head storedHead() {
+        return store.get(Table.HEAD.key, Head.parser())
+                .orElse(Head.newBuilder().setFormat(Format.CURRENT).setIndex(-1).build());
+    }
+}

@@ -1,0 +1,208 @@
+package org.trixel.catalog.state.tables;
+
+import com.google.common.base.Ascii;
+import com.google.common.math.LongMath;
+import com.google.errorprone.annotations.FormatMethod;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.v1.DatasetProto;
+
+/**
+ * Validates a dataset as it is created, since cutters and scans rely on it without looking again. It also bounds the
+ * datasets' size, one by one and together: every node keeps them all on its heap.
+ */
+public final class DatasetCheck {
+    /** Rows and columns together. A global grid of one arc second has 1.94 million. */
+    static final int MAX_AXIS_VALUES = 1 << 21;
+
+    static final int MAX_DATASETS = 10_000;
+    static final long MAX_HEAP_BYTES_OF_ALL = 128 << 20;
+
+    /** Of all but the axes, as a message. */
+    private static final int MAX_DESCRIPTION_BYTES = 1 << 20;
+
+    /** Of a name or units, which results and messages repeat. NetCDF allows a name 256 bytes. */
+    private static final int MAX_LABEL_CHARACTERS = 1024;
+
+    private static final int MAX_LAYERS = 1 << 16;
+    private static final int MAX_READER_OPTIONS = 64;
+
+    /** Its centre, and once a job has needed them, its edges. */
+    private static final int HEAP_BYTES_AN_AXIS_VALUE = 12;
+
+    private static final int HEAP_BYTES_A_DIMENSION_VALUE = 32;
+    /** A string without its characters, and its share of the objects around it. */
+    private static final int HEAP_BYTES_A_TEXT = 96;
+
+    private static final int HEAP_BYTES_A_DATASET = 1024;
+
+    private DatasetCheck() {}
+
+    /** Refuses a dataset that is too large before it decodes it, and then one that makes no sense. */
+    public static Dataset decode(DatasetProto message) {
+        checkSize(message);
+        Dataset dataset;
+        try {
+            dataset = DatasetWire.decode(message);
+        } catch (IllegalArgumentException e) {
+            throw malformed("%s", Ascii.truncate(String.valueOf(e.getMessage()), 200, "..."));
+        }
+        checkGeometry(dataset.schema());
+        checkVariables(dataset.schema());
+        if (dataset.ingestHalo().millis() > TimeRange.ALWAYS.end()) {
+            throw malformed("its halo is longer than all of time");
+        }
+        return dataset;
+    }
+
+    /** @param kept all that are on the heap, the dropped ones that jobs may still read too */
+    public static void checkRoomFor(Dataset dataset, Collection<Dataset> kept) {
+        long bytes = heapBytes(dataset)
+                + kept.stream().mapToLong(DatasetCheck::heapBytes).sum();
+        if (kept.size() >= MAX_DATASETS || bytes > MAX_HEAP_BYTES_OF_ALL) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The federation would have %,d datasets whose grids and variables take %d MiB on every node; the limits"
+                            + " are %,d and %d MiB. Drop some, which makes room once the jobs that read them have expired.",
+                    kept.size() + 1,
+                    Math.ceilDiv(bytes, 1 << 20),
+                    MAX_DATASETS,
+                    MAX_HEAP_BYTES_OF_ALL >> 20);
+        }
+    }
+
+    /** An estimate that is the same on every node. */
+    public static long heapBytes(Dataset dataset) {
+        long bytes = HEAP_BYTES_A_DATASET;
+        switch (dataset.schema().geometry()) {
+            case RectilinearGrid grid -> bytes += (long) HEAP_BYTES_AN_AXIS_VALUE * (grid.rows() + grid.columns());
+            case Geometry.CurvilinearGrid grid -> bytes += heapBytes(grid.positionsSha256());
+            case Geometry.Swath _ -> {}
+        }
+        for (Variable variable : dataset.schema().variables()) {
+            bytes += heapBytes(variable.name()) + heapBytes(variable.units());
+            bytes += heapBytes(variable.sampling().describe());
+            for (Variable.Dimension dimension : variable.dimensions()) {
+                bytes += heapBytes(dimension.name())
+                        + heapBytes(dimension.meaning())
+                        + (long) HEAP_BYTES_A_DIMENSION_VALUE
+                                * dimension.values().size();
+            }
+            for (Variable.ScalarCoordinate scalar : variable.scalars()) {
+                bytes += heapBytes(scalar.name()) + heapBytes(scalar.value());
+            }
+        }
+        for (var option : dataset.readerOptions().entrySet()) {
+            bytes += heapBytes(option.getKey()) + heapBytes(option.getValue());
+        }
+        return bytes;
+    }
+
+    private static long heapBytes(String text) {
+        return HEAP_BYTES_A_TEXT + (long) Character.BYTES * text.length();
+    }
+
+    private static void checkSize(DatasetProto message) {
+        DatasetProto.Rectilinear axes = message.getRectilinear();
+        if (axes.getLatitudesCount() + axes.getLongitudesCount() > MAX_AXIS_VALUES) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The grid has %,d rows and %,d columns; the limit is %,d together. Store it as several datasets.",
+                    axes.getLatitudesCount(),
+                    axes.getLongitudesCount(),
+                    MAX_AXIS_VALUES);
+        }
+        if (message.getReaderOptionsCount() > MAX_READER_OPTIONS) {
+            throw malformed("it has over %d reader options", MAX_READER_OPTIONS);
+        }
+        int bytes = message.getSerializedSize() - axes.getSerializedSize();
+        if (bytes > MAX_DESCRIPTION_BYTES) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The dataset's variables, dimensions and options take %,d bytes; the limit is %,d. Create it with fewer"
+                            + " --variables.",
+                    bytes,
+                    MAX_DESCRIPTION_BYTES);
+        }
+    }
+
+    private static void checkGeometry(Schema schema) {
+        switch (schema.geometry()) {
+            case RectilinearGrid grid -> {
+                if (!grid.isInOrder()) {
+                    throw malformed(
+                            "its grid needs at least 2 x 2 distinct positions, latitudes rising within [-90, 90]"
+                                    + " degrees, and longitudes within [-180, 180) running east from their widest gap");
+                }
+            }
+            case Geometry.CurvilinearGrid grid -> {
+                if (grid.rows() < 1 || grid.columns() < 1) {
+                    throw malformed("its grid has %d x %d cells", grid.rows(), grid.columns());
+                }
+            }
+            case Geometry.Swath _ -> {
+                if (schema.timing() != Schema.Timing.INSTANTS) {
+                    throw malformed("each cell of a swath has an instant of its own, so its timing must be INSTANTS");
+                }
+            }
+        }
+    }
+
+    private static void checkVariables(Schema schema) {
+        Set<String> names = new HashSet<>();
+        long layers = 0;
+        for (Variable variable : schema.variables()) {
+            if (variable.name().isEmpty() || !names.add(variable.name())) {
+                throw malformed("each variable needs a name of its own");
+            }
+            checkLabel("name", variable.name());
+            checkLabel("units", variable.units());
+            variable.dimensions().forEach(dimension -> checkLabel("dimension's name", dimension.name()));
+            long its = variable.dimensions().stream()
+                    .mapToLong(dimension -> dimension.values().size())
+                    .reduce(1, LongMath::saturatedMultiply);
+            if (its == 0) {
+                throw malformed("a variable has a dimension without values");
+            }
+            layers = LongMath.saturatedAdd(layers, its);
+        }
+        if (layers == 0) {
+            throw malformed("it has no variable");
+        }
+        if (layers > MAX_LAYERS) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "A cell of this dataset would have over %,d values. Create it with fewer --variables.",
+                    MAX_LAYERS);
+        }
+    }
+
+    private static void checkLabel(String kind, String label) {
+        if (label.length() > MAX_LABEL_CHARACTERS) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "A variable has %,d characters in its %s, '%s'; the limit is %,d. Shorten that in the file, or leave the"
+                            + " variable out of --variables.",
+                    label.length(),
+                    kind,
+                    Ascii.truncate(label, 40, "..."),
+                    MAX_LABEL_CHARACTERS);
+        }
+    }
+
+    @FormatMethod
+    private static TrixelException malformed(String format, Object... arguments) {
+        return new TrixelException(
+                ErrorCode.BAD_ARGUMENT, "The dataset cannot be created: %s.", format.formatted(arguments));
+    }
+}

@@ -1,0 +1,82 @@
+package org.trixel.catalog.state.tables;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.trixel.catalog.placement.Split;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.store.Key;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.SlotRecord;
+import org.trixel.catalog.v1.SplitRecord;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.protocol.ModelWire;
+
+/** The tile map's rows: all in which it differs from the founding's. */
+public final class StoredMap {
+    private StoredMap() {}
+
+    public static TileMap load(Store store, TileMap first, Head head) {
+        List<Split> splits = new ArrayList<>();
+        store.scan(
+                Table.SPLITS.key,
+                Table.SPLITS.key.end(),
+                (_, value) -> splits.add(decode(Store.parse(value, SplitRecord.parser()))));
+        return first.withHolders(slots(store, Table.HOLDERS, first.federation()))
+                .withMoves(slots(store, Table.MOVES, first.federation()), List.of())
+                .withSplits(splits, List.of())
+                .at(head.getMapIndex());
+    }
+
+    public static Key keyOf(Tile split) {
+        return Table.SPLITS
+                .key
+                .and(split.period().start())
+                .and(split.period().end())
+                .and(split.trixel().id());
+    }
+
+    public static SplitRecord encode(Split split) {
+        return SplitRecord.newBuilder()
+                .setTile(ModelWire.encode(split.tile()))
+                .setLevels(split.levels())
+                .setParts(split.parts())
+                .addAllSlots(split.slots())
+                .setPending(split.isPending())
+                .build();
+    }
+
+    public static Split decode(SplitRecord split) {
+        return new Split(
+                ModelWire.decode(split.getTile()),
+                split.getLevels(),
+                split.getParts(),
+                split.getSlotsList(),
+                split.getPending());
+    }
+
+    public static SlotRecord encode(int slot, List<Member> holders) {
+        return SlotRecord.newBuilder()
+                .setSlot(slot)
+                .addAllHolders(holders.stream().map(Member::name).toList())
+                .build();
+    }
+
+    public static List<Member> holdersOf(SlotRecord slot, Federation federation) {
+        return slot.getHoldersList().stream().map(federation::member).toList();
+    }
+
+    private static Map<Integer, List<Member>> slots(Store store, Table table, Federation federation) {
+        Map<Integer, List<Member>> slots = new HashMap<>();
+        store.scan(table.key, table.key.end(), (_, value) -> {
+            SlotRecord slot = Store.parse(value, SlotRecord.parser());
+            slots.put(slot.getSlot(), holdersOf(slot, federation));
+            return true;
+        });
+        return slots;
+    }
+}

@@ -1,0 +1,57 @@
+package org.trixel.catalog.state.tables;
+
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.trixel.catalog.state.commands.Units;
+import org.trixel.catalog.store.Changes;
+import org.trixel.catalog.store.Key;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.BatchRecord;
+
+/**
+ * Finds the batches that are worth rewriting: those that still have a live unit, and so are never collected whole, but of
+ * which a quarter is hidden from every version that is kept.
+ *
+ * <p>A row: the version that completed that quarter, serial, batch number → nothing.
+ */
+public final class Waste {
+    private static final int SHARE = 4;
+
+    private Waste() {}
+
+    public static void note(Changes changes, BatchRecord batch) {
+        if (batch.getHiddenAtList().contains(0L)) {
+            keyOf(batch).ifPresent(key -> changes.put(key, new byte[0]));
+        } else {
+            forget(changes, batch);
+        }
+    }
+
+    public static void forget(Changes changes, BatchRecord batch) {
+        keyOf(batch).ifPresent(changes::remove);
+    }
+
+    /** The longest waiting first, until the visitor returns false. */
+    public static void visit(Store store, long horizon, Predicate<BatchRecord> visitor) {
+        store.scan(
+                Table.WASTE.key,
+                Table.WASTE.key.and(horizon + 1),
+                (key, _) -> store.get(Units.batchKey(key.numberFromEnd(1), key.numberFromEnd(0)), BatchRecord.parser())
+                        .map(visitor::test)
+                        .orElse(true));
+    }
+
+    /** Later hidings have later versions, so a batch's key never changes once it has one. */
+    private static Optional<Key> keyOf(BatchRecord batch) {
+        return batch.getHiddenAtList().stream()
+                .filter(version -> version != 0)
+                .sorted()
+                .skip(Math.ceilDiv(batch.getUnitsCount(), SHARE) - 1)
+                .findFirst()
+                .map(version -> Table.WASTE
+                        .key
+                        .and(version)
+                        .and(batch.getSerial())
+                        .and(batch.getId().getNumber()));
+    }
+}

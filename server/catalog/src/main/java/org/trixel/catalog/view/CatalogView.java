@@ -1,0 +1,135 @@
+package org.trixel.catalog.view;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.trixel.catalog.placement.CopyRule;
+import org.trixel.catalog.placement.SeatPlan;
+import org.trixel.catalog.placement.Splitting;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.Receipt;
+
+/**
+ * This node's copy of the catalog. It may be behind, but never goes back, and what it says about a snapshot at or
+ * before {@link #version()} is final. Thread-safe.
+ */
+public interface CatalogView {
+    /** The newest version of an ingest or a delete; 0 before the first. */
+    long version();
+
+    /** Of the last log entry that this view has applied; -1 before the first. */
+    long index();
+
+    /** In order of name. */
+    List<Dataset> datasets();
+
+    Optional<Dataset> dataset(String name);
+
+    /** A dropped dataset too, for as long as a job may read it. */
+    Optional<Dataset> datasetById(String id);
+
+    /** No job reads an older version, now or later. A unit that was hidden at or before it may be left out for good. */
+    long horizon();
+
+    Optional<JobRecord> job(String id);
+
+    /** The disk incarnation that a node registered last. */
+    Optional<String> diskOf(Member member);
+
+    /** How often that disk's node had started when it registered last; 0 if it never has. */
+    long startsOf(Member member);
+
+    /** Without tiles. It counts only while the node has that disk, and has not started again. */
+    default Receipt.Builder blankReceipt(Member member, String disk) {
+        return Receipt.newBuilder().setNode(member.name()).setDisk(disk).setStarts(startsOf(member));
+    }
+
+    /** The present members. Like the tile map and the copy rule, they change: ask again for each operation. */
+    Federation federation();
+
+    /** The one in force, from which the copy rule follows. */
+    SeatPlan seatPlan();
+
+    /** The nodes that hold the catalog's seats, with whichever disk. */
+    List<Member> voters();
+
+    /** As it is now. No answer depends on it, but one piece of work should keep to one map. */
+    TileMap tileMap();
+
+    CopyRule copyRule();
+
+    Splitting splitting();
+
+    /**
+     * The batches committed at or before a snapshot that have a unit visible at it, and whose times overlap a range;
+     * oldest commit first. A batch may also have halo pieces in tiles whose period its times do not overlap. They are
+     * charged to the current {@code MemoryAccount} as they are loaded.
+     *
+     * @param dataset its id
+     * @throws TrixelException {@code UNKNOWN_SNAPSHOT} if this view has not reached the snapshot; {@code
+     *     EXPIRED_SNAPSHOT} or {@code UNKNOWN_DATASET} if some of them may have been collected
+     */
+    List<StoredBatch> batches(String dataset, TimeRange times, long snapshot);
+
+    /**
+     * The newest version's {@link #batches}, for upkeep: one in memory at a time, in no useful order, until the visitor
+     * returns false. Those that are merged or collected meanwhile may be missed. The visitor must not wait.
+     */
+    void visitBatches(String dataset, TimeRange times, Predicate<StoredBatch> visitor);
+
+    /**
+     * The first part of a range, for asking for its {@link #batches} a page at a time. It ends with the range or with a
+     * bucket, and only about a thousand batches of each length start in it, unless more start in its first bucket.
+     */
+    TimeRange firstPage(String dataset, TimeRange times);
+
+    /**
+     * Of the first buckets that lie wholly within a range, in order. There is none for a swath, or for a bucket that is empty
+     * or has changed since the snapshot: ask for its {@link #batches}. Fails as that does.
+     */
+    List<Outline> outlines(String dataset, TimeRange times, long snapshot, int limit);
+
+    /**
+     * The ingests that follow a serial, in order, whether or not they have been replaced since. Deletes, and ingests of no
+     * cells, are left out. If they are large there may be fewer than the limit: only an empty list marks the end.
+     */
+    List<Ingest> ingestsAfter(long serial, int limit);
+
+    /**
+     * At least those ingests, in order, that have a piece or a rim in the period of one of some base tiles. Those of
+     * datasets that no job can read any more are left out.
+     */
+    Stream<Ingest> ingestsAround(List<Tile> baseTiles);
+
+    /**
+     * The ingests of one dataset up to a serial, in order, whether or not they have been replaced since. Each is loaded
+     * when its turn comes, and left out if it is gone by then.
+     *
+     * @param dataset its id
+     */
+    Stream<Ingest> ingestsOf(String dataset, long lastSerial);
+
+    /** An estimate of what the catalog needs and cannot wait for: datasets, splits, and the entry being applied. */
+    long heapBytes();
+
+    /** What a dataset holds at the newest version. */
+    Summary summary(String dataset);
+
+    /** @param batches at least one. Those of a large ingest are read as they are reached, unless they have gone by then. */
+    record Ingest(long serial, String dataset, Iterable<StoredBatch> batches) {}
+
+    /**
+     * @param times from the first live step to just past the last; for a swath, the times of the batches with a live
+     *     granule. Empty if the dataset is empty or timeless.
+     * @param cells of a partly replaced batch, its live units' share is counted, which for a swath is an estimate
+     * @param bytes one copy of the batches that have a live unit
+     */
+    record Summary(long units, Optional<TimeRange> times, long cells, long bytes) {}
+}

@@ -1,0 +1,234 @@
+package org.trixel.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.MetadataProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.io.grpc.ChannelCredentials;
+import org.apache.ratis.thirdparty.io.grpc.Grpc;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.TlsChannelCredentials;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.raft.Configured;
+import org.trixel.catalog.raft.RaftSettings;
+import org.trixel.catalog.raft.Retention;
+import org.trixel.catalog.raft.Voter;
+import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.v1.Entry;
+import org.trixel.catalog.v1.Founding;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.LocalHealth;
+import org.trixel.protocol.security.Credentials;
+
+/** Starts one real voter of three, and speaks Raft to it in the name of the other two. Nothing is ever committed. */
+final class FakeLeader implements AutoCloseable {
+    static final long TERM = 5;
+
+    private static final Seat LEADER = new Seat("a2", "disk");
+    private static final Seat RIVAL = new Seat("a3", "disk");
+
+    final LocalHealth health = new LocalHealth();
+
+    private final UUID group = UUID.randomUUID();
+    private final Seat seat;
+    private final Replica replica;
+    private final Voter voter;
+    private final ManagedChannel channel;
+
+    FakeLeader(Path root, Seat seat) throws IOException, InterruptedException {
+        Federation federation = new TestFederation(root, 3).federation;
+        Member member = federation.member(seat.node());
+        Credentials keys = TestNode.credentials(root);
+        Founding founding = Founding.newBuilder()
+                .setId(group.toString())
+                .addSeats(seat.id())
+                .addSeats(LEADER.id())
+                .addSeats(RIVAL.id())
+                .build();
+        RaftSettings settings = new RaftSettings(
+                Configured.of(federation),
+                member,
+                keys,
+                TestNode.LOOPBACK,
+                Retention.DEFAULT,
+                RaftSettings.LONGEST_SILENCE,
+                health);
+        ChannelCredentials tls = TlsChannelCredentials.newBuilder()
+                .keyManager(keys.certificate().toFile(), keys.key().toFile())
+                .trustManager(keys.authority().toFile())
+                .build();
+        this.seat = seat;
+        this.replica = new Replica(root.resolve("replica"), federation, 100, () -> {});
+        this.voter = Voter.start(settings, founding, seat, root.resolve("raft"), replica, -1);
+        this.channel = Grpc.newChannelBuilderForAddress(member.host(), member.raftPort(), tls)
+                .build();
+    }
+
+    /** Sends the entries from {@code first} to {@code last}, of the given term, on a stream of their own. */
+    CompletableFuture<AppendEntriesReplyProto> append(long first, long last, long term) {
+        return append(first, last, term, 0);
+    }
+
+    /** @param bytes of data in each entry */
+    CompletableFuture<AppendEntriesReplyProto> append(long first, long last, long term, int bytes) {
+        AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(from(LEADER))
+                .setLeaderTerm(TERM)
+                .setLeaderCommit(-1);
+        if (first > 0) {
+            request.setPreviousLog(TermIndexProto.newBuilder().setTerm(TERM).setIndex(first - 1));
+        }
+        LogEntryProto.Builder entry = LogEntryProto.newBuilder().setTerm(term);
+        if (bytes == 0) {
+            entry.setMetadataEntry(MetadataProto.getDefaultInstance());
+        } else {
+            entry.getStateMachineLogEntryBuilder().setLogData(ByteString.copyFrom(new byte[bytes]));
+        }
+        for (long index = first; index <= last; index++) {
+            request.addEntries(entry.setIndex(index));
+        }
+        return send(request);
+    }
+
+    /** As a leader sends while it knows of no entry that the voter shares with it. */
+    CompletableFuture<AppendEntriesReplyProto> heartbeatFromTheStart(long committed) {
+        return send(AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(from(LEADER))
+                .setLeaderTerm(TERM)
+                .setLeaderCommit(committed));
+    }
+
+    private CompletableFuture<AppendEntriesReplyProto> send(AppendEntriesRequestProto.Builder request) {
+        Reply<AppendEntriesReplyProto> reply = new Reply<>();
+        RaftServerProtocolServiceGrpc.newStub(channel).appendEntries(reply).onNext(request.build());
+        return reply.orTimeout(TestFederation.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+    }
+
+    /** Says where the leader's log begins, and repeats that while the voter is installing a snapshot. */
+    InstallSnapshotReplyProto askToInstallSnapshot(long firstInLog) throws InterruptedException {
+        InstallSnapshotRequestProto.Builder request = InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(from(LEADER))
+                .setLeaderTerm(TERM);
+        request.getNotificationBuilder()
+                .getFirstAvailableTermIndexBuilder()
+                .setTerm(TERM)
+                .setIndex(firstInLog);
+        AtomicReference<InstallSnapshotReplyProto> latest = new AtomicReference<>();
+        TestFederation.await("the installation has ended", () -> {
+            Reply<InstallSnapshotReplyProto> reply = new Reply<>();
+            RaftServerProtocolServiceGrpc.newStub(channel)
+                    .installSnapshot(reply)
+                    .onNext(request.build());
+            latest.set(reply.join());
+            return latest.get().getResult() != InstallSnapshotResult.IN_PROGRESS;
+        });
+        return latest.get();
+    }
+
+    /** Brings the replica up to {@code last} past Raft, as when a node fetches the committed log from a peer. */
+    void feedReplica(long last) {
+        while (replica.index() < last) {
+            replica.apply(Entry.newBuilder()
+                    .setTerm(TERM)
+                    .setIndex(replica.index() + 1)
+                    .build());
+        }
+    }
+
+    /** Asks for a vote in the next term, for a rival whose log ends at {@code last}. */
+    CompletableFuture<RequestVoteReplyProto> askForVote(long last) {
+        return ask(RIVAL, last, false);
+    }
+
+    boolean grantsPreVote(long last) {
+        return ask(RIVAL, last, true).join().getServerReply().getSuccess();
+    }
+
+    /** As a leader that has stepped down would ask. Ratis need not have missed it for long to grant that. */
+    void askForOwnPreVote(long last) {
+        var _ = ask(LEADER, last, true).join();
+    }
+
+    boolean isFollowed() {
+        return voter.expectsEntries();
+    }
+
+    private CompletableFuture<RequestVoteReplyProto> ask(Seat candidate, long last, boolean preVote) {
+        Reply<RequestVoteReplyProto> reply = new Reply<>();
+        RaftServerProtocolServiceGrpc.newStub(channel)
+                .requestVote(
+                        RequestVoteRequestProto.newBuilder()
+                                .setServerRequest(from(candidate))
+                                .setPreVote(preVote)
+                                .setCandidateTerm(preVote ? TERM : TERM + 1)
+                                .setCandidateLastEntry(TermIndexProto.newBuilder()
+                                        .setTerm(TERM)
+                                        .setIndex(last))
+                                .build(),
+                        reply);
+        return reply.orTimeout(TestFederation.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+    }
+
+    /** Checks that the append succeeded, and that its entries were on the disk when it was answered. */
+    void assertAcknowledged(CompletableFuture<AppendEntriesReplyProto> reply) {
+        long synced = reply.thenApply(_ -> lastSynced()).join();
+        assertThat(reply.join().getResult()).isEqualTo(AppendResult.SUCCESS);
+        assertThat(synced).isGreaterThanOrEqualTo(reply.join().getMatchIndex());
+    }
+
+    long lastSynced() {
+        return voter.progress().synced();
+    }
+
+    @Override
+    public void close() {
+        channel.shutdownNow();
+        voter.close();
+        replica.close();
+    }
+
+    private RaftRpcRequestProto.Builder from(Seat sender) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(ByteString.copyFromUtf8(sender.id()))
+                .setReplyId(ByteString.copyFromUtf8(seat.id()))
+                .setRaftGroupId(RaftGroupIdProto.newBuilder()
+                        .setId(RaftGroupId.valueOf(group).toByteString()));
+    }
+
+    private static final class Reply<T> extends CompletableFuture<T> implements StreamObserver<T> {
+        @Override
+        public void onNext(T reply) {
+            complete(reply);
+        }
+
+        @Override
+        public void onError(Throwable failure) {
+            completeExceptionally(failure);
+        }
+
+        @Override
+        public void onCompleted() {}
+    }
+}

@@ -1,0 +1,153 @@
+package org.trixel.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.trixel.catalog.membership.FoundingPermit;
+import org.trixel.catalog.raft.Configured;
+import org.trixel.catalog.raft.RaftSettings;
+import org.trixel.catalog.raft.Retention;
+import org.trixel.catalog.v1.CatalogPeerGrpc;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tiling;
+import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.LocalHealth;
+import org.trixel.protocol.security.Credentials;
+import org.trixel.protocol.security.Tls;
+
+/** A catalog and the server for its service, on loopback. It runs in the test's process or in one of its own. */
+final class TestNode implements AutoCloseable {
+    static final String LOOPBACK = "127.0.0.1";
+
+    final RatisCatalog catalog;
+    /** Healthy unless a test says otherwise, however busy the machine is. */
+    final LocalHealth health = new LocalHealth();
+
+    final CompletableFuture<TrixelException> fatal = new CompletableFuture<>();
+
+    /** How many surveys of other nodes have asked this one. */
+    final AtomicLong timesSurveyed = new AtomicLong();
+
+    private final Map<Member, Dialer.Line> channels = new HashMap<>();
+    private final Server server;
+    private volatile Optional<Consumer<ServerCall<?, ?>>> diversion = Optional.empty();
+
+    TestNode(Federation federation, Member self, Path root, Retention retention, Duration longestSilence)
+            throws IOException {
+        Credentials credentials = credentials(root);
+        for (Member member : federation.members()) {
+            channels.put(member, connect(member, credentials));
+        }
+        RaftSettings settings = new RaftSettings(
+                Configured.of(federation), self, credentials, LOOPBACK, retention, longestSilence, health);
+        try {
+            catalog = new RatisCatalog(
+                    settings,
+                    root.resolve(self.name()),
+                    permit(root, self.name()),
+                    channels::get,
+                    () -> {},
+                    fatal::complete);
+        } catch (RuntimeException e) {
+            channels.values().forEach(Dialer.Line::close);
+            throw e;
+        }
+        server = NettyServerBuilder.forAddress(new InetSocketAddress(LOOPBACK, self.port()), Tls.forServer(credentials))
+                .maxInboundMessageSize(64 << 20)
+                .addService(catalog.service())
+                .intercept(this::intercept)
+                .build()
+                .start();
+    }
+
+    /** From now on, calls that bring a proposal go to {@code answer}, and never reach the catalog. */
+    void divertProposals(Consumer<ServerCall<?, ?>> answer) {
+        diversion = Optional.of(answer);
+    }
+
+    private <Q, R> ServerCall.Listener<Q> intercept(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        if (call.getMethodDescriptor() == CatalogPeerGrpc.getDescribeMethod()) {
+            timesSurveyed.incrementAndGet();
+        }
+        if (diversion.isEmpty() || call.getMethodDescriptor() != CatalogPeerGrpc.getProposeMethod()) {
+            return next.startCall(call, headers);
+        }
+        diversion.get().accept(call);
+        return new ServerCall.Listener<>() {};
+    }
+
+    /** Takes the root folder, the node's name, the first port, and the sites' sizes. Ends when its input does. */
+    static void main(String[] arguments) throws IOException {
+        int[] sizes =
+                Arrays.stream(arguments).skip(3).mapToInt(Integer::parseInt).toArray();
+        Federation federation = federation(Integer.parseInt(arguments[2]), sizes);
+        new TestNode(
+                federation,
+                federation.member(arguments[1]),
+                Path.of(arguments[0]),
+                Retention.DEFAULT,
+                RaftSettings.LONGEST_SILENCE);
+        System.in.transferTo(OutputStream.nullOutputStream());
+        Runtime.getRuntime().halt(0);
+    }
+
+    static Federation federation(int firstPort, int... nodesBySite) {
+        List<Member> members = new ArrayList<>();
+        for (Member member : Samples.federation(nodesBySite).members()) {
+            int port = firstPort + 2 * members.size();
+            members.add(new Member(member.name(), member.site(), LOOPBACK, port, port + 1));
+        }
+        return new Federation(members, Tiling.DEFAULT);
+    }
+
+    static FoundingPermit permit(Path root, String name) {
+        return FoundingPermit.beside(root.resolve(name + ".yaml"));
+    }
+
+    /** Why it stopped, which it must do without ever having been ready. */
+    TrixelException awaitFatal() throws InterruptedException {
+        TestFederation.await("it is ready or has stopped", () -> catalog.isReady() || fatal.isDone());
+        assertThat(catalog.isReady()).as("ready").isFalse();
+        return fatal.join();
+    }
+
+    static Credentials credentials(Path root) {
+        return new Credentials(
+                root.resolve("authority.pem"),
+                root.resolve("node.pem"),
+                root.resolve("node.key"),
+                root.resolve("seal.key"));
+    }
+
+    static Dialer.Line connect(Member member, Credentials credentials) throws IOException {
+        return Dialer.with(Tls.forPeer(credentials)).dial(member.host(), member.port());
+    }
+
+    @Override
+    public void close() throws InterruptedException {
+        server.shutdownNow().awaitTermination();
+        channels.values().forEach(Dialer.Line::close);
+        catalog.close();
+    }
+}

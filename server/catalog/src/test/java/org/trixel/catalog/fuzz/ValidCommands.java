@@ -1,0 +1,300 @@
+package org.trixel.catalog.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trixel.catalog.Samples.RAIN;
+import static org.trixel.catalog.Samples.SWATH;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.trixel.catalog.LoggedCatalog;
+import org.trixel.catalog.Samples;
+import org.trixel.catalog.placement.Split;
+import org.trixel.catalog.placement.Splitting;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.state.tables.StoredMap;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.MemberRecord;
+import org.trixel.catalog.v1.ProofSet;
+import org.trixel.catalog.v1.Registration;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.OwnedTimes;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.BatchManifest;
+import org.trixel.protocol.v1.IngestManifest;
+
+/** The seed corpus: a command of each kind that the replicas would accept now. Making one may apply others first. */
+final class ValidCommands {
+    static final ImmutableMap<String, BiConsumer<ValidCommands, Command.Builder>> ALL =
+            ImmutableMap.<String, BiConsumer<ValidCommands, Command.Builder>>builder()
+                    .put(
+                            "commit of a swath",
+                            (it, command) ->
+                                    command.setCommit(it.manifest(SWATH).addGranules("orbit")))
+                    .put(
+                            "commit of a grid",
+                            (it, command) -> command.setCommit(it.manifest(RAIN).addSteps(0)))
+                    .put(
+                            "delete of a granule",
+                            (it, command) -> command.setDelete(Samples.delete(SWATH)
+                                    .setId(it.newId())
+                                    .setGranule("orbit")
+                                    .setSeenVersion(it.view.version())))
+                    .put(
+                            "delete of steps",
+                            (it, command) -> command.setDelete(Samples.deleteHours(0, 1).toBuilder()
+                                    .setId(it.newId())
+                                    .setSeenVersion(it.view.version())))
+                    .put("create", ValidCommands::create)
+                    .put("drop", ValidCommands::drop)
+                    .put("begin widening", (it, command) -> command.setBeginWidening(it.widen()))
+                    .put("finish widening", (it, command) -> command.setFinishWidening(it.widen()))
+                    .put("confirm", ValidCommands::confirm)
+                    .put("retain", ValidCommands::retain)
+                    .put("splitting", (_, command) -> command.setSplitting(Splitting.DEFAULT.encode()))
+                    .put(
+                            "compaction",
+                            (_, command) -> command.getConfigureCompactionBuilder()
+                                    .setQuietMillis(1)
+                                    .setMany(2))
+                    .put(
+                            "register",
+                            (it, command) -> command.setRegister(
+                                    registration(it.view.federation().members().getFirst())))
+                    .put("renew", (it, command) -> command.getRenewBuilder().setIngest(it.newId()))
+                    .put(
+                            "bar",
+                            (it, command) -> command.getBarBuilder()
+                                    .setIngest(it.newId())
+                                    .setLease(0))
+                    .put("lagging", (_, command) -> command.getLaggingBuilder().addSeats("a1_disk"))
+                    .put("hand back", ValidCommands::handBack)
+                    .put("compact", ValidCommands::compact)
+                    .put("begin", ValidCommands::begin)
+                    .put(
+                            "switch",
+                            (it, command) -> command.getSwitchOverBuilder()
+                                    .setChanges(it.pending())
+                                    .setProofs(it.proofs()))
+                    .put("cancel", (it, command) -> command.setCancel(it.pending()))
+                    .put("join", (it, command) -> command.getJoinBuilder().setMember(it.newMember()))
+                    .put("restand", (it, command) -> it.drainNewMember(command))
+                    .put("leave", ValidCommands::leave)
+                    .put("settle", (_, command) -> command.getSettleBuilder())
+                    .put("collect", (_, command) -> command.getCollectBuilder())
+                    .buildOrThrow();
+
+    private static final TimeRange TIMES = new TimeRange(0, 1);
+    private static final List<Tile> TILES =
+            List.of(Samples.tile(0), new Tile(new Trixel(129), Samples.tile(0).period()));
+
+    private final ReplicaPair replicas;
+    private final CatalogView view;
+    private int drawn;
+
+    /** Leaves the replicas with one valid command of every kind behind them, which also proves them valid. */
+    ValidCommands(ReplicaPair replicas) {
+        this.replicas = replicas;
+        this.view = replicas.view();
+        view.federation()
+                .members()
+                .forEach(member -> replicas.apply(Command.newBuilder().setRegister(registration(member))));
+        for (Dataset dataset : List.of(RAIN, SWATH)) {
+            replicas.apply(Command.newBuilder()
+                    .setCreate(Command.Create.newBuilder().setDataset(DatasetWire.encode(dataset))));
+        }
+        Set<Command.KindCase> missing = EnumSet.complementOf(EnumSet.of(Command.KindCase.KIND_NOT_SET));
+        for (String sample : ALL.keySet()) {
+            Command command = next(sample);
+            assertThat(replicas.apply(command.toBuilder()))
+                    .as("the refusal of %s", sample)
+                    .isEmpty();
+            missing.remove(command.getKindCase());
+        }
+        assertThat(missing).as("kinds without a sample").isEmpty();
+    }
+
+    Command next(String sample) {
+        Command.Builder command = Command.newBuilder();
+        ALL.get(sample).accept(this, command);
+        return command.build();
+    }
+
+    /** Whatever a history has left behind, it can all be dropped and collected. */
+    void clearAway() {
+        replicas.checkStateIsReadableAndAgreed();
+        assertThat(replicas.apply(next("retain").toBuilder())).isEmpty();
+        for (Dataset dataset : view.datasets()) {
+            assertThat(replicas.apply(Command.newBuilder().setDrop(dropOf(dataset.name()))))
+                    .isEmpty();
+        }
+        for (int round = 0; !view.ingestsAfter(-1, 1).isEmpty(); round++) {
+            assertThat(round).as("rounds of collection").isLessThan(10_000);
+            replicas.checkUpkeepGoesOn();
+        }
+        replicas.checkStateIsReadableAndAgreed();
+    }
+
+    private IngestManifest.Builder manifest(Dataset dataset) {
+        return Samples.manifest(dataset)
+                .setIngest(newId())
+                .setHalo(ModelWire.encode(
+                        view.dataset(dataset.name()).orElse(dataset).ingestHalo()))
+                .setSeenVersion(view.version())
+                .addBatches(batch().addOwnedTimes(
+                                ModelWire.encode(new OwnedTimes(TILES.getFirst().period(), TIMES)))
+                        .addReceipts(Samples.receipt(view, standIn(), TILES)));
+    }
+
+    private BatchManifest.Builder batch() {
+        return Samples.batch(view, TIMES, TILES, IntStream.of(0));
+    }
+
+    private Member standIn() {
+        return view.tileMap().candidates(TILES.getFirst(), "a").get(2);
+    }
+
+    private Optional<StoredBatch> ingest() {
+        long before = view.index();
+        replicas.apply(next("commit of a grid").toBuilder());
+        return view.ingestsAfter(before, 1).stream()
+                .map(ingest -> ingest.batches().iterator().next())
+                .findFirst();
+    }
+
+    private void create(Command.Builder command) {
+        var dataset =
+                DatasetWire.encode(RAIN).toBuilder().setName("d" + drawn++).putReaderOptions("time", "t");
+        dataset.getVariablesBuilder(0)
+                .addDimensionsBuilder()
+                .setName("level")
+                .addValues(1)
+                .addValues(2);
+        dataset.getVariablesBuilder(0).addScalarsBuilder().setName("member").setValue("1");
+        command.getCreateBuilder().setRequest(newId()).setDataset(dataset);
+    }
+
+    private void drop(Command.Builder command) {
+        Command create = next("create");
+        replicas.apply(create.toBuilder());
+        command.setDrop(dropOf(create.getCreate().getDataset().getName()));
+    }
+
+    private Command.Drop.Builder dropOf(String name) {
+        return Command.Drop.newBuilder().setRequest(newId()).setName(name).setSeenVersion(view.version());
+    }
+
+    private Command.Widen.Builder widen() {
+        Dataset rain = view.dataset(RAIN.name()).orElse(RAIN);
+        return LoggedCatalog.widen(rain, rain.ingestHalo());
+    }
+
+    private void confirm(Command.Builder command) {
+        String id = newId();
+        command.getConfirmBuilder().addRenewed(id).addJobsBuilder().setRecord(Samples.job(id));
+    }
+
+    private void retain(Command.Builder command) {
+        command.getRetainBuilder()
+                .setVersionsMillis(1000)
+                .setJobsMillis(1000)
+                .setChangesSeen(replicas.replica().head().getExpiry().getChanges());
+    }
+
+    private void handBack(Command.Builder command) {
+        long serial = ingest().map(StoredBatch::serial).orElse(0L);
+        command.getHandBackBuilder()
+                .setNode(standIn().name())
+                .setMapIndex(view.tileMap().index())
+                .addBatchesBuilder()
+                .setSerial(serial)
+                .addAllReceipts(batch().getReceiptsList());
+    }
+
+    private void compact(Command.Builder command) {
+        Command.Compact.Builder compact =
+                command.getCompactBuilder().setId(newId()).addAllReceipts(batch().getReceiptsList());
+        for (int source = 0; source < 2; source++) {
+            ingest().ifPresent(batch -> compact.addSourcesBuilder()
+                    .setSerial(batch.serial())
+                    .setId(ModelWire.encode(batch.id()))
+                    .addUnits(0));
+        }
+    }
+
+    private void begin(Command.Builder command) {
+        Tile tile = Samples.tile(view.tileMap().tiling().bucketMillis() * drawn++);
+        int slot = view.tileMap().slotOf(tile);
+        command.getBeginBuilder()
+                .setMapIndex(view.tileMap().index())
+                .addSplits(StoredMap.encode(new Split(tile, 1, 1, Collections.nCopies(4, slot), true)))
+                .addMoves(StoredMap.encode(slot, view.tileMap().holdersOfSlot((slot + 1) % TileMap.SLOTS)));
+    }
+
+    private Command.Pending.Builder pending() {
+        Command.Begin begin = next("begin").getBegin();
+        replicas.apply(Command.newBuilder().setBegin(begin));
+        return Command.Pending.newBuilder()
+                .addSlots(begin.getMoves(0).getSlot())
+                .addTiles(begin.getSplits(0).getTile());
+    }
+
+    /** A batch is ingested after them. */
+    private ProofSet.Builder proofs() {
+        ProofSet.Builder set = ProofSet.newBuilder().setLogIndex(view.index());
+        for (Member member : view.federation().members()) {
+            set.addProofsBuilder()
+                    .setSignature(view.blankReceipt(member, view.diskOf(member).orElse("")))
+                    .setIncompleteSlots(ByteString.copyFrom(new byte[1]));
+        }
+        ingest();
+        return set;
+    }
+
+    private MemberRecord.Builder newMember() {
+        return MemberRecord.newBuilder()
+                .setName("n" + drawn)
+                .setSite("a")
+                .setHost("host" + drawn++)
+                .setWeight(1);
+    }
+
+    private String drainNewMember(Command.Builder command) {
+        MemberRecord.Builder member = newMember();
+        replicas.apply(Command.newBuilder().setJoin(Command.Join.newBuilder().setMember(member)));
+        command.getRestandBuilder().setRollIndex(view.index()).addMembers(member.setDraining(true));
+        return member.getName();
+    }
+
+    private void leave(Command.Builder command) {
+        Command.Builder drain = Command.newBuilder();
+        String name = drainNewMember(drain);
+        replicas.apply(drain);
+        command.getLeaveBuilder().addNodes(name).setProofs(proofs());
+    }
+
+    private static Registration.Builder registration(Member member) {
+        return Registration.newBuilder()
+                .setNode(member.name())
+                .setDisk("disk-" + member)
+                .setStarts(1);
+    }
+
+    private String newId() {
+        return new UUID(0, drawn++).toString();
+    }
+}

@@ -1,0 +1,398 @@
+package org.trixel.catalog.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trixel.catalog.Samples.HOUR;
+import static org.trixel.catalog.Samples.RAIN;
+import static org.trixel.catalog.Samples.assertRefused;
+import static org.trixel.catalog.Samples.deleteHours;
+import static org.trixel.catalog.Samples.steps;
+
+import com.google.common.collect.Streams;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.Samples;
+import org.trixel.catalog.state.queries.StateView;
+import org.trixel.catalog.state.tables.Format;
+import org.trixel.catalog.state.tables.Table;
+import org.trixel.catalog.store.Changes;
+import org.trixel.catalog.store.RocksStore;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.time.RetentionPolicy;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.v1.IngestManifest;
+import org.trixel.protocol.v1.JobRecord;
+
+class CollectionTest {
+    private static final Duration WAIT = Duration.ZERO;
+    private static final Duration HOUR_LONG = Duration.ofHours(1);
+
+    @TempDir
+    Path folder;
+
+    private TestLog log;
+    private Keeping keeping;
+    private Custody custody;
+
+    @BeforeEach
+    void start() {
+        log = new TestLog(folder.resolve("log"));
+        Custody.Log writer = (command, _) -> log.append(command.toBuilder());
+        keeping = log.replica.keeping(writer);
+        custody = log.replica.custody(writer);
+    }
+
+    @AfterEach
+    void stop() {
+        log.close();
+    }
+
+    @Test
+    void aVersionIsKeptForSevenDaysAfterItIsSupersededNotAfterItWasMade() {
+        long first = log.commit(steps(log.view, 0));
+        pass(Duration.ofDays(8));
+        long second = log.commit(steps(log.view, 0));
+
+        pass(Duration.ofDays(7).minusMinutes(10));
+        assertThat(rainAt(first)).hasSize(1);
+        keeping.check(pinned("early", first));
+
+        pass(Duration.ofMinutes(10));
+        assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> keeping.check(pinned("late", first)));
+        assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> rainAt(first));
+        assertThat(allBatches()).extracting(StoredBatch::version).containsExactly(second);
+        assertThat(keeping.isWaiting()).isFalse();
+    }
+
+    @Test
+    void aKeptJobHoldsTheHorizonButLetsNoNewJobReadAnExpiredVersion() {
+        keep(HOUR_LONG, Duration.ofDays(1));
+        long first = log.commit(steps(log.view, 0));
+        log.confirm("old");
+        log.commit(steps(log.view, 0));
+
+        pass(Duration.ofDays(1));
+        assertThat(rainAt(first)).hasSize(1);
+        assertThat(confirm(pinned("new", first))).isFalse();
+
+        pass(Duration.ofHours(3));
+        assertThat(log.view.job("old")).isEmpty();
+        assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> rainAt(first));
+    }
+
+    @Test
+    void aPinnedJobIsEitherRefusedOrKeepsItsVersionWhicheverEntryComesFirst() {
+        keep(Duration.ofMinutes(5), HOUR_LONG);
+        long first = log.commit(steps(log.view, 0));
+        log.commit(steps(log.view, 0));
+        log.leaderMillis += Duration.ofMinutes(6).toMillis();
+
+        assertThat(confirm(pinned("just in time", first))).isTrue();
+        collectAll();
+
+        assertThat(confirm(pinned("too late", first))).isFalse();
+        assertThat(rainAt(first)).hasSize(1);
+    }
+
+    @Test
+    void aJobThatIsRenewedIsKeptUntilItHasBeenLeftAlone() {
+        keep(HOUR_LONG, HOUR_LONG);
+        long first = log.commit(steps(log.view, 0));
+        log.confirm("long");
+        log.commit(steps(log.view, 0));
+        for (int hour = 0; hour < 5; hour++) {
+            pass(HOUR_LONG);
+            keeping.renew(List.of("long", "unknown"), WAIT);
+        }
+
+        pass(HOUR_LONG);
+        assertThat(rainAt(first)).hasSize(1);
+
+        pass(HOUR_LONG);
+        assertThat(log.view.job("long")).isEmpty();
+        assertThat(rowsOf(Table.JOBS, Table.JOB_AGES, Table.JOB_RENEWALS, Table.PINS))
+                .isZero();
+    }
+
+    @Test
+    void aLateRepeatOfASubmissionDoesNotBringAForgottenJobBackAtAnotherVersion() {
+        keep(HOUR_LONG, Duration.ofMinutes(1));
+        assertThat(confirm(pinned("late", log.commit(steps(log.view, 0))))).isTrue();
+        pass(HOUR_LONG);
+        JobRecord repeat = pinned("late", log.commit(steps(log.view, 0)));
+
+        assertThat(confirm(repeat)).isFalse();
+        assertRefused(ErrorCode.UNKNOWN_JOB, () -> keeping.check(repeat));
+
+        pass(Duration.ofHours(13));
+        assertThat(rowsOf(Table.SPENT_JOB_IDS, Table.SPENT_JOB_AGES)).isZero();
+    }
+
+    @Test
+    void aShorterRetentionLeavesRunningJobsTimeToBeRenewed() {
+        log.confirm("running", "idle");
+        pass(HOUR_LONG);
+
+        keep(HOUR_LONG, Duration.ofSeconds(1));
+        log.leaderMillis += 4000;
+        collectAll();
+        keeping.renew(List.of("running"), WAIT);
+        log.leaderMillis += 2000;
+        collectAll();
+
+        assertThat(log.view.job("running")).isPresent();
+        assertThat(log.view.job("idle")).isEmpty();
+    }
+
+    @Test
+    void aNewLeaderWithAClockFarAheadExpiresNothing() {
+        long first = log.commit(steps(log.view, 0));
+        log.commit(steps(log.view, 0));
+
+        log.term++;
+        log.leaderMillis += Duration.ofDays(400).toMillis();
+        collectAll();
+        log.leaderMillis += Duration.ofDays(400).toMillis();
+        collectAll();
+
+        assertThat(rainAt(first)).hasSize(1);
+    }
+
+    @Test
+    void aBatchStaysWhileOneOfItsUnitsIsVisibleAndItsIngestNeverCommitsAgain() {
+        keep(HOUR_LONG, HOUR_LONG);
+        List<UUID> released = listen();
+        IngestManifest.Builder manifest = steps(log.view, 0, 1);
+        long version = log.commit(manifest);
+        UUID ingest = UUID.fromString(manifest.getIngest());
+        Custody.Committed committed = (Custody.Committed) custody.fateOf(ingest);
+
+        log.delete(deleteHours(0, 1));
+        pass(Duration.ofHours(2));
+        assertThat(custody.datasetOf(committed, 0)).hasValue("rain");
+
+        log.delete(deleteHours(1, 2));
+        pass(Duration.ofHours(2));
+        assertThat(custody.datasetOf(committed, 0)).isEmpty();
+        assertThat(released).containsExactly(ingest);
+        assertThat(log.commit(manifest)).isEqualTo(version);
+        assertThat(rowsOf(Table.BATCHES, Table.TIMES, Table.UNITS, Table.HIDDEN_BATCHES, Table.VERSION_AGES))
+                .isZero();
+    }
+
+    @Test
+    void anIngestThatLostOnlyItsFirstBatchStillListsTheOthers() {
+        keep(HOUR_LONG, HOUR_LONG);
+        log.commit(manyBatches(2));
+        log.delete(deleteHours(0, 1));
+        pass(Duration.ofHours(2));
+
+        assertThat(allBatches()).extracting(batch -> batch.id().number()).containsExactly(1);
+    }
+
+    @Test
+    void aLargeBacklogGoesInSeveralEntries() {
+        keep(Duration.ofMinutes(1), HOUR_LONG);
+        log.commit(manyBatches(2500));
+        log.delete(deleteHours(0, 2500));
+        log.leaderMillis += Duration.ofMinutes(2).toMillis();
+
+        assertThat(keeping.collect(WAIT)).isTrue();
+        assertThat(allBatches()).isNotEmpty();
+        assertThat(keeping.isWaiting()).isTrue();
+
+        collectAll();
+        assertThat(allBatches()).isEmpty();
+    }
+
+    @Test
+    void aLateRepeatOfAChangeOfRetentionDoesNotUndoALaterOne() {
+        RetentionPolicy brief = new RetentionPolicy(HOUR_LONG, HOUR_LONG);
+        keeping.retain(brief, 0, WAIT);
+        keeping.retain(brief, 0, WAIT);
+        keeping.retain(RetentionPolicy.DEFAULT, 1, WAIT);
+
+        assertRefused(ErrorCode.BAD_ARGUMENT, () -> keeping.retain(brief, 0, WAIT));
+        assertThat(keeping.state().policy()).isEqualTo(RetentionPolicy.DEFAULT);
+    }
+
+    @Test
+    void aLateRepeatOfARefusedRequestIsRefusedWhateverHasTheNameByThen() {
+        UUID drop = UUID.randomUUID();
+        Command.Builder delete = Command.newBuilder().setDelete(Samples.deleteHours(0, 1));
+        assertRefused(ErrorCode.DATASET_EXISTS, () -> log.create("rival", RAIN));
+        keeping.drop(UUID.randomUUID(), "rain", log.view.version(), WAIT);
+        assertRefused(ErrorCode.DATASET_EXISTS, () -> log.create("rival", RAIN));
+        assertRefused(ErrorCode.UNKNOWN_DATASET, () -> log.append(delete));
+        assertRefused(ErrorCode.UNKNOWN_DATASET, () -> keeping.drop(drop, "rain", log.view.version(), WAIT));
+
+        log.create("second", RAIN);
+        assertRefused(ErrorCode.UNKNOWN_DATASET, () -> log.append(delete));
+        assertRefused(ErrorCode.UNKNOWN_DATASET, () -> keeping.drop(drop, "rain", log.view.version(), WAIT));
+        assertThat(log.view.dataset("rain")).isPresent();
+    }
+
+    @Test
+    void aDroppedDatasetIsKeptForItsJobsAloneAndThenLeavesNoRows() {
+        long version = log.commit(manyBatches(2500));
+        log.confirm("before");
+        keeping.drop(UUID.randomUUID(), "rain", log.view.version(), WAIT);
+
+        assertThat(log.view.dataset("rain")).isEmpty();
+        log.confirm("after");
+        assertThat(log.view.job("after")).isEmpty();
+        pass(Duration.ofDays(1));
+        assertThat(rainAt(version)).hasSize(2500);
+        assertThat(log.view.datasetById("rain")).isPresent();
+
+        pass(Duration.ofHours(3));
+        assertRefused(ErrorCode.UNKNOWN_DATASET, () -> rainAt(version));
+        assertThat(log.view.datasetById("rain")).isEmpty();
+        assertThat(rowsOf(Table.BATCHES, Table.TIMES, Table.UNITS, Table.OUTLINES, Table.TOTALS))
+                .isZero();
+    }
+
+    @Test
+    void aNameThatIsCreatedAgainSharesNothingWithTheOldDataset() {
+        IngestManifest.Builder done = steps(log.view, 0);
+        long before = log.commit(done);
+        IngestManifest.Builder inFlight = steps(log.view, 1);
+        log.confirm("keeps the old one");
+        UUID request = UUID.randomUUID();
+        long dropped = keeping.drop(request, "rain", log.view.version(), WAIT);
+        log.create("first", RAIN);
+        assertThat(log.view.dataset("rain")).as("a late repeat of its creation").isEmpty();
+
+        log.create("second", RAIN);
+        Dataset again = log.view.dataset("rain").orElseThrow();
+
+        assertRefused(ErrorCode.UNKNOWN_DATASET, () -> log.commit(inFlight));
+        assertThat(log.commit(done)).isEqualTo(before);
+        assertThat(keeping.drop(request, "rain", log.view.version(), WAIT)).isEqualTo(dropped);
+        assertThat(log.view.summary("rain").units()).isZero();
+        JobRecord.Builder ofNew = pinned("job", before).toBuilder().setDatasets(0, again.id());
+        assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> keeping.check(ofNew.build()));
+
+        long after = log.commit(steps(log.view, 0).setDataset(again.id()));
+        assertThat(rainAt(before)).hasSize(1);
+        pass(Duration.ofDays(2));
+        assertThat(log.view.batches(again.id(), TimeRange.ALWAYS, after))
+                .extracting(StoredBatch::version)
+                .containsExactly(after);
+        assertThat(allBatches()).hasSize(1);
+    }
+
+    /** A replica writes its store before it publishes the new head. */
+    @Test
+    void aSearchThatRacesCollectionIsRefusedAndNeverReadsAsEmpty() {
+        try (RocksStore store = new RocksStore(folder.resolve("racing"))) {
+            keep(HOUR_LONG, HOUR_LONG);
+            long first = log.commit(steps(log.view, 0));
+            log.delete(deleteHours(0, 1));
+            Replica replica = new Replica(store, log.federation, 100, () -> {});
+            log.entries.forEach(replica::apply);
+            StateView behind = new StateView(store, log.federation);
+
+            pass(Duration.ofHours(2));
+            log.entries.forEach(replica::apply);
+
+            assertThat(behind.horizon()).isZero();
+            assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> behind.batches("rain", TimeRange.ALWAYS, first));
+        }
+    }
+
+    @Test
+    void aStateOfAnotherFormatIsNotOpened() {
+        Path other = folder.resolve("other");
+        try (RocksStore store = new RocksStore(other.resolve("state"))) {
+            Changes changes = new Changes();
+            changes.put(
+                    Table.HEAD.key,
+                    Head.newBuilder().setFormat(Format.CURRENT + 1).build());
+            store.write(changes);
+        }
+
+        assertRefused(ErrorCode.BAD_ARGUMENT, () -> new Replica(other, log.federation, 100, () -> {}));
+    }
+
+    private void keep(Duration versions, Duration jobs) {
+        keeping.retain(new RetentionPolicy(versions, jobs), keeping.state().changes(), WAIT);
+    }
+
+    private void pass(Duration time) {
+        for (long tick = 0; tick < time.toMinutes() / 10; tick++) {
+            log.leaderMillis += Duration.ofMinutes(10).toMillis();
+            collectAll();
+        }
+    }
+
+    private void collectAll() {
+        for (int entry = 0; keeping.collect(WAIT); entry++) {
+            assertThat(entry).isLessThan(20);
+        }
+    }
+
+    private static JobRecord pinned(String id, long snapshot) {
+        return Samples.job(id).toBuilder().setSnapshot(snapshot).build();
+    }
+
+    private boolean confirm(JobRecord job) {
+        Command.Confirm.Builder confirm = Command.Confirm.newBuilder();
+        confirm.addJobsBuilder().setRecord(job).setPinned(true);
+        log.append(Command.newBuilder().setConfirm(confirm));
+        return log.view.job(job.getId()).equals(Optional.of(job));
+    }
+
+    private IngestManifest.Builder manyBatches(int hours) {
+        IngestManifest.Builder manifest = Samples.manifest(RAIN);
+        for (int hour = 0; hour < hours; hour++) {
+            long time = hour * HOUR;
+            manifest.addSteps(time)
+                    .addBatches(Samples.batch(
+                            log.view, new TimeRange(time, time + 1), List.of(Samples.tile(time)), IntStream.of(hour)));
+        }
+        return manifest;
+    }
+
+    private List<StoredBatch> rainAt(long snapshot) {
+        return log.view.batches("rain", TimeRange.ALWAYS, snapshot);
+    }
+
+    private List<StoredBatch> allBatches() {
+        return log.view.ingestsAfter(0, Integer.MAX_VALUE).stream()
+                .flatMap(ingest -> Streams.stream(ingest.batches()))
+                .toList();
+    }
+
+    private List<UUID> listen() {
+        List<UUID> released = new ArrayList<>();
+        custody.listen(new Custody.Listener() {
+            @Override
+            public void released(UUID ingest) {
+                released.add(ingest);
+            }
+
+            @Override
+            public void leapt() {}
+        });
+        return released;
+    }
+
+    private long rowsOf(Table... tables) {
+        List<Table> found = new ArrayList<>();
+        List.of(tables).forEach(table -> log.store.scan(table.key, table.key.end(), (_, _) -> found.add(table)));
+        return found.size();
+    }
+}

@@ -1,0 +1,265 @@
+package org.trixel.disk;
+
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.piece.PieceBytes;
+
+/**
+ * Keeps pieces in append-only segment files, which alone are the truth, with an index beside them. {@code
+ * docs/storage-format.md} describes the files.
+ */
+public final class DiskPieceStore implements PieceStore {
+    private static final int MAX_OPEN_SEGMENTS = 256;
+    private static final int KEYS_A_PAGE = 1024;
+
+    private final Path folder;
+    private final Closer resources;
+    private final Room room;
+    private final Segments segments;
+    private final Inventory inventory;
+    private final Appender appender;
+    private final PutQueue queue;
+    private final Rewriter rewriter;
+    private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+
+    /** Of the puts under way, which the disk's free space may not show yet. */
+    private final AtomicLong promisedBytes = new AtomicLong();
+
+    /** Creates the folder if need be, and finds every piece that was synced there. */
+    public static DiskPieceStore open(Path folder) {
+        try {
+            Folders.create(folder);
+        } catch (IOException e) {
+            throw failure("open", folder, e);
+        }
+        Room room = Room.of(folder);
+        return open(folder, SegmentWriter.Disk.REAL, room, room.segmentBytes(), MAX_OPEN_SEGMENTS);
+    }
+
+    static DiskPieceStore open(
+            Path folder, SegmentWriter.Disk disk, Room room, long segmentBytes, int maxOpenSegments) {
+        Closer resources = Closer.create();
+        try {
+            return new DiskPieceStore(folder, disk, room, segmentBytes, maxOpenSegments, resources);
+        } catch (IOException | RuntimeException e) {
+            try {
+                resources.close();
+            } catch (IOException also) {
+                e.addSuppressed(also);
+            }
+            throw failure("open", folder, e);
+        }
+    }
+
+    private DiskPieceStore(
+            Path folder, SegmentWriter.Disk disk, Room room, long segmentBytes, int maxOpenSegments, Closer resources)
+            throws IOException {
+        this.folder = folder;
+        this.resources = resources;
+        this.room = room;
+        lock(folder.resolve("lock"));
+        this.segments = new Segments(folder.resolve("segments"), maxOpenSegments);
+        resources.register(segments::close);
+        this.inventory = new Inventory(folder.resolve("index"), segments, room);
+        resources.register(inventory::close);
+        SegmentWriter writer = new SegmentWriter(segments, disk, inventory.load());
+        resources.register(writer::closeSegment);
+        this.appender = new Appender(writer, inventory, segmentBytes);
+        this.queue = new PutQueue(this::write);
+        resources.register(queue::close);
+        this.rewriter = new Rewriter(segments, inventory, room, queue, appender, this::announceRebuilt);
+    }
+
+    @Override
+    public void put(Map<PieceKey, byte[]> pieces) {
+        if (pieces.isEmpty()) {
+            return;
+        }
+        long bytes = pieces.values().stream()
+                .mapToLong(piece -> RecordHeader.BYTES + piece.length)
+                .sum();
+        try {
+            if (!room.fitsPieces(promisedBytes.addAndGet(bytes))) {
+                throw full();
+            }
+            inventory.checkWritable();
+            queue.put(pieces);
+        } catch (IOException e) {
+            throw room.fitsPieces(bytes) ? failure("write to", folder, e) : full().causedBy(e);
+        } finally {
+            promisedBytes.addAndGet(-bytes);
+        }
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return room.fitsPieces(0);
+    }
+
+    @Override
+    public boolean has(PieceKey key) {
+        return inventory.find(Keys.encode(key)).isPresent();
+    }
+
+    @Override
+    public Optional<PieceBytes> open(PieceKey key) {
+        return StoredBytes.open(segments, inventory, Keys.encode(key));
+    }
+
+    @Override
+    public Stream<UUID> ingests() {
+        return Stream.iterate(
+                        inventory.keysFrom(new byte[0], 1, _ -> true),
+                        first -> !first.isEmpty(),
+                        first -> inventory.keysFrom(Keys.after(ingestOf(first.getFirst())), 1, _ -> true))
+                .map(first -> ingestOf(first.getFirst()));
+    }
+
+    @Override
+    public Stream<PieceKey> keysOf(UUID ingest) {
+        Predicate<PieceKey> isIts = key -> ingestOf(key).equals(ingest);
+        return Stream.iterate(
+                        inventory.keysFrom(Keys.before(ingest), KEYS_A_PAGE, isIts),
+                        page -> !page.isEmpty(),
+                        page -> inventory.keysFrom(Keys.after(page.getLast()), KEYS_A_PAGE, isIts))
+                .flatMap(List::stream);
+    }
+
+    @Override
+    public void discard(PieceKey key) {
+        change(() -> inventory.remove(Keys.encode(key)));
+    }
+
+    @Override
+    public void remove(Collection<PieceKey> keys) {
+        if (!keys.isEmpty()) {
+            List<byte[]> names = keys.stream().map(Keys::encode).toList();
+            change(() -> names.forEach(inventory::remove));
+            inventory.save();
+        }
+    }
+
+    @Override
+    public void tidy() {
+        tidy(/* isThorough= */ true);
+    }
+
+    @Override
+    public void tidyIfWasteful() {
+        tidy(/* isThorough= */ false);
+    }
+
+    private void tidy(boolean isThorough) {
+        try {
+            if (inventory.shouldReload()) {
+                queue.run(inventory::load);
+                announceRebuilt();
+            }
+            rewriter.run(isThorough);
+        } catch (IOException e) {
+            throw failure("tidy", folder, e);
+        }
+    }
+
+    @Override
+    public void listen(Listener listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public TileSizes sizes() {
+        return inventory.sizes();
+    }
+
+    /** The size of the segment files. */
+    @Override
+    public long bytesStored() {
+        return segments.lengths().values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    @Override
+    public synchronized void close() {
+        try {
+            resources.close();
+        } catch (IOException e) {
+            throw failure("close", folder, e);
+        }
+    }
+
+    static TrixelException closed() {
+        return new TrixelException(ErrorCode.IO_FAILURE, "The node is shutting down, and has closed its pieces.");
+    }
+
+    private void write(List<Map.Entry<PieceKey, byte[]>> pieces) throws IOException {
+        appender.append(pieces);
+        pieces.stream()
+                .map(piece -> ingestOf(piece.getKey()))
+                .distinct()
+                .forEach(ingest -> listeners.forEach(listener -> listener.added(ingest)));
+    }
+
+    private void change(PutQueue.Action action) {
+        inventory.checkWritable();
+        try {
+            queue.run(action);
+        } catch (IOException e) {
+            throw failure("change", folder, e);
+        }
+    }
+
+    private void announceRebuilt() {
+        listeners.forEach(Listener::rebuilt);
+    }
+
+    private static UUID ingestOf(PieceKey key) {
+        return key.batch().ingest();
+    }
+
+    private void lock(Path file) throws IOException {
+        FileChannel channel =
+                resources.register(FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+        try {
+            if (channel.tryLock() == null) {
+                throw new IOException("another process is using them");
+            }
+        } catch (OverlappingFileLockException e) {
+            throw new IOException("they are already open", e);
+        }
+    }
+
+    private TrixelException full() {
+        return new TrixelException(
+                ErrorCode.DISK_FULL,
+                "The disk of %s is full: it has %,d bytes free, and keeps %,d in reserve.",
+                folder,
+                room.freeBytes().getAsLong(),
+                room.reserve());
+    }
+
+    static TrixelException failure(String verb, Path folder, Exception cause) {
+        return new TrixelException(
+                        ErrorCode.IO_FAILURE,
+                        "Cannot %s the pieces in %s: %s. Check that the disk works and has room, and that no other node"
+                                + " has the same folder.",
+                        verb,
+                        folder,
+                        cause.getMessage())
+                .causedBy(cause);
+    }
+}

@@ -1,0 +1,23 @@
+package org.trixel.disk;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Tells whoever runs a scan whether its pieces had to come from the disk. */
+public final class DiskWaits {
+    private static final ScopedValue<AtomicBoolean> HAS_WAITED = ScopedValue.newInstance();
+
+    private DiskWaits() {}
+
+    /** Does the work on this thread. A few small reads do not count. */
+    public static boolean happenDuring(Runnable work) {
+        AtomicBoolean hasWaited = new AtomicBoolean();
+        ScopedValue.where(HAS_WAITED, hasWaited).run(work);
+        return hasWaited.get();
+    }
+
+    static void note() {
+        if (HAS_WAITED.isBound()) {
+            HAS_WAITED.get().set(true);
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package org.trixel.disk;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * Where each piece lies, in RocksDB. It is only a cache of the segments, which are its write-ahead log: each write also
+ * notes the last record indexed, and whatever a crash takes is found again from there on. Thread-safe.
+ */
+final class PieceIndex implements AutoCloseable {
+    private static final byte[] LAST_INDEXED = {0};
+    private static final int MEMTABLE_BYTES = 4 << 20;
+    private static final int CACHE_BYTES = 16 << 20;
+    private static final int MAX_OPEN_FILES = 64;
+
+    private interface Call<T> {
+        T run() throws RocksDBException;
+    }
+
+    /** A call into a closed database would crash the JVM. */
+    private final ReentrantReadWriteLock closing = new ReentrantReadWriteLock();
+
+    private final LRUCache cache = new LRUCache(CACHE_BYTES);
+    private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+    private final Options options = new Options()
+            .setCreateIfMissing(true)
+            .setWriteBufferSize(MEMTABLE_BYTES)
+            .setMaxOpenFiles(MAX_OPEN_FILES)
+            .setMaxFileOpeningThreads(1)
+            .setAllowFAllocate(false)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2)
+            .setStatsDumpPeriodSec(0)
+            .setTableFormatConfig(new BlockBasedTableConfig()
+                    .setBlockCache(cache)
+                    .setCacheIndexAndFilterBlocks(true)
+                    // In one block, a large file's index outgrows its shard of the cache, and is read again for every
+                    // key.
+                    .setIndexType(IndexType.kTwoLevelIndexSearch));
+    private final RocksDB database;
+    private boolean isClosed;
+
+    /** Starts empty if what is there is damaged. The caller must have made sure that no other process is using it. */
+    static PieceIndex open(Path folder) throws IOException {
+        RocksLibrary.load();
+        return new PieceIndex(folder);
+    }
+
+    private PieceIndex(Path folder) throws IOException {
+        try {
+            database = openOrStartAfresh(folder);
+        } catch (RocksDBException e) {
+            closeOptions();
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    Optional<Location> find(byte[] key) {
+        return Optional.ofNullable(call(() -> database.get(key))).map(PieceIndex::decode);
+    }
+
+    Optional<Location> lastIndexed() {
+        return find(LAST_INDEXED);
+    }
+
+    /** The records must be synced, and later than all that came before. */
+    void add(List<RecordHeader> records) {
+        call(() -> {
+            try (WriteBatch batch = new WriteBatch()) {
+                for (RecordHeader record : records) {
+                    batch.put(record.key(), encode(record.location()));
+                }
+                batch.put(LAST_INDEXED, encode(records.getLast().location()));
+                database.write(unlogged, batch);
+                return null;
+            }
+        });
+    }
+
+    void remove(byte[] key) {
+        call(() -> {
+            database.delete(unlogged, key);
+            return null;
+        });
+    }
+
+    /** Visits the pieces in the order of their keys, from a bound on, until the visitor returns false. */
+    void scan(byte[] bound, BiPredicate<byte[], Location> visitor) {
+        call(() -> {
+            try (RocksIterator rows = database.newIterator()) {
+                rows.seek(bound);
+                while (rows.isValid()
+                        && (Arrays.equals(rows.key(), LAST_INDEXED)
+                                || visitor.test(rows.key(), decode(rows.value())))) {
+                    rows.next();
+                }
+                // An iterator that fails looks like one that has ended.
+                rows.status();
+                return null;
+            }
+        });
+    }
+
+    /** Shortens the next recovery. */
+    void beginSaving() {
+        flush(false);
+    }
+
+    /** Returns once all changes so far would survive a power loss. */
+    void save() {
+        flush(true);
+    }
+
+    private void flush(boolean wait) {
+        call(() -> {
+            try (FlushOptions flush = new FlushOptions().setWaitForFlush(wait).setAllowWriteStall(true)) {
+                database.flush(flush);
+                return null;
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        closing.writeLock().lock();
+        try {
+            isClosed = true;
+            database.close();
+            closeOptions();
+        } finally {
+            closing.writeLock().unlock();
+        }
+    }
+
+    private RocksDB openOrStartAfresh(Path folder) throws IOException, RocksDBException {
+        try {
+            return openVerified(folder);
+        } catch (RocksDBException e) {
+            if (IndexFailure.isForWantOfSpace(e)) {
+                throw e;
+            }
+            MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+            return openVerified(folder);
+        }
+    }
+
+    private RocksDB openVerified(Path folder) throws RocksDBException {
+        RocksDB opened = RocksDB.open(options, folder.toString());
+        try {
+            opened.verifyChecksum();
+            return opened;
+        } catch (RocksDBException e) {
+            opened.close();
+            throw e;
+        }
+    }
+
+    private <T> T call(Call<T> call) {
+        closing.readLock().lock();
+        try {
+            if (isClosed) {
+                throw DiskPieceStore.closed();
+            }
+            return call.run();
+        } catch (RocksDBException e) {
+            throw new IndexFailure(e);
+        } finally {
+            closing.readLock().unlock();
+        }
+    }
+
+    private void closeOptions() {
+        options.close();
+        unlogged.close();
+        cache.close();
+    }
+
+    private static byte[] encode(Location location) {
+        return ByteBuffer.allocate(2 * Integer.BYTES + Long.BYTES)
+                .putInt(location.segment())
+                .putLong(location.offset())
+                .putInt(location.length())
+                .array();
+    }
+
+    private static Location decode(byte[] bytes) {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        return new Location(in.getInt(), in.getLong(), in.getInt());
+    }
+}

@@ -1,0 +1,71 @@
+package org.trixel.disk;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.piece.PieceBytes;
+
+/** The pieces that one node keeps. Thread-safe, and an interrupted caller does no harm to the others. */
+public interface PieceStore extends AutoCloseable {
+    /** Called on a thread of the store, which must not be held up. */
+    interface Listener {
+        /** Pieces of this ingest were put, even if whoever put them has stopped waiting. */
+        default void added(UUID ingest) {}
+
+        /** After damage, any piece may have gone, and a removed one may be back. */
+        default void rebuilt() {}
+    }
+
+    /**
+     * Returns once all of the pieces would survive a power loss. A key may be put again. Throws {@link
+     * ErrorCode#DISK_FULL} rather than use the disk's reserve, or {@link ErrorCode#IO_FAILURE}; any of the pieces may
+     * then be present, each one whole.
+     */
+    void put(Map<PieceKey, byte[]> pieces);
+
+    /** Whether there is any room beyond the reserve. */
+    boolean hasRoom();
+
+    boolean has(PieceKey key);
+
+    /**
+     * A piece that was lost is absent, or throws {@link ErrorCode#CORRUPT_DATA} here or when it is read. One that is
+     * removed while it is open still reads the same, or throws {@link ErrorCode#DATA_UNAVAILABLE}.
+     */
+    Optional<PieceBytes> open(PieceKey key);
+
+    /** Those that have pieces here. Lazy: changes made meanwhile may or may not show. */
+    Stream<UUID> ingests();
+
+    /** Batch by batch. Lazy, like {@link #ingests}. */
+    Stream<PieceKey> keysOf(UUID ingest);
+
+    /** Forgets a damaged piece, so that it is absent until it is put again. */
+    void discard(PieceKey key);
+
+    /** Returns once the pieces would stay absent after a power loss. Their space returns with {@link #tidy}. */
+    void remove(Collection<PieceKey> keys);
+
+    /** Mends what has failed, and gives back dead space. For one thread, to call often: it mostly has nothing to do. */
+    void tidy();
+
+    /** As {@link #tidy}, but it leaves a little dead space for later, unless the disk is full. */
+    default void tidyIfWasteful() {
+        tidy();
+    }
+
+    void listen(Listener listener);
+
+    /** The bytes of each tile's pieces, as they are now. */
+    TileSizes sizes();
+
+    /** Dead space included. */
+    long bytesStored();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,54 @@
+package org.trixel.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.trixel.piece.codec.Bytes;
+
+/** Finds the sound records of a segment, passing over a torn tail and over damage in the middle. */
+record SegmentScanner(Segments segments, int segment, long length) {
+    private static final int WINDOW_BYTES = 64 << 10;
+
+    interface Visitor {
+        void visit(RecordHeader header, byte[] piece) throws IOException;
+    }
+
+    /** Reads only the pieces that are wanted. */
+    void scan(long from, Predicate<RecordHeader> wanted, Visitor sound) throws IOException {
+        long offset = from;
+        while (offset + RecordHeader.BYTES <= length) {
+            Optional<RecordHeader> header =
+                    RecordHeader.decode(segments.read(segment, offset, RecordHeader.BYTES), segment, offset);
+            if (header.isEmpty()) {
+                offset = nextMagic(offset + 1);
+            } else {
+                offset = header.get().location().end();
+                if (offset <= length && wanted.test(header.get())) {
+                    visitIfSound(header.get(), sound);
+                }
+            }
+        }
+    }
+
+    private void visitIfSound(RecordHeader header, Visitor visitor) throws IOException {
+        Location location = header.location();
+        byte[] piece = segments.read(segment, location.pieceOffset(), location.length());
+        if (Bytes.checksum(piece, 0, piece.length) == header.pieceChecksum()) {
+            visitor.visit(header, piece);
+        }
+    }
+
+    private long nextMagic(long from) throws IOException {
+        for (long start = from; start + RecordHeader.BYTES <= length; start += WINDOW_BYTES - Integer.BYTES) {
+            ByteBuffer window =
+                    ByteBuffer.wrap(segments.read(segment, start, (int) Math.min(WINDOW_BYTES, length - start)));
+            for (int at = 0; at + Integer.BYTES <= window.limit(); at++) {
+                if (window.getInt(at) == RecordHeader.MAGIC) {
+                    return start + at;
+                }
+            }
+        }
+        return length;
+    }
+}

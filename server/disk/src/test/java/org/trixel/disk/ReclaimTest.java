@@ -1,0 +1,316 @@
+package org.trixel.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trixel.disk.NumberedPieces.assertFails;
+import static org.trixel.disk.NumberedPieces.assertHolds;
+import static org.trixel.disk.NumberedPieces.assertLacks;
+import static org.trixel.disk.NumberedPieces.bytes;
+import static org.trixel.disk.NumberedPieces.key;
+import static org.trixel.disk.NumberedPieces.put;
+import static org.trixel.disk.NumberedPieces.segmentsIn;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.piece.PieceBytes;
+
+/** Listing and removing pieces, and getting their space back. */
+class ReclaimTest {
+    private final FaultyDisk disk = new FaultyDisk();
+    private final AtomicInteger rebuilds = new AtomicInteger();
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void listsIngestsAndTheirKeysAcrossPages() {
+        List<UUID> others = List.of(new UUID(0, 0), new UUID(1, 3), new UUID(-1, -1));
+        try (PieceStore store = open(folder)) {
+            put(store, 0, 2500);
+            others.forEach(ingest -> store.put(Map.of(new PieceKey(new BatchId(ingest, 0), key(0).tile()), bytes(0))));
+
+            UUID numbered = key(0).batch().ingest();
+            assertThat(store.ingests()).containsExactly(others.get(0), numbered, others.get(1), others.get(2));
+            assertThat(store.keysOf(numbered)).isEqualTo(keys(0, 2500));
+            assertThat(store.keysOf(new UUID(1, 1))).isEmpty();
+        }
+    }
+
+    @Test
+    void aRemovalSurvivesACrash(@TempDir Path crashed) throws IOException {
+        try (PieceStore store = open(folder)) {
+            put(store, 0, 20);
+            store.remove(keys(0, 2));
+            copy(folder, crashed);
+        }
+        try (PieceStore store = open(crashed)) {
+            assertLacks(store, 1);
+            assertHolds(store, 2, 20);
+        }
+    }
+
+    @Test
+    void spaceReturnsOnceEnoughOfASegmentIsDead() throws IOException {
+        try (PieceStore store = open(folder)) {
+            put(store, 0, 100);
+            store.remove(keys(0, 5));
+            store.tidy();
+            assertThat(store.bytesStored()).isEqualTo(size(0, 100));
+
+            store.remove(keys(5, 20));
+            put(store, 20, 50);
+            store.tidy();
+            assertThat(store.bytesStored()).isEqualTo(size(20, 100));
+            assertThat(Files.size(segmentsIn(folder).getFirst())).isEqualTo(size(20, 100));
+            assertHolds(store, 20, 100);
+
+            store.remove(keys(20, 100));
+            store.tidy();
+            assertThat(segmentsIn(folder)).isEmpty();
+            assertThat(rebuilds).hasValue(0);
+        }
+    }
+
+    /** As when a rewrite has put a few pieces of a refused ingest behind the live ones, just before they are swept. */
+    @Test
+    void aSmallSegmentLosesEveryDeadByteOnASmallDiskToo() {
+        Room room = Room.of(disk.reportedFreeBytes::get, 96 << 20);
+        try (PieceStore store = DiskPieceStore.open(folder, disk, room, room.segmentBytes(), 4)) {
+            put(store, 0, 1400);
+            store.remove(keys(1200, 1400));
+            store.tidy();
+            assertThat(store.bytesStored()).isEqualTo(size(0, 1200));
+            assertHolds(store, 0, 1200);
+        }
+    }
+
+    @Test
+    void aLightPassLeavesALittleDeadSpaceButNotMuch() {
+        Room room = Room.of(disk.reportedFreeBytes::get, 96 << 20);
+        try (PieceStore store = DiskPieceStore.open(folder, disk, room, room.segmentBytes(), 4)) {
+            put(store, 0, 100);
+            store.remove(keys(99, 100));
+            store.tidyIfWasteful();
+            assertThat(store.bytesStored()).isEqualTo(size(0, 100));
+
+            store.remove(keys(50, 99));
+            store.tidyIfWasteful();
+            assertThat(store.bytesStored()).isEqualTo(size(0, 50));
+        }
+    }
+
+    @Test
+    void aCrashAtAnyStepOfARewriteLosesNothing(@TempDir Path synced, @TempDir Path deleted) throws IOException {
+        try (PieceStore store = open(folder)) {
+            put(store, 0, 100);
+            store.remove(keys(0, 50));
+            disk.afterSync = () -> copy(folder, synced);
+            store.tidy();
+            copy(folder, deleted);
+            disk.afterSync = () -> {};
+        }
+        assertThat(segmentsIn(synced)).hasSize(2);
+        assertThat(segmentsIn(deleted)).hasSize(1);
+        for (Path crashed : List.of(synced, deleted)) {
+            try (PieceStore store = open(crashed)) {
+                store.tidy();
+                assertHolds(store, 50, 100);
+                assertLacks(store, 0);
+                assertThat(store.bytesStored()).isEqualTo(size(50, 100));
+            }
+        }
+    }
+
+    @Test
+    void aRewriteThatCannotBeSyncedKeepsTheOldSegment() {
+        try (PieceStore store = open(folder)) {
+            put(store, 0, 100);
+            store.remove(keys(0, 50));
+            disk.syncFails.set(true);
+            assertFails(ErrorCode.IO_FAILURE, store::tidy);
+            assertHolds(store, 50, 100);
+
+            disk.syncFails.set(false);
+            store.tidy();
+            assertThat(store.bytesStored()).isEqualTo(size(50, 100));
+        }
+    }
+
+    @Test
+    void aSegmentWhosePutIsNotYetIndexedIsNotTakenForDead() throws Exception {
+        try (PieceStore store = open(folder);
+                ExecutorService threads = Executors.newSingleThreadExecutor()) {
+            AtomicBoolean done = new AtomicBoolean();
+            Future<?> tidier = threads.submit(() -> {
+                while (!done.get()) {
+                    store.tidy();
+                }
+            });
+            try {
+                for (int number = 0; number < 100; number++) {
+                    put(store, number, number + 1);
+                    assertHolds(store, number, number + 1);
+                    store.remove(keys(number, number + 1));
+                }
+            } finally {
+                done.set(true);
+            }
+            tidier.get();
+        }
+    }
+
+    @Test
+    void anOpenPieceFollowsARewriteButNeverReadsOtherBytes() {
+        try (PieceStore store = open(folder)) {
+            put(store, 0, 10);
+            List<PieceBytes> opened = keys(0, 3).stream()
+                    .map(key -> store.open(key).orElseThrow())
+                    .toList();
+            store.remove(keys(2, 10));
+            store.put(Map.of(key(1), new byte[bytes(1).length]));
+            store.tidy();
+
+            assertThat(opened.get(0).readAll()).isEqualTo(bytes(0));
+            assertFails(ErrorCode.DATA_UNAVAILABLE, opened.get(1)::readAll);
+            assertFails(ErrorCode.DATA_UNAVAILABLE, opened.get(2)::readAll);
+        }
+    }
+
+    @Test
+    void readersNeverMissAPieceThatIsBeingMoved() throws Exception {
+        try (PieceStore store = open(folder);
+                ExecutorService threads = Executors.newCachedThreadPool()) {
+            put(store, 0, 5);
+            AtomicBoolean done = new AtomicBoolean();
+            List<Future<?>> readers = new ArrayList<>();
+            for (int reader = 0; reader < 4; reader++) {
+                readers.add(threads.submit(() -> {
+                    while (!done.get()) {
+                        assertHolds(store, 0, 5);
+                    }
+                }));
+            }
+            try {
+                for (int round = 0; round < 100; round++) {
+                    put(store, 0, 5);
+                    store.tidy();
+                }
+            } finally {
+                done.set(true);
+            }
+            for (Future<?> reader : readers) {
+                reader.get();
+            }
+            assertThat(store.bytesStored()).isEqualTo(size(0, 5));
+        }
+    }
+
+    @Test
+    void aRewriteReportsADamagedPieceAsLost() throws IOException {
+        try (PieceStore store = open(folder)) {
+            put(store, 0, 10);
+            store.remove(keys(3, 10));
+            overwrite(segmentsIn(folder).getFirst(), RecordHeader.BYTES + 8);
+            store.tidy();
+
+            assertLacks(store, 0);
+            assertHolds(store, 1, 3);
+            assertThat(rebuilds).hasValue(1);
+        }
+    }
+
+    @Test
+    void piecesLeaveTheReserveButARewriteMayUseIt() {
+        try (PieceStore store = open(folder)) {
+            put(store, 0, 100);
+            disk.reportedFreeBytes.set(FaultyDisk.RESERVE);
+            assertThat(store.hasRoom()).isFalse();
+            assertFails(ErrorCode.DISK_FULL, () -> put(store, 100, 101));
+
+            store.remove(keys(0, 10));
+            store.tidy();
+            assertThat(store.bytesStored()).isEqualTo(size(10, 100));
+            assertHolds(store, 10, 100);
+
+            disk.reportedFreeBytes.set(2 * FaultyDisk.RESERVE);
+            put(store, 100, 101);
+        }
+    }
+
+    @Test
+    void anIndexThatIsDamagedWhileRunningIsRebuilt() throws IOException {
+        try (PieceStore store = open(folder)) {
+            put(store, 0, 2000);
+            store.remove(keys(0, 1));
+            try (Stream<Path> files = Files.list(folder.resolve("index"))) {
+                for (Path table :
+                        files.filter(file -> file.toString().endsWith(".sst")).toList()) {
+                    overwrite(table, Files.size(table) / 2);
+                }
+            }
+            assertFails(ErrorCode.DATA_UNAVAILABLE, () -> assertHolds(store, 1, 2000));
+
+            store.tidy();
+            assertThat(rebuilds).hasValue(1);
+            put(store, 2000, 2010);
+            assertHolds(store, 1, 2010);
+        }
+    }
+
+    private PieceStore open(Path where) {
+        PieceStore store = disk.openStore(where, 1 << 30, 4);
+        store.listen(new PieceStore.Listener() {
+            @Override
+            public void rebuilt() {
+                rebuilds.incrementAndGet();
+            }
+        });
+        return store;
+    }
+
+    private static List<PieceKey> keys(int from, int to) {
+        return IntStream.range(from, to).mapToObj(NumberedPieces::key).toList();
+    }
+
+    private static long size(int from, int to) {
+        return IntStream.range(from, to)
+                .map(number -> RecordHeader.BYTES + bytes(number).length)
+                .sum();
+    }
+
+    private static void overwrite(Path file, long offset) throws IOException {
+        try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
+            bytes.seek(offset);
+            bytes.writeLong(0x1234_5678_9abc_def0L);
+        }
+    }
+
+    /** What a crash would leave of a running store: the index has only what it saved. */
+    private static void copy(Path from, Path to) {
+        try (Stream<Path> files = Files.walk(from)) {
+            for (Path file : files.skip(1).toList()) {
+                Files.copy(file, to.resolve(from.relativize(file)));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package org.trixel.node;
+
+import io.grpc.BindableService;
+import io.grpc.Codec;
+import io.grpc.DecompressorRegistry;
+import io.grpc.MethodDescriptor;
+import io.grpc.Server;
+import io.grpc.ServerInterceptors;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.ServiceDescriptor;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.node.rpc.Gate;
+import org.trixel.node.rpc.Routes;
+import org.trixel.node.rpc.admission.AdmissionControl;
+import org.trixel.node.rpc.admission.InboundConnections;
+import org.trixel.node.rpc.admission.RequestLimits;
+import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.node.wan.Links;
+import org.trixel.protocol.rpc.Connection;
+import org.trixel.protocol.security.Credentials;
+import org.trixel.protocol.security.Tls;
+import org.trixel.protocol.security.TokenHashes;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.LinksGrpc;
+import org.trixel.protocol.v1.PeersGrpc;
+
+/** The node's one port for clients and peers. */
+public final class GrpcServer implements AutoCloseable {
+    /** With less than a few messages' worth, a handler and the socket's thread would take turns. */
+    private static final int BUFFERED_BYTES = 256 << 10;
+
+    /** Longer than our own callers keep an idle connection. */
+    private static final int MAX_IDLE_MINUTES = 15;
+
+    private final InboundConnections connections;
+    private final Server server;
+
+    public GrpcServer(
+            String address,
+            Member self,
+            Supplier<Federation> members,
+            Credentials credentials,
+            TokenHashes tokens,
+            Routes routes,
+            Links links,
+            ParentBudget heap,
+            BindableService catalog)
+            throws IOException {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        RequestLimits limits = new RequestLimits(heapBytes, heap);
+        connections = new InboundConnections(
+                heapBytes,
+                Gate::nameOf,
+                name -> members.get()
+                        .find(name)
+                        .filter(peer -> !peer.site().equals(self.site()))
+                        .isPresent());
+        server = connections
+                .install(NettyServerBuilder.forAddress(
+                        new InetSocketAddress(address, self.port()), Tls.forServer(credentials)))
+                .executor(Executors.newVirtualThreadPerTaskExecutor())
+                .maxInboundMessageSize(Connection.LARGEST_MESSAGE_BYTES)
+                // A compressed request could be of any size.
+                .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
+                .maxConnectionIdle(MAX_IDLE_MINUTES, TimeUnit.MINUTES)
+                // Frees what a frozen or vanished caller holds up.
+                .keepAliveTime(15, TimeUnit.SECONDS)
+                .keepAliveTimeout(45, TimeUnit.SECONDS)
+                .permitKeepAliveTime(5, TimeUnit.SECONDS)
+                .permitKeepAliveWithoutCalls(true)
+                .addService(
+                        ServerInterceptors.useInputStreamMessages(define(ClientsGrpc.getServiceDescriptor(), routes)))
+                .addService(define(PeersGrpc.getServiceDescriptor(), routes))
+                .addService(ServerServiceDefinition.builder(LinksGrpc.getServiceDescriptor())
+                        .addMethod(
+                                LinksGrpc.getHaulMethod(),
+                                (call, _) -> links.serve(call, Gate.CALLER.get(), routes, limits))
+                        .build())
+                .addService(catalog)
+                .intercept(new AdmissionControl(limits))
+                // The last is the first to see a call.
+                .intercept(new Gate(members, self, tokens))
+                .build()
+                .start();
+    }
+
+    private static ServerServiceDefinition define(ServiceDescriptor service, Routes routes) {
+        ServerServiceDefinition.Builder definition = ServerServiceDefinition.builder(service);
+        service.getMethods().forEach(method -> route(definition, method, routes));
+        return definition.build();
+    }
+
+    private static <Q, R> void route(
+            ServerServiceDefinition.Builder definition, MethodDescriptor<Q, R> method, Routes routes) {
+        definition.addMethod(method, (call, _) -> {
+            call.setOnReadyThreshold(BUFFERED_BYTES);
+            return routes.serve(call, Gate.CALLER.get());
+        });
+    }
+
+    @Override
+    public void close() {
+        server.shutdownNow();
+        connections.close();
+    }
+}

@@ -1,0 +1,237 @@
+package org.trixel.node;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.placement.CopyRule;
+import org.trixel.catalog.raft.Configured;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.federation.Standing;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.Durations;
+import org.trixel.model.time.RetentionPolicy;
+import org.trixel.node.maintenance.gc.Sweeping;
+import org.trixel.node.query.coordinator.Limits;
+import org.trixel.protocol.security.Credentials;
+import org.trixel.protocol.security.TokenHashes;
+
+/**
+ * All that one node is told. {@code docs/operations.md} describes the file.
+ *
+ * @param dir where it keeps its data, and nothing else
+ * @param listen the address that it binds
+ * @param repairMbit what its whole site may send to one other site for repairs, in Mbit/s
+ * @param sweepAfter how long an ingest's client may be silent before its pieces are removed
+ * @param firstRetention what the catalog is told if nobody has set its retention yet; from then on the catalog decides
+ * @param allowSmall whether it may start in a federation that cannot survive the loss of a site and two more nodes
+ */
+public record NodeConfig(
+        String name,
+        Path dir,
+        String listen,
+        Configured members,
+        Credentials credentials,
+        TokenHashes tokens,
+        Limits limits,
+        double repairMbit,
+        Duration sweepAfter,
+        RetentionPolicy firstRetention,
+        boolean allowSmall) {
+
+    public static final double DEFAULT_REPAIR_MBIT = 400;
+
+    private static final ObjectMapper YAML = YAMLMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+            .build();
+
+    /** The file's own shape. Its paths may be relative to its folder. */
+    record File(
+            String name,
+            String dir,
+            @Nullable String listen,
+            String authority,
+            String certificate,
+            String key,
+            String sealKey,
+            String tokenSha256,
+            String loaderTokenSha256,
+            @Nullable Integer tileLevel,
+            @Nullable String bucket,
+            @Nullable Long maxResultBytes,
+            @Nullable Long maxCrossSiteBytes,
+            @Nullable Double repairMbit,
+            @Nullable String sweepAfter,
+            @Nullable String keepVersions,
+            @Nullable String keepJobs,
+            boolean allowSmall,
+            List<Member> nodes,
+            @Nullable List<Member> joined,
+            @Nullable Double weight) {}
+
+    public NodeConfig {
+        List<Member> all = members.all();
+        for (Member member : all) {
+            if (member.name() == null
+                    || member.site() == null
+                    || member.host() == null
+                    || member.port() <= 0
+                    || member.raftPort() <= 0) {
+                throw new TrixelException(
+                        ErrorCode.BAD_ARGUMENT,
+                        "Each of 'nodes' needs a name, site, host, port and raft_port; '%s' lacks one.",
+                        member.name());
+            }
+        }
+        if (all.stream().map(Member::name).distinct().count() < all.size()) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Two of 'nodes' have the same name. Give each its own.");
+        }
+        if (!(repairMbit > 0)) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "'repair_mbit' must be above 0, not %s.", repairMbit);
+        }
+        Sweeping.checkPatience(sweepAfter);
+        find(members, name);
+    }
+
+    public static void checkSize(Federation federation, boolean allowSmall) {
+        CopyRule rule = CopyRule.of(federation);
+        if (!rule.isFullSize() && !allowSmall) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "This federation would survive only %s. Give it three sites of five nodes, or say that you accept that with 'allow_small: true' or --allow-small.",
+                    rule.description());
+        }
+    }
+
+    public Member self() {
+        return find(members, name);
+    }
+
+    private static Member find(Configured members, String name) {
+        return new Federation(members.all(), members.founders().tiling()).member(name);
+    }
+
+    /** The same, but for what it says of later nodes. */
+    public NodeConfig withJoined(List<Member> joined) {
+        return copy(name, dir, new Configured(members.founders(), joined, members.weight()), credentials);
+    }
+
+    /** For a new node of the same federation, with the same settings. */
+    public NodeConfig forNewcomer(Member newcomer, double weight, Path itsDir, Credentials itsCredentials) {
+        List<Member> joined =
+                Stream.concat(members.joined().stream(), Stream.of(newcomer)).toList();
+        return copy(newcomer.name(), itsDir, new Configured(members.founders(), joined, weight), itsCredentials);
+    }
+
+    private NodeConfig copy(String itsName, Path itsDir, Configured itsMembers, Credentials itsCredentials) {
+        return new NodeConfig(
+                itsName,
+                itsDir,
+                listen,
+                itsMembers,
+                itsCredentials,
+                tokens,
+                limits,
+                repairMbit,
+                sweepAfter,
+                firstRetention,
+                allowSmall);
+    }
+
+    public static NodeConfig read(Path path) {
+        return read(path, path.toAbsolutePath().getParent());
+    }
+
+    /** @param folder against which the file's paths are resolved */
+    public static NodeConfig read(Path path, Path folder) {
+        File file = parse(path);
+        Tiling tiling = new Tiling(
+                Objects.requireNonNullElse(file.tileLevel(), Tiling.DEFAULT.level()),
+                file.bucket() == null
+                        ? Tiling.DEFAULT.bucketMillis()
+                        : Durations.parse(file.bucket()).toMillis());
+        return new NodeConfig(
+                required("name", file.name()),
+                folder.resolve(required("dir", file.dir())),
+                Objects.requireNonNullElse(file.listen(), "127.0.0.1"),
+                new Configured(
+                        new Federation(List.copyOf(required("nodes", file.nodes())), tiling),
+                        Objects.requireNonNullElse(file.joined(), List.of()),
+                        Objects.requireNonNullElse(file.weight(), Standing.DEFAULT.weight())),
+                new Credentials(
+                        folder.resolve(required("authority", file.authority())),
+                        folder.resolve(required("certificate", file.certificate())),
+                        folder.resolve(required("key", file.key())),
+                        folder.resolve(required("seal_key", file.sealKey()))),
+                new TokenHashes(
+                        required("token_sha256", file.tokenSha256()),
+                        required("loader_token_sha256", file.loaderTokenSha256())),
+                new Limits(
+                        Objects.requireNonNullElse(file.maxResultBytes(), Limits.DEFAULT.resultBytes()),
+                        Objects.requireNonNullElse(file.maxCrossSiteBytes(), Limits.DEFAULT.crossSiteBytes())),
+                Objects.requireNonNullElse(file.repairMbit(), DEFAULT_REPAIR_MBIT),
+                file.sweepAfter() == null ? Sweeping.DEFAULT_PATIENCE : Durations.parse(file.sweepAfter()),
+                RetentionPolicy.DEFAULT.with(
+                        Optional.ofNullable(file.keepVersions()).map(Durations::parse),
+                        Optional.ofNullable(file.keepJobs()).map(Durations::parse)),
+                file.allowSmall());
+    }
+
+    public void write(Path path) throws IOException {
+        YAML.writeValue(
+                path.toFile(),
+                new File(
+                        name,
+                        dir.toString(),
+                        listen,
+                        credentials.authority().toString(),
+                        credentials.certificate().toString(),
+                        credentials.key().toString(),
+                        credentials.sealKey().toString(),
+                        tokens.token(),
+                        tokens.loaderToken(),
+                        members.founders().tiling().level(),
+                        Durations.format(members.founders().tiling().bucketMillis()),
+                        limits.resultBytes(),
+                        limits.crossSiteBytes(),
+                        repairMbit,
+                        Durations.format(sweepAfter.toMillis()),
+                        Durations.format(firstRetention.versions().toMillis()),
+                        Durations.format(firstRetention.jobs().toMillis()),
+                        allowSmall,
+                        members.founders().members(),
+                        members.joined(),
+                        members.weight()));
+    }
+
+    private static File parse(Path path) {
+        try {
+            return required("name", YAML.readValue(path.toFile(), File.class));
+        } catch (JacksonException e) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "%s is not a node's configuration: %s", path, e.getOriginalMessage());
+        } catch (IOException e) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Cannot read the configuration: %s", e.getMessage());
+        }
+    }
+
+    private static <T> T required(String key, @Nullable T value) {
+        if (value == null) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "The node's configuration lacks '%s'.", key);
+        }
+        return value;
+    }
+}

@@ -1,0 +1,69 @@
+package org.trixel.node.crash;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.node.rpc.Network;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.Crash;
+import org.trixel.protocol.v1.Crashes;
+import org.trixel.protocol.v1.PeersGrpc;
+
+/** Spreads news of crashes from node to node. It does not use the catalog, which those crashes may have stopped. */
+public final class CrashGossip {
+    private static final int MAX_ANNOUNCEMENTS = 6;
+    private static final Duration BETWEEN_ANNOUNCEMENTS = Duration.ofSeconds(10);
+
+    private final Network network;
+    private final Supplier<List<Member>> members;
+    private final CrashGuard guard;
+
+    public CrashGossip(Network network, Supplier<List<Member>> members, CrashGuard guard) {
+        this.network = network;
+        this.members = members;
+        this.guard = guard;
+    }
+
+    /** Takes a peer's news, and answers with all that this node knows. */
+    public Crashes share(Crashes news) {
+        guard.learn(news.getCrashesList());
+        if (news.getPassOn()) {
+            // Not on the call's thread: its caller is about to go away, which would cancel this.
+            Thread.startVirtualThread(this::tellAll);
+        }
+        return known();
+    }
+
+    /** For a node that starts after crashes of its own. Its peers may be starting too, so it tells them several times. */
+    public void announce(List<Crash> own) {
+        if (own.isEmpty()) {
+            return;
+        }
+        guard.learn(own);
+        Thread.startVirtualThread(() -> {
+            for (int round = 0; round < MAX_ANNOUNCEMENTS; round++) {
+                tellAll();
+                Waits.sleep(BETWEEN_ANNOUNCEMENTS);
+            }
+        });
+    }
+
+    private void tellAll() {
+        Crashes news = known();
+        Crew.forEach(members.get(), node -> {
+            try {
+                guard.learn(network.call(node, PeersGrpc.getShareCrashesMethod(), news)
+                        .getCrashesList());
+            } catch (TrixelException _) {
+                // It will hear of them with the next crash, or as a node that crashed starts again.
+            }
+        });
+    }
+
+    private Crashes known() {
+        return Crashes.newBuilder().addAllCrashes(guard.known()).build();
+    }
+}

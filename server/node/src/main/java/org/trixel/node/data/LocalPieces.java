@@ -1,0 +1,160 @@
+package org.trixel.node.data;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.disk.PieceStore;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.piece.Piece;
+import org.trixel.piece.PieceBytes;
+
+/** This node's pieces. One that is absent or damaged fails whoever needs it: it never reads as empty. */
+public final class LocalPieces {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalPieces.class);
+
+    /** A longer piece is verified a block at a time, since no budget is charged for it. */
+    private static final int MAX_BYTES_VERIFIED_WHOLE = 1 << 20;
+
+    private final PieceStore store;
+    private final KnownPieces known = new KnownPieces();
+    private final List<Runnable> lossListeners = new CopyOnWriteArrayList<>();
+
+    public LocalPieces(PieceStore store) {
+        this.store = store;
+        store.listen(new PieceStore.Listener() {
+            @Override
+            public void rebuilt() {
+                known.forgetAll();
+                lossListeners.forEach(Runnable::run);
+            }
+        });
+    }
+
+    /** Calls back when a piece was found damaged, and is now absent. */
+    public void onLoss(Runnable listener) {
+        lossListeners.add(listener);
+    }
+
+    public boolean has(PieceKey key) {
+        return store.has(key);
+    }
+
+    /** Returns once the pieces would survive a power loss. */
+    public void put(Map<PieceKey, byte[]> pieces) {
+        if (!pieces.isEmpty()) {
+            store.put(pieces);
+            pieces.keySet().forEach(known::forget);
+        }
+    }
+
+    /** Verifies the header. Whoever meets damage further in must call {@link #verify}, so that it is repaired. */
+    public Piece open(PieceKey key) {
+        return open(key, Piece::open);
+    }
+
+    private Piece open(PieceKey key, Function<PieceBytes, Piece> opener) {
+        try {
+            return opener.apply(store.open(key)
+                    .orElseThrow(() -> new TrixelException(ErrorCode.DATA_UNAVAILABLE, "This node lacks %s.", key)));
+        } catch (TrixelException e) {
+            discardIfDamaged(key, e);
+            throw e;
+        }
+    }
+
+    /** As {@link #open}, but quicker if it was opened lately. Whoever then fails to read it must {@link #forget} it. */
+    public Piece openKnown(PieceKey key, Function<PieceBytes, Piece> opener) {
+        return known.open(key, _ -> open(key, opener));
+    }
+
+    public void forget(PieceKey key) {
+        known.forget(key);
+    }
+
+    /** The piece's length, if it is here and passes every check. A damaged one is discarded. */
+    public Optional<Integer> verify(PieceKey key) {
+        return unlessLost(
+                key,
+                () -> store.open(key).map(stored -> {
+                    Piece.verify(
+                            stored.length() <= MAX_BYTES_VERIFIED_WHOLE ? PieceBytes.of(stored.readAll()) : stored);
+                    return stored.length();
+                }));
+    }
+
+    /** As {@link #verify}, but gives the whole piece. */
+    public Optional<byte[]> readIntact(PieceKey key) {
+        return readIntact(key, Integer.MAX_VALUE, _ -> {});
+    }
+
+    private Optional<byte[]> readIntact(PieceKey key, int maxBytes, IntConsumer beforeReading) {
+        try {
+            Optional<PieceBytes> stored = store.open(key).filter(piece -> piece.length() <= maxBytes);
+            stored.map(PieceBytes::length).ifPresent(beforeReading::accept);
+            Optional<byte[]> bytes = stored.map(PieceBytes::readAll);
+            bytes.ifPresent(Piece::verify);
+            return bytes;
+        } catch (TrixelException e) {
+            if (!discardIfDamaged(key, e)) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    /** As {@link #readIntact}, for a piece that is kept: it is first charged to the current account. */
+    public Optional<byte[]> readCharged(PieceKey key) {
+        return readCharged(key, Integer.MAX_VALUE);
+    }
+
+    /** Likewise, but a longer piece is not read, and counts as absent. */
+    public Optional<byte[]> readCharged(PieceKey key, int maxBytes) {
+        return readIntact(key, maxBytes, length -> MemoryAccount.current().add(MemoryUse.PIECES, length));
+    }
+
+    /** Works on a piece without reading all of it. Empty if it is absent, or damaged where it was read. */
+    public <T> Optional<T> read(PieceKey key, Function<Piece, T> work) {
+        return unlessLost(key, () -> store.open(key).map(Piece::open).map(work));
+    }
+
+    private <T> Optional<T> unlessLost(PieceKey key, Supplier<Optional<T>> reading) {
+        try {
+            return reading.get();
+        } catch (TrixelException e) {
+            if (e.code() != ErrorCode.DATA_UNAVAILABLE && !discardIfDamaged(key, e)) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    /** Whether the disk takes more pieces. */
+    public boolean hasRoom() {
+        return store.hasRoom();
+    }
+
+    public long bytesStored() {
+        return store.bytesStored();
+    }
+
+    private boolean discardIfDamaged(PieceKey key, TrixelException failure) {
+        if (failure.code() != ErrorCode.CORRUPT_DATA || Thread.currentThread().isInterrupted()) {
+            return false;
+        }
+        LOG.warn("Discarding {}, to copy it again: {}", key, failure.getMessage());
+        store.discard(key);
+        known.forget(key);
+        lossListeners.forEach(Runnable::run);
+        return true;
+    }
+}

@@ -1,0 +1,131 @@
+package org.trixel.node.ingest;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.state.Custody;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.BatchId;
+import org.trixel.node.data.Datasets;
+import org.trixel.node.scheduler.Cpu;
+import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.piece.verify.BatchContents;
+import org.trixel.piece.verify.PieceVerifier;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.security.SealKey;
+import org.trixel.protocol.v1.CommitRequest;
+import org.trixel.protocol.v1.CutProto;
+import org.trixel.protocol.v1.IngestManifest;
+import org.trixel.protocol.v1.Parcel;
+import org.trixel.protocol.v1.Receipts;
+import org.trixel.protocol.v1.ReplicateRequest;
+import org.trixel.protocol.v1.SealList;
+
+/**
+ * Stands between bulk loaders, which cut their own pieces, and the {@link Replicator} and {@link Committer}, which trust
+ * their callers. Each parcel is verified once, here, and what was found is sealed for the commit. Thread-safe.
+ */
+public final class LoaderService {
+    private final Catalog catalog;
+    private final Datasets datasets;
+    private final Replicator replicator;
+    private final Cpu cpu;
+    private final Seals seals;
+    private final ParcelVerifier verifier;
+    private final ParentBudget.Child memory;
+
+    public LoaderService(
+            Catalog catalog,
+            Datasets datasets,
+            ParcelVerifier verifier,
+            Replicator replicator,
+            Cpu cpu,
+            ParentBudget parent,
+            SealKey key) {
+        this.catalog = catalog;
+        this.datasets = datasets;
+        this.replicator = replicator;
+        this.cpu = cpu;
+        this.memory = parent.newChild(ParentBudget.Role.WORKER, 0);
+        this.seals = new Seals(key);
+        this.verifier = verifier;
+    }
+
+    public Receipts replicate(ReplicateRequest request) {
+        Parcel parcel = request.getParcel();
+        BatchId batch = ModelWire.decode(parcel.getBatch());
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        if (parcel.getPiecesCount() == 0) {
+            throw new TrixelException(ErrorCode.BAD_PIECE, "A parcel has no piece. %s", PieceVerifier.REMEDY);
+        }
+        // Holders refuse this too, but one that lacks the piece may not have heard of the commit yet.
+        if (catalog.custody().fateOf(batch.ingest()) instanceof Custody.Committed) {
+            throw WriteOnceStore.committedAlready(batch);
+        }
+        BatchContents contents = verifier.verify(parcel, datasetOf(request.getCut(), timeout), request.getCut());
+        Receipts receipts = replicateOrAbort(request, batch, timeout);
+        SealStatementBuilder statement =
+                new SealStatementBuilder(request.getCut(), contents).addReceipts(receipts.getReceiptsList());
+        return receipts.toBuilder()
+                .setSeal(seals.seal(batch, statement.build()))
+                .build();
+    }
+
+    /** Gives one seal for each batch. */
+    public SealList merge(SealList some) {
+        SealList.Builder merged = SealList.newBuilder();
+        cpu.run(
+                cpu.upkeep(),
+                () -> seals.open(
+                        some.getSealsList(), (batch, statement) -> merged.addSeals(seals.seal(batch, statement))));
+        return merged.build();
+    }
+
+    /** Gives the {@link Committer} a loader's manifest. Seals swell tenfold when parsed, and are charged meanwhile. */
+    public void withManifest(CommitRequest request, Consumer<IngestManifest> commit) {
+        IngestManifest given = request.getManifest();
+        Dataset dataset = datasets.requireById(given.getDataset(), Duration.ofMillis(request.getTimeoutMillis()));
+        try (ParentBudget.Lease lease = memory.newLease()) {
+            lease.grow(request.getSealsList().stream()
+                    .mapToLong(seals::heapBytesOf)
+                    .sum());
+            commit.accept(SealedManifest.complete(given, request.getSealsList(), seals, dataset));
+        }
+    }
+
+    /** A batch that claimed a wider halo than it has would be given no rims when the dataset's is widened. */
+    private Dataset datasetOf(CutProto cut, Duration timeout) {
+        Halo halo = ModelWire.decode(cut.getHalo());
+        Dataset dataset = datasets.requireById(cut.getDataset(), timeout);
+        if (!dataset.ingestHalo().covers(halo)) {
+            catalog.sync(timeout);
+            dataset = datasets.requireById(cut.getDataset(), timeout);
+        }
+        if (!dataset.ingestHalo().covers(halo)) {
+            throw new TrixelException(
+                    ErrorCode.STALE_INGEST,
+                    "The pieces were cut with a halo of %s, but dataset '%s' now has %s. Ingest again.",
+                    halo,
+                    dataset.name(),
+                    dataset.ingestHalo());
+        }
+        return dataset;
+    }
+
+    /** Once two different pieces have been sent under one key, holders may differ. So neither may ever commit. */
+    private Receipts replicateOrAbort(ReplicateRequest request, BatchId batch, Duration timeout) {
+        ReplicateRequest.Builder verified = request.toBuilder();
+        verified.getParcelBuilder().setVerifiedCut(request.getCut());
+        try {
+            return replicator.replicate(verified.build());
+        } catch (TrixelException e) {
+            if (e.code() == ErrorCode.BAD_PIECE) {
+                catalog.custody().abandon(batch.ingest(), timeout);
+            }
+            throw e;
+        }
+    }
+}

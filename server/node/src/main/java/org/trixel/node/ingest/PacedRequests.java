@@ -1,0 +1,59 @@
+package org.trixel.node.ingest;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.node.rpc.Duplex;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.v1.IngestRequest;
+
+/**
+ * Reads the requests of a streamed ingest, and keeps a stalled or trickling client from holding memory that others wait
+ * for. It is a token bucket: time spent waiting for the client drains it, and bytes received fill it. An ingest whose
+ * bucket is empty is evicted, but only if another ingest wants its memory.
+ */
+final class PacedRequests {
+    private static final Duration MAX_CREDIT = Duration.ofSeconds(20);
+
+    /** A client that sends 100 kB/s keeps its place. */
+    private static final long CREDIT_NANOS_PER_BYTE = 10_000;
+
+    private static final Duration MAX_SILENCE = Duration.ofMinutes(10);
+    private static final Duration POLL_PERIOD = Duration.ofMillis(500);
+
+    private final Duplex<IngestRequest, ?> call;
+    private final BooleanSupplier isContended;
+    private long creditNanos = MAX_CREDIT.toNanos();
+
+    PacedRequests(Duplex<IngestRequest, ?> call, BooleanSupplier isContended) {
+        this.call = call;
+        this.isContended = isContended;
+    }
+
+    IngestRequest next() {
+        Stopwatch silence = new Stopwatch();
+        while (true) {
+            Optional<IngestRequest> request = call.poll(POLL_PERIOD);
+            Duration waited = silence.elapsed();
+            long left = creditNanos
+                    - waited.toNanos()
+                    + request.map(PacedRequests::creditFor).orElse(0L);
+            if (waited.compareTo(MAX_SILENCE) > 0 || (left <= 0 && isContended.getAsBoolean())) {
+                throw new TrixelException(
+                        ErrorCode.OVERLOADED,
+                        "The cells came too slowly, so the node gave their memory to other ingests. Nothing was"
+                                + " ingested. Repeat the ingest from a faster disk or link.");
+            }
+            if (request.isPresent()) {
+                creditNanos = Math.clamp(left, 0, MAX_CREDIT.toNanos());
+                return request.get();
+            }
+        }
+    }
+
+    private static long creditFor(IngestRequest request) {
+        return request.getSerializedSize() * CREDIT_NANOS_PER_BYTE;
+    }
+}

@@ -1,0 +1,17 @@
+package org.trixel.node.ingest;
+
+import com.google.protobuf.ByteString;
+import org.trixel.piece.PieceBytes;
+
+/** Blocks are read straight from the request, so a piece is never copied whole. */
+record ReceivedBytes(ByteString bytes) implements PieceBytes {
+    @Override
+    public int length() {
+        return bytes.size();
+    }
+
+    @Override
+    public void read(int offset, int length, byte[] into) {
+        bytes.substring(offset, offset + length).copyTo(into, 0);
+    }
+}

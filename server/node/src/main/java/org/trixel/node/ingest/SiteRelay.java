@@ -1,0 +1,119 @@
+package org.trixel.node.ingest;
+
+import com.google.common.primitives.Ints;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.state.Custody;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.node.rpc.Network;
+import org.trixel.node.scheduler.FairQueue;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.v1.Parcel;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Receipt;
+import org.trixel.protocol.v1.Receipts;
+import org.trixel.protocol.v1.RelayRequest;
+import org.trixel.protocol.v1.TilePiece;
+
+/** Spreads a parcel within this node's site: to each piece's holders, and to stand-ins for those that fail. */
+public final class SiteRelay {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteRelay.class);
+
+    private final Network network;
+    private final Catalog catalog;
+    private final WriteOnceStore pieces;
+    private final FairQueue outgoingKibibytes;
+
+    /** @param maxOutgoingBytes on their way to holders at once, for all parcels together */
+    public SiteRelay(Network network, Catalog catalog, LocalPieces pieces, long maxOutgoingBytes) {
+        this.outgoingKibibytes = new FairQueue(Ints.saturatedCast(maxOutgoingBytes >> 10));
+        this.network = network;
+        this.catalog = catalog;
+        this.pieces =
+                new WriteOnceStore(pieces, ingest -> catalog.custody().fateOf(ingest) instanceof Custody.Committed);
+    }
+
+    /** Makes as many of the copies as the site can. The sender judges whether that is enough. */
+    public Receipts relay(RelayRequest request) {
+        Copies copies = new Copies(catalog.view());
+        Set<Member> failed = ConcurrentHashMap.newKeySet();
+        for (var shares = shares(request, copies, failed);
+                !shares.isEmpty();
+                shares = shares(request, copies, failed)) {
+            Crew.forEach(shares.entrySet(), share -> {
+                try {
+                    copies.add(send(share.getKey(), share.getValue().build()));
+                } catch (TrixelException e) {
+                    if (e.code() == ErrorCode.BAD_PIECE) {
+                        // The holder has other bytes for a piece. With a stand-in, the replicas would differ.
+                        throw e;
+                    }
+                    TrixelException.throwIfInterrupted();
+                    LOG.info("Node {} did not store its pieces: {}", share.getKey(), e.getMessage());
+                    failed.add(share.getKey());
+                    if (e.code() == ErrorCode.DISK_FULL) {
+                        copies.noteFull(share.getKey().name());
+                    }
+                }
+            });
+        }
+        return copies.receipts();
+    }
+
+    /** Each call has its own copy of its bytes until the holder has read them, and a timeless piece goes to every node. */
+    private Receipt send(Member holder, Parcel share) {
+        int kibibytes = Math.clamp(share.getSerializedSize() >> 10, 1, outgoingKibibytes.capacity());
+        try (FairQueue.Ticket room = outgoingKibibytes.join(share.getBatch().getIngest(), kibibytes)) {
+            room.await();
+            return network.call(holder, PeersGrpc.getStoreMethod(), share);
+        }
+    }
+
+    private Map<Member, Parcel.Builder> shares(RelayRequest request, Copies copies, Set<Member> failed) {
+        Map<Member, Parcel.Builder> shares = new LinkedHashMap<>();
+        for (int index = 0; index < request.getCopiesCount(); index++) {
+            TilePiece piece = request.getParcel().getPieces(index);
+            Tile tile = ModelWire.decode(piece.getTile());
+            Set<Member> have = copies.of(tile);
+            catalog.view().tileMap().candidates(tile, network.self().site()).stream()
+                    .filter(node -> !have.contains(node) && !failed.contains(node) && !network.isSuspect(node))
+                    .limit(Math.max(0, request.getCopies(index) - have.size()))
+                    .forEach(node -> shares.computeIfAbsent(
+                                    node, _ -> request.getParcel().toBuilder().clearPieces())
+                            .addPieces(piece));
+        }
+        return shares;
+    }
+
+    public Receipt store(Parcel parcel) {
+        if (!catalog.isReady()) {
+            // Until the catalog knows this disk, it would not honour a receipt from it.
+            throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "Node %s is still catching up.", network.self());
+        }
+        BatchId batch = ModelWire.decode(parcel.getBatch());
+        Map<PieceKey, byte[]> byKey = new LinkedHashMap<>();
+        parcel.getPiecesList()
+                .forEach(piece -> byKey.put(
+                        new PieceKey(batch, ModelWire.decode(piece.getTile())),
+                        piece.getPiece().toByteArray()));
+        pieces.put(batch, byKey);
+        return catalog.view()
+                .blankReceipt(network.self(), catalog.disk())
+                .setTiles(TileSetWire.encode(
+                        byKey.keySet().stream().map(PieceKey::tile).toList()))
+                .build();
+    }
+}

@@ -1,0 +1,195 @@
+package org.trixel.node.ingest;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.trixel.catalog.Catalog;
+import org.trixel.ingest.Upload;
+import org.trixel.ingest.slab.SlabSource;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.node.data.Datasets;
+import org.trixel.node.rpc.Duplex;
+import org.trixel.node.scheduler.Cpu;
+import org.trixel.node.scheduler.memory.IngestMemory;
+import org.trixel.piece.cut.Confinement;
+import org.trixel.piece.cut.HaloCost;
+import org.trixel.protocol.rpc.LocalHealth;
+import org.trixel.protocol.v1.Committed;
+import org.trixel.protocol.v1.IngestReply;
+import org.trixel.protocol.v1.IngestRequest;
+import org.trixel.protocol.v1.IngestRequest.StepCase;
+
+/**
+ * Serves {@code Clients.Ingest}: takes plain cells from a client, and cuts, replicates and commits them on this node. The
+ * client sees no piece, receipt or manifest, so it can falsify none. Each call is one attempt, under an id that this node
+ * draws, so no call can write under another's.
+ */
+public final class StreamingIngestService {
+    private static final int PARCELS_IN_FLIGHT = 4;
+    private static final Duration START_WAIT = Duration.ofSeconds(20);
+
+    private final Catalog catalog;
+    private final Datasets datasets;
+    private final Replicator replicator;
+    private final Committer committer;
+    private final Cpu cpu;
+    private final IngestMemory memory;
+    private final LocalHealth health;
+    private final Duration renewalPeriod;
+
+    public StreamingIngestService(
+            Catalog catalog,
+            Datasets datasets,
+            Replicator replicator,
+            Committer committer,
+            Cpu cpu,
+            IngestMemory memory,
+            LocalHealth health,
+            Duration renewalPeriod) {
+        this.health = health;
+        this.catalog = catalog;
+        this.datasets = datasets;
+        this.replicator = replicator;
+        this.committer = committer;
+        this.cpu = cpu;
+        this.memory = memory;
+        this.renewalPeriod = renewalPeriod;
+    }
+
+    public void serve(Duplex<IngestRequest, IngestReply> call) {
+        IngestRequest first = call.poll(START_WAIT)
+                .orElseThrow(() -> new TrixelException(ErrorCode.NODE_UNREACHABLE, "An ingest did not start in time."));
+        IngestRequest.Start start = expect(first, StepCase.START).getStart();
+        NodeIngestCalls calls = new NodeIngestCalls(
+                catalog, replicator, committer, health, Duration.ofMillis(start.getTimeoutMillis()));
+        Committed outcome = settleEarlierAttempt(start, calls).orElseGet(() -> attempt(start, call, calls));
+        call.reply(IngestReply.newBuilder()
+                .setCommitted(IngestReply.Committed.newBuilder()
+                        .setVersion(outcome.getVersion())
+                        .setReplaced(outcome.getReplaced()))
+                .build());
+    }
+
+    /** The log has either its commit or this abort first, and that stands. */
+    private Optional<Committed> settleEarlierAttempt(IngestRequest.Start start, NodeIngestCalls calls) {
+        if (start.getEarlierAttempt().isEmpty()) {
+            return Optional.empty();
+        }
+        UUID earlier = UUID.fromString(start.getEarlierAttempt());
+        calls.abandon(earlier, calls.maxWait());
+        if (catalog.custody().isCommittedElsewhere(earlier, datasetId(start))) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "'earlier_attempt' is not of an ingest into dataset '%s'. Nothing was ingested. Set it only to fail over.",
+                    start.getDataset());
+        }
+        return catalog.custody().outcomeOf(earlier);
+    }
+
+    private Committed attempt(
+            IngestRequest.Start start, Duplex<IngestRequest, IngestReply> call, NodeIngestCalls calls) {
+        Dataset dataset = datasets.requireById(datasetId(start), calls.maxWait());
+        HaloCost halo = new HaloCost(
+                dataset.schema(),
+                dataset.ingestHalo(),
+                catalog.view().federation().tiling());
+        IngestSize size = IngestSize.of(dataset, start.getMaxCells(), (int) halo.copies(), memory.maxBytes());
+        try (IngestMemory.Reservation reservation = memory.reserve(start.getUser(), size.bytes(), calls.maxWait());
+                Upload upload = newUpload(dataset, size, calls)) {
+            call.reply(IngestReply.newBuilder()
+                    .setAccepted(IngestReply.Accepted.getDefaultInstance())
+                    .build());
+            PacedRequests requests = new PacedRequests(call, reservation::isContended);
+            receiveCells(requests, upload, start.getMaxCells());
+            return commit(requests, upload, call, calls);
+        }
+    }
+
+    private static String datasetId(IngestRequest.Start start) {
+        return Dataset.id(start.getDataset(), start.getGeneration());
+    }
+
+    private Upload newUpload(Dataset dataset, IngestSize size, NodeIngestCalls calls) {
+        Confinement confinement = new Confinement() {
+            @Override
+            public long bandBytes() {
+                return size.bandBytes();
+            }
+
+            @Override
+            public <T> T compute(Supplier<T> work) {
+                return cpu.compute(cpu.upkeep(), work::get);
+            }
+        };
+        Upload.Settings settings = new Upload.Settings(
+                size.batchBytes(),
+                confinement,
+                size.manifestBytes(),
+                PARCELS_IN_FLIGHT,
+                renewalPeriod,
+                calls.maxWait());
+        return new Upload(calls, dataset, catalog.view().federation().tiling(), settings, _ -> {});
+    }
+
+    private static void receiveCells(PacedRequests requests, Upload upload, long maxCells) {
+        for (IngestRequest next = requests.next(); !next.hasEnd(); next = requests.next()) {
+            SlabSource source = new SlabSource(
+                    expect(next, StepCase.SOURCE).getSource(),
+                    () -> expect(requests.next(), StepCase.SLAB).getSlab());
+            double cells =
+                    (double) source.rows() * source.columns() * source.units().size();
+            if (maxCells > 0 && upload.cells() + upload.dropped() + cells > maxCells) {
+                throw new TrixelException(
+                        ErrorCode.BAD_ARGUMENT, "The ingest has more than the %d cells that it declared.", maxCells);
+            }
+            upload.add(source);
+        }
+        upload.finish();
+    }
+
+    /**
+     * Optimistic concurrency control. The version is read before the client is asked, so whatever the commit may replace
+     * was written while the client was still waiting for it. The client echoes the version, since a {@code commit} that was
+     * sent ahead of the question says nothing of that.
+     */
+    private Committed commit(
+            PacedRequests requests, Upload upload, Duplex<IngestRequest, IngestReply> call, NodeIngestCalls calls) {
+        while (true) {
+            long version = catalog.view().version();
+            calls.commitAsOf(version);
+            call.reply(IngestReply.newBuilder()
+                    .setStaged(IngestReply.Staged.newBuilder()
+                            .setAttempt(upload.id().toString())
+                            .setSeenVersion(version)
+                            .setCells(upload.cells())
+                            .setDropped(upload.dropped()))
+                    .build());
+            if (expect(requests.next(), StepCase.COMMIT).getCommit().getSeenVersion() != version) {
+                throw new TrixelException(
+                        ErrorCode.BAD_ARGUMENT,
+                        "A 'commit' must echo the 'seen_version' of the last 'staged'. Nothing was ingested.");
+            }
+            try {
+                return upload.commit();
+            } catch (TrixelException e) {
+                if (e.code() != ErrorCode.WRITE_CONFLICT) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private static IngestRequest expect(IngestRequest request, StepCase step) {
+        if (request.getStepCase() != step) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "An ingest's stream has %s where %s should come. Nothing was ingested.",
+                    request.getStepCase(),
+                    step);
+        }
+        return request;
+    }
+}

@@ -1,0 +1,121 @@
+package org.trixel.node.maintenance.compaction;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.TrixelException;
+import org.trixel.node.rpc.Network;
+import org.trixel.node.scheduler.Chore;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.CompactionRequest;
+import org.trixel.protocol.v1.CompactionSettings;
+import org.trixel.protocol.v1.CompactionState;
+
+/**
+ * Merges small batches, and rewrites those that are largely garbage, one merge at a time. It acts on the catalog's leader
+ * only. Two at once would be harmless: the catalog refuses a merge whose sources have gone.
+ */
+public final class Compactor implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+    private static final Duration LONGEST_REST = Duration.ofMinutes(2);
+    private static final int REWRITES_A_ROUND = 16;
+
+    private final Network network;
+    private final Catalog catalog;
+    private final Duration renewalPeriod;
+    private final Chore chore;
+    private Backlog backlog;
+    /** After a failure, which may have had every holder write pieces in vain. */
+    private Duration rest = Duration.ZERO;
+
+    /** @param renewalPeriod how often a lease must be renewed */
+    public Compactor(Network network, Catalog catalog, Duration renewalPeriod) {
+        this.network = network;
+        this.catalog = catalog;
+        this.renewalPeriod = renewalPeriod;
+        backlog = new Backlog(catalog.view());
+        chore = new Chore("compact", PAUSE, this::mergeSmall, this::rewriteWasteful);
+    }
+
+    /** Answers {@code trixel compaction}. */
+    public CompactionState configure(CompactionRequest request) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        if (request.getChange().equals(CompactionSettings.getDefaultInstance())) {
+            catalog.sync(timeout);
+        } else {
+            catalog.compactions().configure(request.getChange(), timeout);
+        }
+        return catalog.compactions().state();
+    }
+
+    private void mergeSmall() {
+        if (!isActive()) {
+            backlog = new Backlog(catalog.view());
+            return;
+        }
+        for (Backlog.Due due : backlog.due(settings())) {
+            Backlog.Candidates candidates = backlog.candidatesOf(due.group());
+            Halo ingestHalo = ingestHaloOf(due.group().dataset());
+            long maxBytes = Tiers.maxMergedBytes(due.group().halo(), ingestHalo);
+            List<List<StoredBatch>> merges =
+                    Tiers.merges(candidates.batches(), Tiers.Size::of, maxBytes, due.isQuiet());
+            if (!merges.stream().allMatch(batches -> attempt(batches, Optional.of(ingestHalo)))) {
+                backlog.postpone(due);
+                return;
+            }
+            if (!candidates.isPartial() || merges.isEmpty()) {
+                backlog.done(due);
+            }
+        }
+    }
+
+    private void rewriteWasteful() {
+        if (isActive()) {
+            catalog.compactions()
+                    .wasteful(REWRITES_A_ROUND)
+                    .forEach(batch -> attempt(List.of(batch), Optional.empty()));
+        }
+    }
+
+    private boolean attempt(List<StoredBatch> batches, Optional<Halo> ingestHalo) {
+        Waits.sleep(rest);
+        if (!isActive()) {
+            return false;
+        }
+        try {
+            new Merge(network, catalog, batches, ingestHalo).run(renewalPeriod);
+            rest = Duration.ZERO;
+            return true;
+        } catch (TrixelException e) {
+            LOG.info("Cannot merge {} batches now: {}", batches.size(), e.getMessage());
+            rest = Comparators.min(LONGEST_REST, rest.plus(rest.dividedBy(2)).plus(PAUSE));
+            return false;
+        }
+    }
+
+    /** A merge in a dataset that has been dropped is refused in any case. */
+    private Halo ingestHaloOf(String dataset) {
+        return catalog.view().datasetById(dataset).map(Dataset::ingestHalo).orElse(Halo.NONE);
+    }
+
+    private boolean isActive() {
+        return catalog.leads() && catalog.isReady() && settings().getEnabled();
+    }
+
+    private CompactionSettings settings() {
+        return catalog.compactions().state().getSettings();
+    }
+
+    @Override
+    public void close() {
+        chore.close();
+    }
+}

@@ -1,0 +1,100 @@
+package org.trixel.node.maintenance.rebalance;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.SeatPlan;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.rebalance.Rebalancing;
+import org.trixel.model.federation.Member;
+import org.trixel.node.maintenance.Planner;
+import org.trixel.node.maintenance.Steward;
+import org.trixel.protocol.rpc.Patience;
+
+/** Keeps slots moving towards the members' weights, a few for each node at a time, and raises the copy rule once they allow it. */
+public final class Rebalancer implements Planner {
+    private static final Logger LOG = LoggerFactory.getLogger(Rebalancer.class);
+
+    /** On their way to one node. A round lasts a second or more, so this bounds the disturbance to jobs. */
+    private static final long MOST_ARRIVING_BYTES = 32 << 20;
+
+    /** So that, however large slots are, several nodes share the sending. */
+    private static final int FEWEST_ARRIVING_SLOTS = 4;
+
+    private static final int MOST_ARRIVING_SLOTS = 256;
+
+    /** After a round in which all that was due needed nodes that are down. They may be so for days. */
+    private static final Duration PAUSE_IF_BLOCKED = Duration.ofSeconds(5);
+
+    private final Catalog catalog;
+    private final Prover prover;
+
+    /** The last map that left nothing to begin, whoever was up. */
+    private @Nullable TileMap restingMap;
+
+    private Patience pause = new Patience(Duration.ZERO);
+
+    public Rebalancer(Catalog catalog, Prover prover) {
+        this.catalog = catalog;
+        this.prover = prover;
+    }
+
+    @Override
+    public void plan() {
+        TileMap map = catalog.view().tileMap();
+        SeatPlan seats = catalog.view().seatPlan();
+        SeatPlan next = seats.next(map.federation());
+        List<Integer> misguided = movesToDrainingNodes(map);
+        if (!misguided.isEmpty()) {
+            catalog.reshaping().cancel(misguided, List.of(), Steward.CATALOG_WAIT);
+        } else if (!next.equals(seats) && next.isMetBy(catalog.view().voters(), map)) {
+            LOG.info(
+                    "The seats are now {}, and data survives {}",
+                    next.seatsBySite(),
+                    next.copyRule().description());
+            catalog.enrolment().settle(Steward.CATALOG_WAIT);
+        } else if (!map.equals(restingMap) && pause.isOver()) {
+            beginRound(map, seats);
+        }
+    }
+
+    private void beginRound(TileMap map, SeatPlan seats) {
+        int mostArriving = mostArriving();
+        Map<Integer, List<Member>> moves =
+                Rebalancing.nextRound(map, new Rebalancing.Terms(seats, _ -> true, mostArriving));
+        if (moves.isEmpty()) {
+            restingMap = map;
+            return;
+        }
+        List<Member> active = map.federation().active();
+        Set<Member> able = prover.ask(active).able();
+        if (!able.containsAll(active)) {
+            moves = Rebalancing.nextRound(map, new Rebalancing.Terms(seats, able::contains, mostArriving));
+        }
+        if (moves.isEmpty()) {
+            pause = new Patience(PAUSE_IF_BLOCKED);
+        } else {
+            catalog.reshaping().begin(map, moves, List.of(), Steward.CATALOG_WAIT);
+            LOG.info("Began to move {} slots", moves.size());
+        }
+    }
+
+    private int mostArriving() {
+        long bytes = catalog.view().datasets().stream()
+                .mapToLong(dataset -> catalog.view().summary(dataset.name()).bytes())
+                .sum();
+        return Math.clamp(
+                MOST_ARRIVING_BYTES / (bytes / TileMap.SLOTS + 1), FEWEST_ARRIVING_SLOTS, MOST_ARRIVING_SLOTS);
+    }
+
+    private static List<Integer> movesToDrainingNodes(TileMap map) {
+        return map.moves().keySet().stream()
+                .filter(slot -> !map.moves().get(slot).stream().allMatch(map.federation()::isActive))
+                .toList();
+    }
+}

@@ -1,0 +1,67 @@
+package org.trixel.node.maintenance.repair;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.rpc.Waits;
+
+/** Reads every piece now and then, slowly, so that rot is repaired before the other copies have rotted too. */
+final class Scrubber {
+    /** About a percent of a core, and a terabyte in three days. */
+    private static final long BYTES_A_SECOND = 4 << 20;
+    /** A seek is charged as this many bytes. */
+    private static final long SEEK_BYTES = 4 << 10;
+
+    /** Waking up costs more than reading a small piece does. */
+    private static final long MIN_BYTES_BETWEEN_PAUSES = 256 << 10;
+
+    private static final int REST_TO_PASS = 20;
+    private static final Duration SHORTEST_REST = Duration.ofSeconds(20);
+    private static final Duration LONGEST_REST = Duration.ofDays(1);
+    /** A test raises it, so that nothing but its job can find damage. */
+    private static final Duration FIRST_REST =
+            Duration.ofSeconds(Long.getLong("trixel.firstScrubSeconds", SHORTEST_REST.toSeconds()));
+
+    private final Duties duties;
+    private final LocalPieces pieces;
+    private final ReplayGate replay;
+    private final BiConsumer<String, StoredBatch> onAbsent;
+    private Duration rest = FIRST_REST;
+    private long bytesSincePause;
+
+    Scrubber(Duties duties, LocalPieces pieces, ReplayGate replay, BiConsumer<String, StoredBatch> onAbsent) {
+        this.duties = duties;
+        this.pieces = pieces;
+        this.replay = replay;
+        this.onAbsent = onAbsent;
+    }
+
+    void restAndScrub() {
+        Waits.sleep(rest);
+        replay.awaitOpen();
+        Stopwatch pass = new Stopwatch();
+        duties.forEachBatchAfter(0, this::scrub);
+        rest = Comparators.min(
+                LONGEST_REST, pass.elapsed().multipliedBy(REST_TO_PASS).plus(SHORTEST_REST));
+    }
+
+    private void scrub(String dataset, StoredBatch batch) {
+        if (duties.all(dataset, batch).filter(duty -> !isIntact(duty)).count() > 0) {
+            onAbsent.accept(dataset, batch);
+        }
+    }
+
+    private boolean isIntact(Duties.Duty duty) {
+        Optional<Integer> length = pieces.verify(duty.key());
+        bytesSincePause += SEEK_BYTES + length.orElse(0);
+        if (bytesSincePause >= MIN_BYTES_BETWEEN_PAUSES) {
+            Waits.sleep(Duration.ofSeconds(bytesSincePause).dividedBy(BYTES_A_SECOND));
+            bytesSincePause = 0;
+        }
+        return length.isPresent();
+    }
+}

@@ -1,0 +1,95 @@
+package org.trixel.node.maintenance.split;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import org.trixel.catalog.placement.Splitting;
+import org.trixel.node.maintenance.split.Survey.Heat;
+import org.trixel.protocol.v1.NodeHeat;
+
+/** Which tiles are too large or too busy, and how small their children should be. Pure. */
+final class HotTiles {
+    /** A tile of more than this part of a node's fair share of bytes is too large, within the next two bounds. */
+    private static final double SHARE_OF_BYTES = 1 / 8.0;
+
+    private static final double FEWEST_MEDIANS = 4;
+    private static final double MOST_MEDIANS = 10;
+    /** Beyond this part of a fair share no placement can be even, whatever the median. */
+    private static final double LARGEST_SHARE = 1 / 2.0;
+
+    private static final double SHARE_OF_LOAD = 1 / 4.0;
+    /** Load calls for splits only at a site whose busiest node has this many times the median's. */
+    private static final double UNEVEN_LOAD = 1.3;
+
+    /** Children aim this far below the limit, so that they can grow for a while before they are split in turn. */
+    private static final double HEADROOM = 4;
+    /** Load splits tiles down to this part of the floor. That ends the chase after one popular point. */
+    private static final double SMALLEST_FOR_LOAD = 1 / 16.0;
+
+    /** @param excess how many times over its limit it is */
+    record Hot(Heat heat, double excess, long childBytes) {}
+
+    private HotTiles() {}
+
+    /** The hottest first. */
+    static List<Hot> find(Survey survey, Splitting settings) {
+        if (survey.nodes().isEmpty()) {
+            return List.of();
+        }
+        double byteLimit = byteLimit(survey.nodes().values(), settings);
+        Map<String, Double> loadLimits = loadLimits(survey, settings);
+        double smallest = SMALLEST_FOR_LOAD * settings.floorBytes();
+        return survey.tiles().stream()
+                .flatMap(heat -> judge(heat, byteLimit, loadLimits, smallest).stream())
+                .sorted(Comparator.comparingDouble(Hot::excess).reversed())
+                .toList();
+    }
+
+    private static Optional<Hot> judge(Heat heat, double byteLimit, Map<String, Double> loadLimits, double smallest) {
+        double byLoad = heat.loadBySite().entrySet().stream()
+                .mapToDouble(site -> site.getValue() / loadLimits.getOrDefault(site.getKey(), Double.MAX_VALUE))
+                .max()
+                .orElse(0);
+        double excess = Math.max(heat.bytes() / byteLimit, heat.bytes() > 2 * smallest ? byLoad : 0);
+        long childBytes = (long) Math.max(heat.bytes() / excess / HEADROOM, smallest);
+        return excess > 1 ? Optional.of(new Hot(heat, excess, Math.max(childBytes, 1))) : Optional.empty();
+    }
+
+    private static double byteLimit(Collection<NodeHeat> nodes, Splitting settings) {
+        double fairShare = mean(nodes, NodeHeat::getBytes);
+        List<NodeHeat> withUnsplit =
+                nodes.stream().filter(node -> node.getMedianBytes() > 0).toList();
+        double median = withUnsplit.isEmpty() ? fairShare : median(withUnsplit, NodeHeat::getMedianBytes);
+        double limit = Math.clamp(SHARE_OF_BYTES * fairShare, FEWEST_MEDIANS * median, MOST_MEDIANS * median);
+        return Math.max(settings.floorBytes(), Math.min(limit, LARGEST_SHARE * fairShare));
+    }
+
+    /** Site by site, since a job runs at one. */
+    private static Map<String, Double> loadLimits(Survey survey, Splitting settings) {
+        Map<String, Double> limits = new HashMap<>();
+        survey.nodes().keySet().stream()
+                .collect(Collectors.groupingBy(
+                        node -> node.site(), Collectors.mapping(survey.nodes()::get, Collectors.toList())))
+                .forEach((site, nodes) -> {
+                    double even = UNEVEN_LOAD * median(nodes, NodeHeat::getLoad);
+                    if (nodes.stream().anyMatch(node -> node.getLoad() > even)) {
+                        double floor = settings.floorLoad().toMillis() / 1e3;
+                        limits.put(site, Math.max(floor, SHARE_OF_LOAD * mean(nodes, NodeHeat::getLoad)));
+                    }
+                });
+        return limits;
+    }
+
+    private static double mean(Collection<NodeHeat> nodes, ToDoubleFunction<NodeHeat> figure) {
+        return nodes.stream().mapToDouble(figure).average().orElseThrow();
+    }
+
+    private static double median(Collection<NodeHeat> nodes, ToDoubleFunction<NodeHeat> figure) {
+        return nodes.stream().mapToDouble(figure).sorted().toArray()[(nodes.size() - 1) / 2];
+    }
+}

@@ -1,0 +1,107 @@
+package org.trixel.node.query.scan;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.stream.IntStream;
+import org.trixel.mesh.Box;
+import org.trixel.mesh.Cover;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.tile.Tile;
+
+/**
+ * Hands each tile of a request to one lane, as its index. The tiles lie in runs: a lane keeps to its run, then begins
+ * the next, and at last helps with the longest that is left. Thread-safe.
+ */
+final class TileQueue {
+    private final SequencedMap<Trixel, Queue<Integer>> fresh;
+    private final FreshReads reads;
+    private final List<Queue<Integer>> begun = new ArrayList<>();
+    private int left;
+
+    private TileQueue(SequencedMap<Trixel, Queue<Integer>> runs, FreshReads reads) {
+        this.reads = reads;
+        fresh = runs;
+        left = runs.values().stream().mapToInt(Queue::size).sum();
+    }
+
+    static TileQueue inOrder(int count) {
+        TileQueue queue = new TileQueue(new LinkedHashMap<>(), new FreshReads());
+        queue.begun.add(new ArrayDeque<>(IntStream.range(0, count).boxed().toList()));
+        queue.left = count;
+        return queue;
+    }
+
+    /**
+     * For a grid of latitudes and longitudes. A lane works out where a trixel's cells lie once for all its periods. And
+     * the trixels near the poles, which have several times the cells of others, go first, so the lanes end together.
+     * But a trixel that has just come from the disk goes before all.
+     */
+    static TileQueue byTrixel(List<Tile> tiles, FreshReads reads) {
+        Map<Trixel, Queue<Integer>> runs = new LinkedHashMap<>();
+        for (int item = 0; item < tiles.size(); item++) {
+            runs.computeIfAbsent(tiles.get(item).trixel(), _ -> new ArrayDeque<>())
+                    .add(item);
+        }
+        SequencedMap<Trixel, Queue<Integer>> largestFirst = new LinkedHashMap<>();
+        runs.keySet().stream()
+                .map(trixel -> Map.entry(trixel, areaOnGrid(trixel)))
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                .forEachOrdered(sized -> largestFirst.put(sized.getKey(), runs.get(sized.getKey())));
+        return new TileQueue(largestFirst, reads);
+    }
+
+    private static long areaOnGrid(Trixel trixel) {
+        Box bounds = Cover.bounds(trixel);
+        return (long) bounds.width() * (bounds.north() - bounds.south());
+    }
+
+    synchronized boolean isEmpty() {
+        return left == 0;
+    }
+
+    Cursor newCursor() {
+        return new Cursor();
+    }
+
+    /** One lane's place. */
+    final class Cursor {
+        private Queue<Integer> run = new ArrayDeque<>();
+
+        OptionalInt next() {
+            synchronized (TileQueue.this) {
+                if (left == 0) {
+                    return OptionalInt.empty();
+                }
+                if (run.isEmpty()) {
+                    run = nextRun();
+                }
+                left--;
+                return OptionalInt.of(run.remove());
+            }
+        }
+
+        boolean hasEndedItsRun() {
+            synchronized (TileQueue.this) {
+                return run.isEmpty();
+            }
+        }
+
+        private Queue<Integer> nextRun() {
+            begun.removeIf(Queue::isEmpty);
+            if (fresh.isEmpty()) {
+                return Collections.max(begun, Comparator.comparingInt(Queue::size));
+            }
+            begun.add(fresh.remove(
+                    reads.newest(fresh::containsKey).orElse(fresh.firstEntry().getKey())));
+            return begun.getLast();
+        }
+    }
+}

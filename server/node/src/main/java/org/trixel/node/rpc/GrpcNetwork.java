@@ -1,0 +1,205 @@
+package org.trixel.node.rpc;
+
+import io.grpc.Channel;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.node.wan.LinkBudget;
+import org.trixel.protocol.rpc.Connection;
+import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.LocalHealth;
+import org.trixel.protocol.rpc.Waits;
+
+/**
+ * The real network. There are no heartbeats: a node becomes suspect when a call to it fails, and is then pinged until
+ * it answers again.
+ */
+public final class GrpcNetwork implements Network, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(GrpcNetwork.class);
+    /** How many neighbours of a doubtful node are checked too. If they fail, so are theirs, until the site is known. */
+    private static final int NEIGHBOURS_CHECKED = 4;
+
+    private static final Duration FIRST_RECHECK = Duration.ofMillis(250);
+    private static final Duration SLOWEST_RECHECK = Duration.ofSeconds(2);
+
+    private final Member self;
+    private final Dialer dialer;
+    private final Routes routes;
+    private final LinkBudget linkBudget;
+    private final Map<Member, Connection> connections = new ConcurrentHashMap<>();
+    private final Set<Member> beingChecked = ConcurrentHashMap.newKeySet();
+    private final Set<Member> suspects = ConcurrentHashMap.newKeySet();
+    private final Map<Member, Long> lastCheckNanos = new ConcurrentHashMap<>();
+    private volatile Supplier<Federation> members;
+    private volatile Lanes lanes = (_, _) -> Optional.empty();
+    private volatile boolean closed;
+
+    /** Says which calls have a channel of their own. The others share one socket to each node with the catalog. */
+    public interface Lanes {
+        Optional<Channel> channelFor(Member to, MethodDescriptor<?, ?> method);
+
+        default Duration lag() {
+            return Duration.ZERO;
+        }
+    }
+
+    /** @param repairBytesPerSecond what this whole site may send to another for repairs */
+    public GrpcNetwork(Federation founders, Member self, Dialer dialer, Routes routes, double repairBytesPerSecond) {
+        this.members = () -> founders;
+        this.self = self;
+        this.dialer = dialer;
+        this.routes = routes;
+        this.linkBudget = new LinkBudget(() -> repairBytesPerSecond
+                / Math.max(1, members.get().membersAt(self.site()).size()));
+    }
+
+    /** The catalog needs a network to start, so the network learns of it afterwards. */
+    public void follow(CatalogView catalog) {
+        members = catalog::federation;
+    }
+
+    public void use(Lanes lanes) {
+        this.lanes = lanes;
+    }
+
+    @Override
+    public Duration lag() {
+        return lanes.lag();
+    }
+
+    @Override
+    public LocalHealth health() {
+        return dialer.health();
+    }
+
+    @Override
+    public Member self() {
+        return self;
+    }
+
+    @Override
+    public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        stream(to, method, request, Connection.REPLIES_AHEAD, replies);
+    }
+
+    @Override
+    public <Q, R> void stream(
+            Member to, MethodDescriptor<Q, R> method, Q request, int repliesAhead, Consumer<R> replies) {
+        if (to.equals(self)) {
+            routes.handlerOf(method).handle(self, request, replies);
+            return;
+        }
+        if (members.get().hasLeft(to)) {
+            throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s has left the federation.", to);
+        }
+        try {
+            connection(to).stream(
+                    lanes.channelFor(to, method).orElse(channel(to)), method, request, repliesAhead, replies);
+            suspects.remove(to);
+        } catch (TrixelException e) {
+            if (e.code() == ErrorCode.NODE_UNREACHABLE) {
+                suspects.add(to);
+                check(to);
+            }
+            throw e;
+        }
+    }
+
+    @Override
+    public boolean isSuspect(Member member) {
+        if (members.get().hasLeft(member)) {
+            return true;
+        }
+        if (!suspects.contains(member)) {
+            return false;
+        }
+        check(member);
+        return true;
+    }
+
+    @Override
+    public LinkBudget linkBudget() {
+        return linkBudget;
+    }
+
+    public Channel channel(Member member) {
+        return connection(member).channel();
+    }
+
+    private Connection connection(Member member) {
+        return connections.computeIfAbsent(
+                member,
+                _ -> new Connection(
+                        member.name(), member.host(), member.port(), dialer, () -> checkNeighbours(member)));
+    }
+
+    /** Sites fail as a whole. Finding that out node by node would cost a few seconds for each. */
+    private void checkNeighbours(Member doubtful) {
+        if (suspects.contains(doubtful)) {
+            // Its neighbours were checked when it was first in doubt.
+            return;
+        }
+        List<Member> site = members.get().membersAt(doubtful.site());
+        int index = site.indexOf(doubtful);
+        for (int step = 0; index >= 0 && step <= NEIGHBOURS_CHECKED; step++) {
+            Member neighbour = site.get((index + step) % site.size());
+            Long last = lastCheckNanos.get(neighbour);
+            if (!neighbour.equals(self) && (last == null || System.nanoTime() - last > SLOWEST_RECHECK.toNanos())) {
+                check(neighbour);
+            }
+        }
+    }
+
+    private void check(Member member) {
+        if (beingChecked.add(member)) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    pingUntilItAnswers(member);
+                } finally {
+                    lastCheckNanos.put(member, System.nanoTime());
+                    beingChecked.remove(member);
+                }
+            });
+        }
+    }
+
+    private void pingUntilItAnswers(Member member) {
+        Duration pause = FIRST_RECHECK;
+        for (int failures = 0; !closed && !members.get().hasLeft(member); failures++) {
+            try {
+                Waits.join(connection(member).ping());
+                if (suspects.remove(member) && failures > 0) {
+                    LOG.info("Node {} answers again", member);
+                }
+                return;
+            } catch (TrixelException e) {
+                suspects.add(member);
+                if (failures == 0) {
+                    LOG.warn("{}", e.getMessage());
+                }
+                Waits.sleep(pause);
+                pause = Collections.min(List.of(pause.multipliedBy(2), SLOWEST_RECHECK));
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        connections.values().forEach(Connection::close);
+    }
+}

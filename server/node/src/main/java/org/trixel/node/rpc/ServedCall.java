@@ -1,0 +1,85 @@
+package org.trixel.node.rpc;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.Failures;
+import org.trixel.protocol.rpc.Waits;
+
+/** Runs a blocking handler for one incoming call, on a virtual thread, at the pace that the caller reads. */
+public final class ServedCall<Q, R> extends ServerCall.Listener<Q> {
+    private static final Logger LOG = LoggerFactory.getLogger(ServedCall.class);
+
+    private final ServerCall<Q, R> call;
+    private final Routes.Handler<Q, R> handler;
+    private final Member caller;
+    private final Semaphore becameReady = new Semaphore(0);
+    private @Nullable Thread thread;
+    private boolean hasReplied;
+
+    public ServedCall(ServerCall<Q, R> call, Member caller, Routes.Handler<Q, R> handler) {
+        this.caller = caller;
+        this.call = call;
+        this.handler = handler;
+        call.request(1);
+    }
+
+    @Override
+    public void onMessage(Q request) {
+        thread = Thread.startVirtualThread(() -> answer(request));
+    }
+
+    @Override
+    public void onReady() {
+        becameReady.release();
+    }
+
+    @Override
+    public void onCancel() {
+        if (thread != null) {
+            thread.interrupt();
+        }
+    }
+
+    private void answer(Q request) {
+        runAndClose(call, () -> {
+            RequestChecks.check(request);
+            handler.handle(caller, request, this::reply);
+        });
+    }
+
+    /** Ends the call with the handler's outcome. */
+    static void runAndClose(ServerCall<?, ?> call, Runnable handler) {
+        try {
+            handler.run();
+            call.close(Status.OK, new Metadata());
+        } catch (TrixelException e) {
+            Failures.close(call, e);
+        } catch (RuntimeException | Error e) {
+            LOG.error("{} failed", call.getMethodDescriptor().getFullMethodName(), e);
+            Failures.close(
+                    call,
+                    new TrixelException(
+                            ErrorCode.INTERNAL, "A node failed unexpectedly, and its log has the details: %s", e));
+        }
+    }
+
+    private void reply(R message) {
+        while (!call.isReady()) {
+            Waits.acquire(becameReady, 1);
+        }
+        if (!hasReplied) {
+            // Sent at the start, they would take a packet of their own, and wake the caller for nothing.
+            hasReplied = true;
+            call.sendHeaders(new Metadata());
+        }
+        call.sendMessage(message);
+    }
+}

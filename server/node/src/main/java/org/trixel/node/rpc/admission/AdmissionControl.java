@@ -1,0 +1,77 @@
+package org.trixel.node.rpc.admission;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import java.util.Optional;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.node.rpc.admission.RequestPool.Reservation;
+import org.trixel.protocol.rpc.Failures;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.PeersGrpc;
+
+/**
+ * Bounds the calls in flight, and has each read its requests only when there is room. It comes after the gate. The
+ * catalog's calls pass untouched, and so do hauls, whose requests are counted as they are put together.
+ */
+public final class AdmissionControl implements ServerInterceptor {
+    private final RequestLimits limits;
+    private final ReplyBuffers replyBuffers =
+            new ReplyBuffers(Runtime.getRuntime().maxMemory() / 32);
+    private final Multiset<InboundConnection> clientCalls = HashMultiset.create();
+
+    public AdmissionControl(RequestLimits limits) {
+        this.limits = limits;
+    }
+
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        MethodDescriptor<Q, R> method = call.getMethodDescriptor();
+        if (!ClientsGrpc.SERVICE_NAME.equals(method.getServiceName())
+                && !PeersGrpc.SERVICE_NAME.equals(method.getServiceName())) {
+            return next.startCall(call, headers);
+        }
+        InboundConnection connection = call.getAttributes().get(InboundConnections.CONNECTION);
+        try {
+            InboundStream stream = Optional.ofNullable(connection)
+                    .flatMap(open -> open.streamOf(headers))
+                    .orElseThrow(() -> new TrixelException(ErrorCode.CANCELLED, "The request was cancelled."));
+            connection.authenticated();
+            boolean isPing = method.getFullMethodName()
+                    .equals(ClientsGrpc.getPingMethod().getFullMethodName());
+            Reservation place = isPing || connection.isPeer() ? Reservation.NONE : enter(connection);
+            return new AdmittedCall<>(call, connection.name(), stream, limits, place)
+                    .start(
+                            (admitted, sent) ->
+                                    next.startCall(new MeteredReplies<>(admitted, connection, replyBuffers), sent),
+                            headers);
+        } catch (TrixelException e) {
+            Failures.close(call, e);
+            return new ServerCall.Listener<>() {};
+        }
+    }
+
+    /** One connection may take three quarters of the places, so that a careless client leaves some for the others. */
+    private synchronized Reservation enter(InboundConnection connection) {
+        if (clientCalls.size() >= limits.maxCalls() || clientCalls.count(connection) >= limits.maxCalls() * 3 / 4) {
+            throw new TrixelException(
+                    ErrorCode.OVERLOADED,
+                    "The node is serving %,d calls, %,d of them yours, and takes no more. Make fewer at once, or try"
+                            + " another node.",
+                    clientCalls.size(),
+                    clientCalls.count(connection));
+        }
+        clientCalls.add(connection);
+        return () -> leave(connection);
+    }
+
+    private synchronized void leave(InboundConnection connection) {
+        clientCalls.remove(connection);
+    }
+}

@@ -1,0 +1,102 @@
+package org.trixel.node.scheduler;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.Patience;
+
+/** Bounds the jobs that one node coordinates. Some run, more wait their user's turn, and the rest are refused. */
+public final class JobQueue {
+    static final int MOST_WAITING = 1024;
+    static final int MOST_WAITING_A_USER = 256;
+
+    private static final int LARGE_JOBS_A_CORE = 4;
+    private static final int SMALL_JOBS_A_CORE = 32;
+    /** A job runs on its whole site, so even a node with one core needs several to keep that busy. */
+    private static final int FEWEST_CORES = 2;
+
+    /** Running jobs may last for hours, or wait for a frozen client. So one more starts when none has for this long. */
+    private static final Duration STANDSTILL = Duration.ofSeconds(10);
+
+    private static final int LOOKS_A_STANDSTILL = 4;
+
+    private final FairQueue small;
+    private final FairQueue large;
+    private final FairQueue ahead;
+    private final Duration standstill;
+
+    public JobQueue(int cores) {
+        this(cores, STANDSTILL);
+    }
+
+    JobQueue(int cores, Duration standstill) {
+        this.standstill = standstill;
+        small = new FairQueue(SMALL_JOBS_A_CORE * Math.max(cores, FEWEST_CORES));
+        large = new FairQueue(LARGE_JOBS_A_CORE * Math.max(cores, FEWEST_CORES));
+        ahead = new FairQueue(large.capacity());
+    }
+
+    /** @param timeout how long it may wait while its line does not move */
+    public void run(Share share, Duration timeout, Runnable job) {
+        FairQueue line = lineOf(share);
+        try (FairQueue.Ticket ticket = join(line, share.user())) {
+            Patience own = new Patience(timeout);
+            while (!ticket.await(Comparators.min(timeout, standstill).dividedBy(LOOKS_A_STANDSTILL))) {
+                line.nudge(standstill);
+                if (own.isOver() && line.stillFor().compareTo(timeout) >= 0) {
+                    throw overloaded(line, share.user());
+                }
+            }
+            job.run();
+        }
+    }
+
+    /** Nobody waits for a job that is computed ahead, or can cancel it. So only a few may compete with the others at once. */
+    public void runAhead(String user, Runnable job) {
+        try (FairQueue.Ticket ticket = join(ahead, user)) {
+            ticket.await();
+            job.run();
+        }
+    }
+
+    /** Refuses a job as {@link #run} would now. Its share is asked for only if it matters. */
+    public void checkRoom(String user, Supplier<Share> share) {
+        if (isFull(small, user) || isFull(large, user)) {
+            checkRoom(lineOf(share.get()), user);
+        }
+    }
+
+    private FairQueue lineOf(Share share) {
+        return share.isSmall() ? small : large;
+    }
+
+    int waiting() {
+        return small.waiting() + large.waiting();
+    }
+
+    private synchronized FairQueue.Ticket join(FairQueue line, String user) {
+        checkRoom(line, user);
+        return line.join(user, 1);
+    }
+
+    private static void checkRoom(FairQueue line, String user) {
+        if (isFull(line, user)) {
+            throw overloaded(line, user);
+        }
+    }
+
+    private static boolean isFull(FairQueue line, String user) {
+        return line.waiting() >= MOST_WAITING || line.waitingOf(user) >= MOST_WAITING_A_USER;
+    }
+
+    private static TrixelException overloaded(FairQueue line, String user) {
+        return new TrixelException(
+                ErrorCode.OVERLOADED,
+                "The federation is too busy: %,d such jobs are waiting at this node, %,d of them yours. Try again"
+                        + " later, run fewer at once, or allow a longer --timeout.",
+                line.waiting(),
+                line.waitingOf(user));
+    }
+}

@@ -1,0 +1,74 @@
+package org.trixel.node.scheduler.memory;
+
+import java.time.Duration;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.node.scheduler.FairQueue;
+
+/**
+ * Admission control for the ingests that a node cuts itself. Each reserves its memory before it sends a cell. Small ones
+ * have a pool of their own, since a large one may hold its reservation for an hour. Thread-safe.
+ */
+public final class IngestMemory {
+    private static final int UNIT_BYTES = 1 << 10;
+    private static final long MIN_BYTES = 32 << 20;
+
+    private final FairQueue small;
+    private final FairQueue large;
+    private final ParentBudget.Child inParent;
+
+    public IngestMemory(long bytes, ParentBudget parent) {
+        inParent = parent.newChild(ParentBudget.Role.HOLDER, bytes / 16);
+        int units = (int) (Math.max(MIN_BYTES, bytes) / UNIT_BYTES);
+        small = new FairQueue(units / 4);
+        large = new FairQueue(units - small.capacity());
+    }
+
+    /** The most that one ingest can reserve. */
+    public long maxBytes() {
+        return (long) large.capacity() * UNIT_BYTES;
+    }
+
+    /** Fails with {@link ErrorCode#OVERLOADED} if there is no room in time. */
+    public Reservation reserve(String user, long bytes, Duration wait) {
+        int units = (int) (Math.min(bytes, maxBytes()) / UNIT_BYTES);
+        FairQueue pool = units <= small.capacity() / 2 ? small : large;
+        Reservation reservation = new Reservation(pool, pool.join(user, units), inParent.newLease());
+        try {
+            if (!reservation.ticket.await(wait)) {
+                throw new TrixelException(
+                        ErrorCode.OVERLOADED,
+                        "The nodes are busy with other ingests. Nothing was ingested. Try again later, allow a longer"
+                                + " --timeout, or list more nodes in TRIXEL_URL.");
+            }
+            reservation.lease.growWithin((long) units * UNIT_BYTES, wait);
+            return reservation;
+        } catch (RuntimeException e) {
+            reservation.close();
+            throw e;
+        }
+    }
+
+    public static final class Reservation implements AutoCloseable {
+        private final FairQueue pool;
+        private final FairQueue.Ticket ticket;
+        private final ParentBudget.Lease lease;
+
+        private Reservation(FairQueue pool, FairQueue.Ticket ticket, ParentBudget.Lease lease) {
+            this.pool = pool;
+            this.ticket = ticket;
+            this.lease = lease;
+        }
+
+        /** Whether another ingest is waiting for this memory. */
+        public boolean isContended() {
+            return pool.waiting() > 0;
+        }
+
+        @Override
+        public void close() {
+            lease.close();
+            ticket.close();
+        }
+    }
+}

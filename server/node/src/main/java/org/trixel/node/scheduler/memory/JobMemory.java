@@ -1,0 +1,32 @@
+package org.trixel.node.scheduler.memory;
+
+import org.trixel.node.scheduler.memory.ParentBudget.Role;
+
+/**
+ * The parts of a node's heap that jobs may take. They cannot share one budget: a merge holds its memory while it waits
+ * for scans, and a scan while it waits for summaries. Each budget has a quarter as much again for small jobs.
+ *
+ * @param preparation for work that waits for nothing else: parsing, explaining, and summaries of coarse trixels
+ * @param plans for the plans and the results' axes of the jobs in hand
+ * @param relays for blocks on their way from other nodes' mergers to clients
+ * @param cacheBytes for each cache of plans or summaries
+ */
+public record JobMemory(
+        MemoryBudget scans,
+        MemoryBudget merges,
+        MemoryBudget preparation,
+        MemoryPool plans,
+        MemoryPool relays,
+        long cacheBytes) {
+
+    public static JobMemory within(ParentBudget parent) {
+        long heap = parent.heapBytes();
+        return new JobMemory(
+                new MemoryBudget(heap / 6, parent, Role.WORKER),
+                new MemoryBudget(heap / 6, parent, Role.HOLDER),
+                new MemoryBudget(heap / 12, parent, Role.WORKER),
+                new MemoryPool(heap / 12, parent),
+                new MemoryPool(heap / 24, parent),
+                heap / 64);
+    }
+}

@@ -1,0 +1,72 @@
+package org.trixel.node.scheduler.memory;
+
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Heap for what is held while its holder waits for other nodes. Nobody waits for it, since two nodes could then wait
+ * for each other. Thread-safe.
+ */
+public final class MemoryPool {
+    /** So little is always given. The number of calls bounds it, and large holders cannot shut out ordinary jobs. */
+    private static final int MAX_UNCOUNTED_BYTES = 32 << 10;
+
+    private final long capacity;
+    private final Map<Object, Integer> holders = new IdentityHashMap<>();
+    private final ParentBudget.Child inParent;
+    private final Map<Object, ParentBudget.Lease> leases = new IdentityHashMap<>();
+    private long held;
+
+    public interface Hold extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    public MemoryPool(long capacity, ParentBudget parent) {
+        this(capacity, parent, ParentBudget.Role.HOLDER);
+    }
+
+    public MemoryPool(long capacity, ParentBudget parent, ParentBudget.Role role) {
+        this.capacity = capacity;
+        this.inParent = parent.newChild(role, capacity / 16);
+    }
+
+    /** A limit for objects that another pool holds too, so that they are not counted twice by its parent. */
+    public static MemoryPool newQuota(long bytes) {
+        return new MemoryPool(bytes, new ParentBudget(Long.MAX_VALUE, () -> 0));
+    }
+
+    public long capacity() {
+        return capacity;
+    }
+
+    /** Empty if there is no room now. An object is counted once, however many hold it, so its size must not change. */
+    public Optional<Hold> tryHold(Object object, long bytes) {
+        if (bytes <= MAX_UNCOUNTED_BYTES) {
+            return Optional.of(() -> {});
+        }
+        return take(object, bytes) ? Optional.of(() -> giveBack(object, bytes)) : Optional.empty();
+    }
+
+    private synchronized boolean take(Object object, long bytes) {
+        if (!holders.containsKey(object)) {
+            ParentBudget.Lease lease = inParent.newLease();
+            if (held + bytes > capacity || !lease.tryGrow(bytes)) {
+                return false;
+            }
+            leases.put(object, lease);
+            held += bytes;
+        }
+        holders.merge(object, 1, Integer::sum);
+        return true;
+    }
+
+    private synchronized void giveBack(Object object, long bytes) {
+        if (holders.merge(object, -1, Integer::sum) == 0) {
+            holders.remove(object);
+            leases.remove(object).close();
+            held -= bytes;
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package org.trixel.node.data;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.trixel.model.cells.ArraySource;
+import org.trixel.model.cells.Packing;
+import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.Values;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.Calendar;
+import org.trixel.piece.cut.Batch;
+import org.trixel.piece.cut.Cutter;
+
+/** A sound piece of four cells, from the real writer, for tests that do not care what is in it. */
+public final class SamplePiece {
+    private SamplePiece() {}
+
+    public static Dataset dataset() {
+        int[] axis = {1_000_000, 2_000_000};
+        Schema schema = new Schema(
+                new RectilinearGrid(axis, axis),
+                Schema.Timing.INSTANTS,
+                Calendar.STANDARD,
+                List.of(new Variable("rate", "", List.of())));
+        return new Dataset("rain", schema, Halo.NONE, Map.of());
+    }
+
+    public static byte[] bytes() {
+        Dataset dataset = dataset();
+        Values values = new Values.Floats(new float[] {0, 5, Float.NaN, 7}, Packing.NONE);
+        List<Batch> batches = new ArrayList<>();
+        Cutter cutter = new Cutter(dataset, Tiling.DEFAULT, 1 << 20, batches::add);
+        cutter.add(ArraySource.ofGrid(dataset.schema(), List.of(Unit.Step.at(1000)), List.of(List.of(values))));
+        cutter.finish();
+        return batches.getFirst().pieces().firstEntry().getValue();
+    }
+}

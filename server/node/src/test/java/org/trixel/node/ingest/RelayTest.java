@@ -1,0 +1,182 @@
+package org.trixel.node.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.node.rpc.FakeNetwork.A1;
+
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.CopyRule;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.node.rpc.FakeNetwork;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.Parcel;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Receipt;
+import org.trixel.protocol.v1.Receipts;
+import org.trixel.protocol.v1.RelayRequest;
+import org.trixel.protocol.v1.ReplicateRequest;
+import org.trixel.protocol.v1.TilePiece;
+
+/** Retries and fan-out, where a site has 60 nodes. */
+@Timeout(60)
+class RelayTest {
+    private static final int LARGE_SITE = 60;
+    private static final Tile TILE = Tile.timeless(new Trixel(128));
+    private static final Parcel PARCEL = Parcel.newBuilder()
+            .setBatch(ModelWire.encode(new BatchId(new UUID(0, 1), 0)))
+            .addPieces(TilePiece.newBuilder()
+                    .setTile(ModelWire.encode(TILE))
+                    .setPiece(ByteString.copyFrom(new byte[1 << 20])))
+            .build();
+
+    private final FakeNetwork network = new FakeNetwork();
+    private final AtomicInteger farRelays = new AtomicInteger();
+
+    @Test
+    void aCancelledParcelIsNotOfferedToAnotherRelay() throws InterruptedException {
+        Semaphore asked = new Semaphore(0);
+        Replicator replicator = replicator(_ -> {
+            asked.release();
+            Waits.sleep(Duration.ofDays(1));
+        });
+        Thread caller = Thread.startVirtualThread(() -> assertThatThrownBy(() -> replicate(replicator, 0)));
+        asked.acquire();
+        caller.interrupt();
+        caller.join();
+        assertThat(farRelays).hasValue(1);
+    }
+
+    @Test
+    void aRoundTriesThreeRelaysOfASite() {
+        Replicator replicator = replicator(_ -> {
+            throw new TrixelException(ErrorCode.IO_FAILURE, "Broken.");
+        });
+        assertThatThrownBy(() -> replicate(replicator, 0)).hasMessageContaining("too few");
+        assertThat(farRelays).hasValue(2 * 3);
+    }
+
+    @Test
+    void aParcelThatLacksCopiesIsSentLessAndLessOften() {
+        Replicator replicator = replicator(_ -> {
+            throw new TrixelException(ErrorCode.DISK_FULL, "Full.");
+        });
+        assertThatThrownBy(() -> replicate(replicator, 3400)).hasMessageContaining("too few");
+        // After pauses of 0, 0.5 and 1 s, and at the timeout. A busy machine makes fewer rounds.
+        assertThat(farRelays).hasValueLessThanOrEqualTo(5 * 3);
+    }
+
+    @Test
+    void aRepeatedReceiptIsKeptOnce() {
+        Copies copies = new Copies(viewWithLargeSite("b"));
+        copies.add(receiptOf(A1));
+        copies.add(receiptOf(A1));
+        assertThat(copies.receipts().getReceiptsList()).hasSize(1);
+    }
+
+    @Test
+    void aSiteThatStaysBusyIsReportedAsOverloaded() {
+        Replicator replicator = replicator(_ -> {
+            throw new TrixelException(ErrorCode.OVERLOADED, "Busy.");
+        });
+        assertThatThrownBy(() -> replicate(replicator, 0)).hasMessage("Busy.");
+    }
+
+    @Test
+    void aBusySiteIsWaitedFor() {
+        Replicator replicator = replicator(attempt -> {
+            if (attempt <= 7) {
+                throw new TrixelException(ErrorCode.OVERLOADED, "Busy.");
+            }
+        });
+        assertThat(replicate(replicator, 50_000).getReceiptsCount()).isEqualTo(1 + LARGE_SITE);
+    }
+
+    @Test
+    void aTimelessPieceGoesToAFewNodesAtATime() {
+        CatalogView view = viewWithLargeSite("a");
+        List<Member> site = view.federation().membersAt("a");
+        AtomicInteger stores = new AtomicInteger();
+        AtomicInteger inFlight = new AtomicInteger();
+        AtomicInteger peak = new AtomicInteger();
+        network.routes.unary(PeersGrpc.getStoreMethod(), _ -> {
+            peak.accumulateAndGet(inFlight.incrementAndGet(), Math::max);
+            Waits.sleep(Duration.ofMillis(20));
+            inFlight.decrementAndGet();
+            return receiptOf(site.get(stores.getAndIncrement()));
+        });
+        new SiteRelay(network, Reflection.newProxy(Catalog.class, (_, _, _) -> view), null, 4 << 20)
+                .relay(RelayRequest.newBuilder()
+                        .setParcel(PARCEL)
+                        .addCopies(site.size())
+                        .build());
+        assertThat(stores).hasValue(site.size());
+        assertThat(peak.get()).isLessThanOrEqualTo(4);
+    }
+
+    /** This node is alone at its site, and so is asked for one copy. The far site is told which try each is. */
+    private Replicator replicator(IntConsumer farRelay) {
+        CatalogView view = viewWithLargeSite("b");
+        network.routes.unary(PeersGrpc.getRelayMethod(), request -> {
+            boolean isFar = request.getCopies(0) > 1;
+            if (isFar) {
+                farRelay.accept(farRelays.incrementAndGet());
+            }
+            return Receipts.newBuilder()
+                    .addAllReceipts(view.federation().membersAt(isFar ? "b" : "a").stream()
+                            .map(RelayTest::receiptOf)
+                            .toList())
+                    .build();
+        });
+        return new Replicator(network, view, null, null);
+    }
+
+    private static Receipts replicate(Replicator replicator, long timeoutMillis) {
+        return replicator.replicate(ReplicateRequest.newBuilder()
+                .setParcel(PARCEL)
+                .setTimeoutMillis(timeoutMillis)
+                .build());
+    }
+
+    private static Receipt receiptOf(Member node) {
+        return Receipt.newBuilder()
+                .setNode(node.name())
+                .setTiles(TileSetWire.encode(List.of(TILE)))
+                .build();
+    }
+
+    private static CatalogView viewWithLargeSite(String site) {
+        Stream<Member> others =
+                IntStream.range(0, LARGE_SITE).mapToObj(number -> new Member("n" + number, site, "localhost", 1, 2));
+        Federation federation =
+                new Federation(Stream.concat(Stream.of(A1), others).toList(), Tiling.DEFAULT);
+        TileMap map = TileMap.of(federation);
+        return Reflection.newProxy(CatalogView.class, (_, method, _) -> switch (method.getName()) {
+            case "tileMap" -> map;
+            case "copyRule" -> CopyRule.of(federation);
+            default -> federation;
+        });
+    }
+}

@@ -1,0 +1,165 @@
+package org.trixel.node.maintenance.gc;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.trixel.catalog.state.Custody;
+import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.state.tables.Proposals;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Entry;
+import org.trixel.catalog.v1.Proposal;
+import org.trixel.catalog.v1.Registration;
+import org.trixel.disk.DiskPieceStore;
+import org.trixel.disk.PieceStore;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.Calendar;
+import org.trixel.model.time.TimeRange;
+import org.trixel.node.data.Removals;
+import org.trixel.node.data.SamplePiece;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.v1.BatchManifest;
+import org.trixel.protocol.v1.IngestManifest;
+import org.trixel.protocol.v1.TileSetProto;
+
+/** One node's disk and catalog in a federation of three sites of five. Its log applies each command at once. */
+final class OneNode implements AutoCloseable {
+    static final Tile TILE = new Tile(new Trixel(128), Tiling.DEFAULT.bucketOf(0));
+    static final Halo HALO = Halo.DEFAULT;
+
+    static final byte[] PIECE = SamplePiece.bytes();
+
+    final Federation federation = new Federation(
+            Stream.of("a", "b", "c")
+                    .flatMap(site -> IntStream.range(0, 5).mapToObj(n -> new Member(site + n, site, "localhost", 1, 2)))
+                    .toList(),
+            Tiling.DEFAULT);
+    final Replica replica;
+    final Custody custody;
+    final PieceStore store;
+    final List<Member> holders;
+    final Member outsider;
+
+    boolean catalogIsDown;
+    boolean isReady = true;
+    int writes;
+
+    /** Runs once, after the next command was proposed and before it is applied. */
+    Runnable inBetween = () -> {};
+
+    OneNode(Path folder) {
+        store = DiskPieceStore.open(folder.resolve("pieces"));
+        replica = new Replica(folder.resolve("catalog"), federation, 100, () -> {});
+        custody = replica.custody((command, _) -> write(command.toBuilder()));
+        holders = replica.view().tileMap().holders(TILE);
+        outsider = replica.view().tileMap().candidates(TILE, "a").get(2);
+        federation.members().forEach(member -> register(member, "first disk of " + member));
+        RectilinearGrid grid = new RectilinearGrid(new int[] {0, 1}, new int[] {0, 1});
+        Schema schema = new Schema(
+                grid, Schema.Timing.INSTANTS, Calendar.STANDARD, List.of(new Variable("rate", "", List.of())));
+        write(Command.newBuilder()
+                .setCreate(Command.Create.newBuilder()
+                        .setDataset(DatasetWire.encode(new Dataset("rain", schema, HALO, Map.of())))));
+    }
+
+    long write(Command.Builder command) {
+        if (catalogIsDown) {
+            throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "The catalog is down.");
+        }
+        Runnable racer = inBetween;
+        inBetween = () -> {};
+        racer.run();
+        writes++;
+        Proposal proposal = Proposals.pack(command.build());
+        CompletableFuture<Long> outcome = replica.expect(proposal);
+        replica.apply(Entry.newBuilder()
+                .setIndex(replica.index() + 1)
+                .setProposal(proposal)
+                .build());
+        return Waits.join(outcome);
+    }
+
+    void register(Member member, String disk) {
+        write(Command.newBuilder()
+                .setRegister(Registration.newBuilder().setNode(member.name()).setDisk(disk)));
+    }
+
+    /** Stores the one piece of a new ingest. */
+    PieceKey receive() {
+        PieceKey key = new PieceKey(new BatchId(UUID.randomUUID(), 0), TILE);
+        store.put(Map.of(key, PIECE));
+        return key;
+    }
+
+    long commit(PieceKey key, List<Member> copies) {
+        return commit(key.batch(), List.of(TILE), copies);
+    }
+
+    long commit(BatchId id, List<Tile> footprint, List<Member> copies) {
+        IngestManifest.Builder manifest = IngestManifest.newBuilder()
+                .setIngest(id.ingest().toString())
+                .setDataset("rain")
+                .setHalo(ModelWire.encode(HALO))
+                .setSeenVersion(replica.view().version())
+                .addSteps(0);
+        TileSetProto tiles = TileSetWire.encode(footprint);
+        BatchManifest.Builder batch = manifest.addBatchesBuilder()
+                .setFootprint(tiles)
+                .addUnits(0)
+                .setTimes(ModelWire.encode(new TimeRange(0, 1)));
+        copies.forEach(node -> batch.addReceiptsBuilder()
+                .setNode(node.name())
+                .setDisk(diskOf(node))
+                .setTiles(tiles));
+        return write(Command.newBuilder().setCommit(manifest));
+    }
+
+    /** With the outsider in place of the first holder. */
+    List<Member> withStandIn() {
+        return Stream.concat(Stream.of(outsider), holders.stream().skip(1)).toList();
+    }
+
+    String diskOf(Member member) {
+        return replica.view().diskOf(member).orElseThrow();
+    }
+
+    Silence newSilence() {
+        return new Silence(
+                custody,
+                _ -> write(Command.newBuilder().setConfirm(Command.Confirm.getDefaultInstance())),
+                Sweeping.DEFAULT_PATIENCE);
+    }
+
+    Sweeper newSweeper(Member self, Silence silence) {
+        Sweeper sweeper =
+                new Sweeper(self, replica.view(), () -> isReady, custody, store, new Removals(replica.view()), silence);
+        store.listen(sweeper);
+        return sweeper;
+    }
+
+    @Override
+    public void close() {
+        store.close();
+        replica.close();
+    }
+}

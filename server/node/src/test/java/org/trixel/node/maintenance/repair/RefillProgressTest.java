@@ -1,0 +1,228 @@
+package org.trixel.node.maintenance.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.trixel.node.rpc.FakeNetwork.A1;
+import static org.trixel.node.rpc.FakeNetwork.A2;
+
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.LoneCatalog;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.disk.DiskPieceStore;
+import org.trixel.disk.PieceStore;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.OwnedTimes;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.TimeRange;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.node.data.Datasets;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.node.data.RimExchange;
+import org.trixel.node.data.SamplePiece;
+import org.trixel.node.rpc.FakeNetwork;
+import org.trixel.node.rpc.Meter;
+import org.trixel.node.scheduler.Cpu;
+import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.node.scheduler.memory.PieceWork;
+import org.trixel.piece.DerivedPiece;
+import org.trixel.piece.PieceBytes;
+import org.trixel.piece.cut.Batch;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.Answer;
+import org.trixel.protocol.v1.Answers;
+import org.trixel.protocol.v1.CopiedPiece;
+import org.trixel.protocol.v1.CopiedPieces;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.PeersGrpc;
+
+/** Repair on a node whose parent budget has nothing to lend, and beside sources that fail. */
+@Timeout(120)
+class RefillProgressTest {
+    private static final Halo WIDER = new Halo(1000, 0);
+    private static final TimeRange PERIOD = Tiling.DEFAULT.bucketOf(0);
+    private static final BatchId BATCH = new BatchId(UUID.randomUUID(), 0);
+    private static final Dataset DATASET =
+            new Dataset("rain", SamplePiece.dataset().schema(), WIDER, Map.of());
+
+    private final ParentBudget fullParent = new ParentBudget(1 << 30, () -> 1 << 30);
+    private final FakeNetwork network = new FakeNetwork();
+    private final Cpu cpu = new Cpu(1);
+    private final PieceWork work = new PieceWork(cpu, fullParent);
+    private Predicate<PieceKey> isUnreadable = _ -> false;
+    private LoneCatalog catalog;
+    private PieceStore store;
+    private RimExchange exchange;
+    private Refill refill;
+
+    @BeforeEach
+    void open(@TempDir Path folder) {
+        catalog = new LoneCatalog(folder.resolve("catalog"), new Federation(List.of(A1, A2), Tiling.DEFAULT));
+        catalog.create(UUID.randomUUID(), DATASET, Duration.ZERO);
+        store = DiskPieceStore.open(folder.resolve("pieces"));
+        exchange = new RimExchange(network, catalog.view(), new Datasets(catalog), new LocalPieces(sources()), work);
+        network.routes.stream(PeersGrpc.getExtractMethod(), exchange::extract);
+        refill = new Refill(network, catalog.view(), new LocalPieces(store), exchange, cpu, work, fullParent, _ -> {});
+    }
+
+    @AfterEach
+    void close() {
+        store.close();
+        catalog.close();
+        cpu.close();
+    }
+
+    @Test
+    void theLargestCopyArrives() {
+        network.routes.unary(
+                PeersGrpc.getCopyMethod(),
+                _ -> CopiedPieces.newBuilder()
+                        .addPieces(CopiedPiece.newBuilder().setPiece(ByteString.copyFrom(SamplePiece.bytes())))
+                        .build());
+        PieceKey key = new PieceKey(BATCH, tile(128));
+
+        refill.fetch(List.of(dutyOf(key, Batch.MAX_PIECE_BYTES)), /* waitsForTwins= */ false);
+
+        assertThat(store.has(key)).isTrue();
+    }
+
+    @Test
+    void theLargestPieceIsServedOrMerged() {
+        work.run(
+                () -> {
+                    MemoryAccount.current().add(MemoryUse.PIECES, DerivedPiece.MAX_BYTES);
+                    return MemoryAccount.current().total();
+                },
+                charged -> assertThat(charged).isEqualTo(DerivedPiece.MAX_BYTES));
+    }
+
+    @Test
+    void aSmallRimOfLargePiecesIsGathered() {
+        assertThat(gather(Batch.MAX_PIECE_BYTES, 128)).containsExactly(tile(128));
+    }
+
+    @Test
+    void aSourceThatTheDiskCannotReadFailsOnlyItsOwnRims() {
+        Tile source = RimExchange.sources(DATASET, batchOf(1), tile(128), WIDER, Tiling.DEFAULT)
+                .findFirst()
+                .orElseThrow();
+        isUnreadable = key -> key.tile().equals(source);
+
+        assertThat(gather(1, 128, 175, 223)).containsExactly(tile(175), tile(223));
+    }
+
+    @Test
+    void aSourceThatFailsItsCallFailsOnlyItsOwnRims() {
+        network.routes.stream(PeersGrpc.getExtractMethod(), (caller, request, replies) -> {
+            if (request.getTargetsList().stream()
+                    .anyMatch(target -> ModelWire.decode(target.getTile()).equals(tile(175)))) {
+                throw new TrixelException(ErrorCode.INTERNAL, "A bug");
+            }
+            exchange.extract(caller, request, replies);
+        });
+
+        assertThat(gather(1, 128, 175, 223)).containsExactly(tile(128), tile(223));
+    }
+
+    @Test
+    void aBackfillLeavesARimForLaterOnlyIfItCannotBeTooLarge() {
+        isUnreadable = _ -> true;
+        PieceKey rim = new PieceKey(BATCH, tile(128), WIDER);
+
+        refill.backfill(List.of(dutyOf(rim, 1)), 0, () -> {});
+        assertThatThrownBy(() -> refill.backfill(List.of(dutyOf(rim, 8 << 20)), 0, () -> {}))
+                .hasMessageContaining("stays pending");
+    }
+
+    @Test
+    void aJobWithinTheHaloWaitsForRimsThatAreTooLargeToFetch() {
+        Answer tooLarge = Answer.newBuilder()
+                .addItems(0)
+                .setContent(UnsafeByteOperations.unsafeWrap(new byte[(int) RimExchange.LARGEST_RIM_BYTES + 1]))
+                .build();
+        network.routes.unary(
+                PeersGrpc.getExtractMethod(),
+                _ -> JobFrame.newBuilder()
+                        .setHalo(Answers.newBuilder().addAnswers(tooLarge))
+                        .build());
+
+        assertThat(failureToFetch(WIDER)).isEqualTo(ErrorCode.DATA_UNAVAILABLE);
+        assertThat(failureToFetch(new Halo(2000, 0))).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+    }
+
+    private ErrorCode failureToFetch(Halo reach) {
+        return catchThrowableOfType(
+                        TrixelException.class,
+                        () -> exchange.gather(
+                                DATASET,
+                                List.of(new RimExchange.Target(tile(128), List.of(batchOf(1)))),
+                                reach,
+                                new Meter(network)))
+                .code();
+    }
+
+    /** Returns the tiles whose rims were stored. */
+    private List<Tile> gather(long pieceBytes, long... trixels) {
+        List<PieceKey> rims = LongStream.of(trixels)
+                .mapToObj(trixel -> new PieceKey(BATCH, tile(trixel), WIDER))
+                .toList();
+        refill.gather(rims.stream().map(key -> dutyOf(key, pieceBytes)).toList(), () -> {});
+        return rims.stream().filter(store::has).map(PieceKey::tile).toList();
+    }
+
+    private PieceStore sources() {
+        byte[] piece = SamplePiece.bytes();
+        return Reflection.newProxy(PieceStore.class, (_, method, arguments) -> {
+            if (method.getName().equals("open") && isUnreadable.test((PieceKey) arguments[0])) {
+                throw new TrixelException(ErrorCode.IO_FAILURE, "A bad sector");
+            }
+            return Optional.of(PieceBytes.of(piece));
+        });
+    }
+
+    private static Tile tile(long trixel) {
+        return new Tile(new Trixel(trixel), PERIOD);
+    }
+
+    private static Duties.Duty dutyOf(PieceKey key, long pieceBytes) {
+        return new Duties.Duty(DATASET, batchOf(pieceBytes), key, 0, false);
+    }
+
+    private static StoredBatch batchOf(long pieceBytes) {
+        return Reflection.newProxy(StoredBatch.class, (_, method, _) -> switch (method.getName()) {
+            case "id" -> BATCH;
+            case "halo" -> Halo.NONE;
+            case "has" -> true;
+            case "largestPiece" -> pieceBytes;
+            case "bytes" -> 128 * pieceBytes;
+            case "ownedTimes" -> List.of(new OwnedTimes(PERIOD, PERIOD));
+            case "standIns" -> List.of();
+            case "equals" -> true;
+            default -> throw new UnsupportedOperationException(method.getName());
+        });
+    }
+}

@@ -1,0 +1,163 @@
+package org.trixel.node.query.coordinator;
+
+import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trixel.node.rpc.FakeNetwork.A1;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.LoneCatalog;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.Calendar;
+import org.trixel.node.data.Datasets;
+import org.trixel.node.query.merge.KeptChunks;
+import org.trixel.node.query.merge.Merger;
+import org.trixel.node.query.plan.PlanMemory;
+import org.trixel.node.query.plan.Plans;
+import org.trixel.node.rpc.FakeNetwork;
+import org.trixel.node.scheduler.Cpu;
+import org.trixel.node.scheduler.JobQueue;
+import org.trixel.node.scheduler.memory.JobMemory;
+import org.trixel.node.scheduler.memory.MemoryBudget;
+import org.trixel.node.scheduler.memory.MemoryPool;
+import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.MergeRequest;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.SubmitRequest;
+
+/** Nobody can cancel the work that is done ahead for a submitted job, so it must limit itself. */
+@Timeout(120)
+class AheadLimitsTest {
+    private static final Duration FOR_EVER = Duration.ofDays(1);
+    private static final long MIB = 1 << 20;
+
+    /** Its plan is reckoned at about 200 KB. */
+    private static final String LONG_JOB =
+            "{from: rain, time: [2020-01-01, 2020-01-02], compute: {cells: count(rain.v)}} #" + "-".repeat(7000);
+
+    private final FakeNetwork network = new FakeNetwork();
+    private final Cpu cpu = new Cpu(1);
+    private final MemoryPool planPool = new MemoryPool(8 * MIB, ParentBudget.ofThisHeap(() -> 0));
+    private final JobMemory memory = new JobMemory(
+            budget(), budget(), budget(), planPool, new MemoryPool(MIB, ParentBudget.ofThisHeap(() -> 0)), MIB);
+    private final CountDownLatch isStuck = new CountDownLatch(1);
+    private final CountDownLatch goOn = new CountDownLatch(1);
+
+    @TempDir
+    Path folder;
+
+    private LoneCatalog catalog;
+    private Plans plans;
+    private Admission admission;
+
+    @BeforeEach
+    void start() {
+        catalog = new LoneCatalog(folder.resolve("catalog"), new Federation(List.of(A1), Tiling.DEFAULT));
+        Schema schema = new Schema(
+                new Geometry.Swath(),
+                Schema.Timing.INSTANTS,
+                Calendar.STANDARD,
+                List.of(new Variable("v", "", List.of())));
+        catalog.create(UUID.randomUUID(), new Dataset("rain", schema, Halo.DEFAULT, Map.of()), FOR_EVER);
+        PlanMemory planMemory = new PlanMemory(cpu, memory);
+        plans = new Plans(catalog, new Datasets(catalog), Tiling.DEFAULT, planMemory);
+        admission = new Admission(network, catalog, plans, planMemory, Limits.DEFAULT);
+    }
+
+    @AfterEach
+    void stop() {
+        goOn.countDown();
+        cpu.close();
+        catalog.close();
+    }
+
+    @Test
+    void jobsThatNeverEndLeaveMostOfThePlansMemoryToOthers() throws InterruptedException {
+        network.routes.stream(PeersGrpc.getMergeMethod(), (_, _, _) -> getStuck());
+        try (RunningJobs running = new RunningJobs(catalog.keeping())) {
+            Coordinator coordinator = new Coordinator(
+                    network,
+                    catalog.view(),
+                    admission,
+                    Limits.DEFAULT,
+                    running,
+                    new JobQueue(1),
+                    null,
+                    memory.relays());
+
+            for (int job = 0; job < 60; job++) {
+                coordinator.submit(submission());
+            }
+
+            isStuck.await();
+            assertThat(planPool.tryHold(new Object(), planPool.capacity() * 3 / 4))
+                    .isPresent();
+        }
+    }
+
+    @Test
+    void aChunkThatMakesNoProgressIsGivenUpAndComputedWhenItIsFetched() throws IOException, InterruptedException {
+        Duration maxStandstill = Duration.ofMillis(300);
+        KeptChunks kept = new KeptChunks(folder.resolve("kept"), () -> true);
+        MergeRequest fetch = MergeRequest.newBuilder()
+                .setJob(admission.confirm(submission(), _ -> {}).reference())
+                .build();
+        List<JobFrame> frames = new ArrayList<>();
+        try (Crew rival = new Crew(1)) {
+            rival.start(() -> cpu.run(cpu.upkeep(), this::getStuck));
+            isStuck.await();
+            Stopwatch taken = new Stopwatch();
+
+            merger(kept, maxStandstill)
+                    .merge(A1, fetch.toBuilder().setKeepOnly(true).build(), frames::add);
+
+            assertThat(taken.elapsed()).isGreaterThanOrEqualTo(maxStandstill);
+            planPool.tryHold(new Object(), planPool.capacity()).orElseThrow().close();
+            goOn.countDown();
+        }
+        merger(kept, FOR_EVER).merge(A1, fetch, frames::add);
+        assertThat(frames).filteredOn(JobFrame::hasDone).hasSize(1);
+    }
+
+    private void getStuck() {
+        isStuck.countDown();
+        awaitUninterruptibly(goOn);
+    }
+
+    private Merger merger(KeptChunks kept, Duration maxStandstill) {
+        return new Merger(network, catalog.view(), plans, kept, Limits.DEFAULT, cpu, memory.merges(), maxStandstill);
+    }
+
+    private static SubmitRequest submission() {
+        return SubmitRequest.newBuilder()
+                .setId(UUID.randomUUID().toString())
+                .setText(LONG_JOB)
+                .setDetached(true)
+                .setTimeoutMillis(FOR_EVER.toMillis())
+                .build();
+    }
+
+    private static MemoryBudget budget() {
+        return new MemoryBudget(64 * MIB, ParentBudget.ofThisHeap(() -> 0), ParentBudget.Role.WORKER);
+    }
+}

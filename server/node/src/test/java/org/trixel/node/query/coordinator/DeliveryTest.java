@@ -1,0 +1,35 @@
+package org.trixel.node.query.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.trixel.node.rpc.FakeNetwork;
+import org.trixel.node.rpc.Meter;
+import org.trixel.protocol.v1.BlockProto;
+import org.trixel.protocol.v1.JobFrame;
+
+class DeliveryTest {
+    private static final JobFrame ONE_VALUE = JobFrame.newBuilder()
+            .setBlock(BlockProto.newBuilder().addTrixels(8).addValues(ByteString.copyFrom(new byte[Double.BYTES])))
+            .build();
+
+    @Test
+    void aBlockThatIsSentAgainCountsOnceAgainstTheLimit() {
+        Limits threeValues = new Limits(3 * Double.BYTES, Long.MAX_VALUE);
+        Delivery delivery = new Delivery(_ -> {}, new Meter(new FakeNetwork()), threeValues, 2, Set.of());
+        Consumer<JobFrame> slow = delivery.newAttempt(0);
+        Consumer<JobFrame> rival = delivery.newAttempt(0);
+        Consumer<JobFrame> otherChunk = delivery.newAttempt(1);
+
+        slow.accept(ONE_VALUE);
+        rival.accept(ONE_VALUE);
+        rival.accept(ONE_VALUE);
+        slow.accept(ONE_VALUE);
+        otherChunk.accept(ONE_VALUE);
+
+        assertThatThrownBy(() -> otherChunk.accept(ONE_VALUE)).hasMessageContaining("comes to 32 bytes");
+    }
+}

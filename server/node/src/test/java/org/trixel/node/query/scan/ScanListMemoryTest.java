@@ -1,0 +1,42 @@
+package org.trixel.node.query.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.node.scheduler.Cpu;
+import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.protocol.v1.ScanRequest;
+import org.trixel.protocol.v1.TileProto;
+
+class ScanListMemoryTest {
+    private static final int MORE_THAN_FIT = 1_000_000;
+
+    private final ScanListMemory lists = new ScanListMemory(new ParentBudget(1L << 30, () -> 0));
+
+    @Test
+    void aScanIsRefusedBeforeItsTilesAreDecodedWhileOthersFillThePool() {
+        ScanRequest request = ScanRequest.newBuilder()
+                .addAllTiles(Collections.nCopies(16_384, TileProto.getDefaultInstance()))
+                .build();
+        try (Cpu cpu = new Cpu(1);
+                var _ = lists.hold(MORE_THAN_FIT)) {
+            Scanner scanner = new Scanner(null, null, null, null, null, null, cpu, null, null, lists);
+
+            assertThatThrownBy(() -> scanner.scan(null, request, _ -> {}))
+                    .isInstanceOfSatisfying(
+                            TrixelException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.OVERLOADED));
+        }
+    }
+
+    @Test
+    void longListsLeaveRoomForShortOnesAndGiveTheirsBack() {
+        try (var _ = lists.hold(MORE_THAN_FIT)) {
+            lists.hold(1000).close();
+        }
+        lists.hold(MORE_THAN_FIT).close();
+    }
+}

@@ -1,0 +1,60 @@
+package org.trixel.node.rpc;
+
+import io.grpc.MethodDescriptor;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.trixel.model.federation.Member;
+import org.trixel.node.wan.LinkBudget;
+import org.trixel.protocol.rpc.LocalHealth;
+
+/** Three sites of two nodes, seen from the first. Calls go straight to the routes, whoever they are for. */
+public final class FakeNetwork implements Network {
+    public static final Member A1 = node("a1");
+    public static final Member A2 = node("a2");
+    public static final Member B1 = node("b1");
+    public static final Member B2 = node("b2");
+
+    public final Routes routes = new Routes();
+    public final Set<Member> suspects = ConcurrentHashMap.newKeySet();
+    final LocalHealth health = new LocalHealth();
+
+    private final LinkBudget linkBudget;
+
+    public FakeNetwork() {
+        this(new LinkBudget(() -> 1e9));
+    }
+
+    public FakeNetwork(LinkBudget linkBudget) {
+        this.linkBudget = linkBudget;
+    }
+
+    private static Member node(String name) {
+        return new Member(name, name.substring(0, 1), "localhost", 1, 2);
+    }
+
+    @Override
+    public Member self() {
+        return A1;
+    }
+
+    @Override
+    public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        routes.handlerOf(method).handle(self(), request, replies);
+    }
+
+    @Override
+    public LocalHealth health() {
+        return health;
+    }
+
+    @Override
+    public LinkBudget linkBudget() {
+        return linkBudget;
+    }
+
+    @Override
+    public boolean isSuspect(Member member) {
+        return suspects.contains(member);
+    }
+}

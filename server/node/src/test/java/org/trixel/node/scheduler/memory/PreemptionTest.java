@@ -1,0 +1,77 @@
+package org.trixel.node.scheduler.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trixel.node.scheduler.Share;
+import org.trixel.node.scheduler.Threads;
+import org.trixel.protocol.rpc.Waits;
+
+/** The budget has 64 MiB, and 16 more for small jobs. */
+@Timeout(120)
+class PreemptionTest {
+    private static final long TASK_BYTES = 16 << 20;
+
+    private final MemoryBudget budget =
+            new MemoryBudget(64 << 20, ParentBudget.ofThisHeap(() -> 0), ParentBudget.Role.WORKER);
+    private final Threads threads = new Threads();
+    private final AtomicInteger starts = new AtomicInteger();
+
+    @AfterEach
+    void cancelAll() {
+        threads.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Threads.SMALL, Threads.LARGE})
+    void endlessTasksLeaveMemoryForOthers(long cells) {
+        int tasks = 5;
+        for (int task = 0; task < tasks; task++) {
+            startEndless(cells, Preemption::check);
+        }
+
+        for (long other : new long[] {Threads.SMALL, Threads.LARGE}) {
+            budget.with(new Share("honest", other), TASK_BYTES, () -> {});
+        }
+
+        assertThat(starts.get()).as("none is stopped twice").isLessThanOrEqualTo(2 * tasks);
+    }
+
+    @Test
+    void tasksWithSavePointsTakeTurns() {
+        startEndless(Threads.SMALL, Preemption::atSavePoint);
+
+        budget.with(new Share("honest", Threads.SMALL), TASK_BYTES, () -> {});
+
+        Threads.until(() -> starts.get() == 2);
+    }
+
+    @Test
+    void aTaskThatKeepsNobodyWaitingIsLeftAlone() {
+        startEndless(Threads.SMALL, Preemption::check);
+
+        Waits.sleep(Duration.ofSeconds(3));
+
+        assertThat(starts.get()).isEqualTo(1);
+    }
+
+    private void startEndless(long cells, Consumer<Preemption> eachMoment) {
+        int before = starts.get() + budget.waiting();
+        threads.start(
+                () -> budget.withPreemptibleAccount(new Share("careless", cells), TASK_BYTES, (_, preemption) -> {
+                    starts.incrementAndGet();
+                    while (true) {
+                        Waits.sleep(Duration.ofMillis(1));
+                        eachMoment.accept(preemption);
+                    }
+                }),
+                () -> starts.get() + budget.waiting() > before);
+    }
+}

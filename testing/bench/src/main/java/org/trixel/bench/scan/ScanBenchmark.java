@@ -1,0 +1,233 @@
+package org.trixel.bench.scan;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.trixel.bench.synthetic.Archive;
+import org.trixel.bench.synthetic.ArchiveSpec;
+import org.trixel.bench.synthetic.Product;
+import org.trixel.compute.ChunkMerge;
+import org.trixel.compute.ChunkScan;
+import org.trixel.compute.task.Partial;
+import org.trixel.compute.task.TileInput;
+import org.trixel.job.Job;
+import org.trixel.job.JobSpec;
+import org.trixel.job.group.Chunk;
+import org.trixel.job.join.Join;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.Calendar;
+import org.trixel.model.time.TimeRange;
+import org.trixel.piece.Patch;
+import org.trixel.piece.Piece;
+import org.trixel.piece.PieceBytes;
+import org.trixel.piece.cut.Batch;
+import org.trixel.piece.cut.Cutter;
+
+/**
+ * Times the main job and its variations on one thread, from pieces in memory to finished blocks: opening, checksums,
+ * scan, a drain for each tile, merge and finish. The argument, if any, is a pattern that picks jobs by name. All jobs
+ * run in turn in one JVM, as on a node, so none gets code compiled for it alone. The properties {@code days}, {@code
+ * hoursPerFile}, {@code level}, {@code rounds} and {@code seed} change the set-up.
+ */
+public final class ScanBenchmark {
+    private static final String DAILY = "degrees: 1, time: day";
+    private static final String CLEAR = "cloud.mask == 0";
+    private static final String MEAN = "mean(rain.rate)";
+    private static final String WARMTH = "mean(dense.air)";
+    private static final String FORMULA =
+            "((dense.air - 273.15) * 1.8 + 32) * (0.5 + dense.air * 0.001) - abs(dense.air - 288) * (dense.air + 7) * 0.01";
+    private static final int DAYS = Integer.getInteger("days", 4);
+    private static final long FILE_MILLIS = Integer.getInteger("hoursPerFile", 24 * DAYS) * Calendar.HOUR_MILLIS;
+    private static final Tiling TILING =
+            new Tiling(Integer.getInteger("level", Tiling.DEFAULT.level()), Tiling.DEFAULT.bucketMillis());
+
+    private static final Map<String, Task> TASKS = ImmutableMap.<String, Task>builder()
+            .put("main", new Task("rain", CLEAR, DAILY, MEAN, "count(rain.rate)"))
+            .put("partner threshold", new Task("rain", "cloud.mask < 1.5", DAILY, MEAN))
+            .put("float partner threshold", new Task("rain", "temperature.air < 275", DAILY, MEAN))
+            .put("driver threshold", new Task("rain", CLEAR + " and rain.rate > 0.5", DAILY, MEAN))
+            .put("both thresholds", new Task("rain", "cloud.mask <= 1 and rain.rate < 30", DAILY, MEAN))
+            .put("arithmetic", new Task("rain", CLEAR, DAILY, "mean(rain.rate / 3600 + 1)"))
+            .put("weighted", new Task("rain", CLEAR, DAILY, "mean(rain.rate, cos(radians(lat)))"))
+            .put("second join", new Task("rain", CLEAR + " and temperature.air > 273", DAILY, MEAN))
+            .put("partner in aggregate", new Task("rain", CLEAR, DAILY, "mean(rain.rate * temperature.air)"))
+            .put("partner in sum", new Task("rain", CLEAR, DAILY, "mean(rain.rate + temperature.air)"))
+            .put("std, min, max", new Task("rain", CLEAR, DAILY, "std(rain.rate)", "min(rain.rate)", "max(rain.rate)"))
+            .put("quarter degree", new Task("rain", CLEAR, "degrees: 0.25, time: day", MEAN))
+            .put("hourly", new Task("rain", CLEAR, "degrees: 1, time: hour", MEAN))
+            .put("whole", new Task("rain", CLEAR, "time: year", MEAN))
+            .put("trixels", new Task("rain", CLEAR, "trixel: 6, time: day", MEAN))
+            .put("dense masked", new Task("dense", CLEAR, DAILY, WARMTH))
+            .put("dense thresholds", new Task("dense", "cloud.mask <= 1 and dense.air < 300", DAILY, WARMTH))
+            .put("dense", new Task("dense", "1", DAILY, WARMTH))
+            .put("dense std", new Task("dense", "1", DAILY, "std(dense.air)"))
+            .put("dense arithmetic", new Task("dense", CLEAR, DAILY, "mean(dense.air - 273.15)"))
+            .put("dense max", new Task("dense", CLEAR, DAILY, "max(dense.air)"))
+            .put("dense weighted", new Task("dense", CLEAR, DAILY, "mean(dense.air, cos(radians(lat)))"))
+            .put("dense formula", new Task("dense", CLEAR, DAILY, "mean(%s)".formatted(FORMULA)))
+            .put("dense hourly", new Task("dense", CLEAR, "degrees: 1, time: hour", WARMTH))
+            .put("coarse dense masked", new Task("temperature", CLEAR, DAILY, "mean(temperature.air)"))
+            .put("finer partner", new Task("temperature", "rain.rate > 0", DAILY, "mean(rain.rate)"))
+            .put("quantile", new Task("rain", CLEAR, DAILY, "quantile(rain.rate, 0.95)"))
+            .put("dense quantile", new Task("temperature", CLEAR, DAILY, "quantile(temperature.air, 0.5)"))
+            .put("far dense quantile", new Task("temperature", CLEAR, DAILY, "quantile(temperature.air, 0.5)"))
+            .buildOrThrow();
+
+    private final Map<String, Dataset> datasets = new ConcurrentHashMap<>();
+    private final Map<String, Map<Tile, List<byte[]>>> pieces = new ConcurrentHashMap<>();
+
+    record Run(double cellsPerSecond, int passes, long partialBytes) {}
+
+    private record Task(String driver, String where, String group, List<String> entries) {
+        Task(String driver, String where, String group, String... entries) {
+            this(driver, where, group, List.of(entries));
+        }
+
+        boolean uses(String dataset) {
+            return (driver + where + entries).contains(dataset);
+        }
+
+        String text(TimeRange times, Collection<String> datasets) {
+            String joins = datasets.stream()
+                    .filter(name -> uses(name) && !name.equals(driver))
+                    .map(name -> name + ": {match: cell, within: 30m}")
+                    .collect(Collectors.joining(", "));
+            String compute = IntStream.range(0, entries.size())
+                    .mapToObj(i -> "e%d: '%s'".formatted(i, entries.get(i)))
+                    .collect(Collectors.joining(", "));
+            String time = Calendar.STANDARD.format(times.start()) + ", " + Calendar.STANDARD.format(times.end());
+            return "from: %s%ntime: [%s]%nwhere: '%s'%ngroup: {%s}%ncompute: {%s}%n"
+                            .formatted(driver, time, where, group, compute)
+                    + (joins.isEmpty() ? "" : "join: {" + joins + "}");
+        }
+    }
+
+    public static void main(String[] arguments) {
+        int seed = Integer.getInteger("seed", new Random().nextInt(1_000_000));
+        Archive archive = new Archive(new ArchiveSpec(seed, 0.1, DAYS, 1, 10, 0), "");
+        // One whole bucket, if there are as many days.
+        long start = Math.ceilDiv(archive.times().start(), TILING.bucketMillis()) * TILING.bucketMillis();
+        TimeRange times = new TimeRange(start, start + DAYS * Calendar.DAY_MILLIS);
+        ScanBenchmark benchmark = new ScanBenchmark();
+        String pattern = arguments.length > 0 ? arguments[0] : ".*";
+        Map<String, Task> tasks = Maps.filterKeys(TASKS, name -> name.matches(pattern));
+        Stream.of(archive.rain(), archive.cloud(), archive.temperature(), archive.dense())
+                .filter(product -> tasks.values().stream().anyMatch(task -> task.uses(product.name())))
+                .parallel()
+                .forEach(product -> {
+                    benchmark.ingest(product, times);
+                    System.out.printf("%-24s %,d bytes stored%n", product.name(), benchmark.storedBytes(product));
+                });
+        Map<String, List<Run>> runs = new LinkedHashMap<>();
+        for (int round = 0; round < Integer.getInteger("rounds", 7); round++) {
+            tasks.forEach((name, task) -> runs.computeIfAbsent(name, _ -> new ArrayList<>())
+                    .add(benchmark.run(task.text(times, benchmark.datasets.keySet()), !name.startsWith("far"))));
+        }
+        runs.forEach(ScanBenchmark::report);
+    }
+
+    private static void report(String name, List<Run> runs) {
+        double[] speeds = runs.stream()
+                .skip(2)
+                .mapToDouble(run -> run.cellsPerSecond() / 1e6)
+                .sorted()
+                .toArray();
+        System.out.printf(
+                "%-24s %6.4g M cells/s (%.4g-%.4g), first run %.4g, %d passes, %,d bytes of partials%n",
+                name,
+                speeds[speeds.length / 2],
+                speeds[0],
+                speeds[speeds.length - 1],
+                runs.getFirst().cellsPerSecond() / 1e6,
+                runs.getLast().passes(),
+                runs.getLast().partialBytes());
+    }
+
+    void ingest(Product product, TimeRange times) {
+        Map<Tile, List<byte[]>> byTile = new TreeMap<>();
+        Consumer<Batch> sink = batch -> batch.pieces()
+                .forEach((tile, bytes) ->
+                        byTile.computeIfAbsent(tile, _ -> new ArrayList<>()).add(bytes));
+        for (long start = times.start(); start < times.end(); start += FILE_MILLIS) {
+            Cutter cutter = new Cutter(product.dataset(), TILING, 512 << 20, sink);
+            product.files(new TimeRange(start, start + FILE_MILLIS).intersection(times))
+                    .forEach(cutter::add);
+            cutter.finish();
+        }
+        datasets.put(product.name(), product.dataset());
+        pieces.put(product.name(), byTile);
+    }
+
+    long storedBytes(Product product) {
+        return pieces.get(product.name()).values().stream()
+                .flatMap(List::stream)
+                .mapToLong(piece -> piece.length)
+                .sum();
+    }
+
+    Run run(String text, boolean mayShareValues) {
+        Job job = Job.bind(JobSpec.parse(text), "", name -> Optional.ofNullable(datasets.get(name)));
+        long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        long cells = 0;
+        long bytes = 0;
+        int passes = 0;
+        for (Chunk chunk : job.chunks(TILING)) {
+            ChunkMerge merge = new ChunkMerge(job, chunk);
+            int pass = 0;
+            do {
+                bytes += pass(job, chunk, merge, mayShareValues);
+                passes = Math.max(passes, ++pass);
+            } while (merge.nextPass());
+            var _ = merge.finish(job.groupsPerChunk()).stream()
+                    .map(Supplier::get)
+                    .toList();
+            cells += merge.cellsScanned();
+        }
+        return new Run(
+                cells * 1e9 / (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start), passes, bytes);
+    }
+
+    private long pass(Job job, Chunk chunk, ChunkMerge merge, boolean mayShareValues) {
+        ChunkScan scan = new ChunkScan(job, chunk, merge.question(), mayShareValues);
+        long bytes = 0;
+        for (Tile tile : pieces.get(job.driver().name()).keySet()) {
+            if (chunk.mayTouch(tile)) {
+                List<Patch> driving = patches(job.driver(), tile).stream()
+                        .filter(Patch::isOwned)
+                        .toList();
+                scan.add(new TileInput(
+                        tile,
+                        driving,
+                        job.joins().stream()
+                                .collect(Collectors.toMap(Join::alias, join -> patches(join.dataset(), tile))),
+                        Map.of()));
+                Partial partial = scan.drain();
+                merge.add(partial);
+                bytes += partial.bytes().length;
+            }
+        }
+        return bytes;
+    }
+
+    private List<Patch> patches(Dataset dataset, Tile tile) {
+        return pieces.get(dataset.name()).getOrDefault(tile, List.of()).stream()
+                .flatMap(bytes -> Piece.open(PieceBytes.of(bytes)).patches(dataset, _ -> true).stream())
+                .toList();
+    }
+}

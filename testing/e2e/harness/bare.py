@@ -1,0 +1,91 @@
+"""A bare gRPC client, for sending what the real client never would. It has only the tokens and a public certificate.
+
+`client`, `model` and the like are the modules generated from the .proto files of those names.
+"""
+
+import importlib
+import os
+import subprocess
+import sys
+import tempfile
+import uuid
+
+from .cluster import PATIENCE_SECONDS, REPOSITORY
+
+# gRPC reads these as it loads. Its fork handlers would otherwise run, and log, for every command that a test starts.
+os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
+os.environ.setdefault("GRPC_VERBOSITY", "NONE")
+grpc = importlib.import_module("grpc")
+
+
+def _generate(*modules):
+    """In a folder of this process's own, so that test workers do not race, and no stub is ever out of date."""
+    source = REPOSITORY / "core/protocol/src/main/protobuf"
+    with tempfile.TemporaryDirectory() as folder:
+        options = [f"-I{source}", f"--python_out={folder}", f"--grpc_python_out={folder}"]
+        subprocess.run([sys.executable, "-m", "grpc_tools.protoc", *options, *source.rglob("*.proto")], check=True)
+        sys.path.insert(0, folder)
+        try:
+            return [importlib.import_module(f"trixel.v1.{module}") for module in modules]
+        finally:
+            sys.path.remove(folder)
+
+
+client, ingest, model, tile_map, compaction, peer, _client_stubs, _peer_stubs = _generate(
+    "client_pb2", "ingest_pb2", "model_pb2", "map_pb2", "compaction_pb2", "peer_pb2", "client_pb2_grpc", "peer_pb2_grpc"
+)
+
+
+def new_id():
+    return str(uuid.uuid4())
+
+
+class BareClient:
+    """One connection to one node, by default the first. Use it in `with`.
+
+    `token` and `loader_token` default to the cluster's; "" sends none. `options` are gRPC's channel arguments.
+    Calls are made on `clients` and `peers`, the generated stubs, or with raw bytes on `channel`.
+    """
+
+    def __init__(self, cluster, node=None, token=None, options=(), loader_token=None):
+        self.address = cluster.node(node or cluster.names()[0])["url"].removeprefix("https://")
+        token = cluster.env()["TRIXEL_TOKEN"] if token is None else token
+        credentials = grpc.ssl_channel_credentials((cluster.folder / "secrets/authority.pem").read_bytes())
+        if token:
+            credentials = grpc.composite_channel_credentials(credentials, grpc.access_token_call_credentials(token))
+        loader_token = cluster.env()["TRIXEL_LOADER_TOKEN"] if loader_token is None else loader_token
+        if loader_token:
+            header = grpc.metadata_call_credentials(lambda _, send: send([("trixel-loader-token", loader_token)], None))
+            credentials = grpc.composite_channel_credentials(credentials, header)
+        defaults = {
+            "grpc.max_send_message_length": -1,
+            "grpc.max_receive_message_length": -1,
+            "grpc.max_metadata_size": 1 << 16,
+            "grpc.enable_http_proxy": 0,
+            # Otherwise all channels to one address share a connection.
+            "grpc.use_local_subchannel_pool": 1,
+        }
+        self.channel = grpc.secure_channel(self.address, credentials, list((defaults | dict(options)).items()))
+        self.clients = _client_stubs.ClientsStub(self.channel)
+        self.peers = _peer_stubs.PeersStub(self.channel)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.channel.close()
+
+
+def error_code(call):
+    """The name of a failed call's ErrorCode. For a failure that gRPC itself raised, the name of its status."""
+    return dict(call.trailing_metadata() or ()).get("trixel-error") or call.code().name
+
+
+def refusal(method, request):
+    """Makes a call that must fail, and returns its error code and its message."""
+    try:
+        reply = method(request, timeout=PATIENCE_SECONDS)
+        replies = list(reply) if isinstance(reply, grpc.Call) else [reply]
+    except grpc.RpcError as error:
+        return error_code(error), error.details()
+    raise AssertionError(f"{str(request)[:500]} should be refused, but the node answered {str(replies)[:500]}")

@@ -1,0 +1,221 @@
+package org.trixel.simulation.machine;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.state.Custody;
+import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Entry;
+import org.trixel.catalog.v1.Proposal;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.simulation.network.Links;
+import org.trixel.simulation.network.Sockets;
+import org.trixel.simulation.world.Dice;
+import org.trixel.simulation.world.Host;
+
+/**
+ * Stands in for Raft, and promises only what Raft does: one order, and no committed entry lost. A proposal may be lost,
+ * come late or enter twice, and a node without a majority in reach can neither write nor follow.
+ */
+public final class CatalogLog {
+    private final Host director;
+    private final Dice dice;
+    private final Links links;
+    private final List<Entry> entries = new ArrayList<>();
+    private final Map<String, Host> nodes = new HashMap<>();
+    private final Map<String, Semaphore> followers = new TreeMap<>();
+    private final Map<String, Long> knownBoots = new HashMap<>();
+    /** Is never behind. */
+    private final Replica truth;
+
+    private final List<Consumer<Command>> listeners = new ArrayList<>();
+    private final List<Sockets.Tap> taps = new ArrayList<>();
+    private final List<Hold> holds = new ArrayList<>();
+    private List<Member> voters;
+    private int elections;
+
+    private record Hold(Command.KindCase kind, List<Runnable> appends) {}
+
+    public CatalogLog(Host director, Links links, Federation federation) {
+        this.director = director;
+        this.dice = director.world().dice();
+        this.links = links;
+        truth = new Replica(new MemoryStore(), federation, 1, () -> {});
+        voters = view().voters();
+    }
+
+    public CatalogView view() {
+        return truth.view();
+    }
+
+    /** Which of a node's processes the catalog takes for its latest. */
+    public long knownBootOf(Member node) {
+        return knownBoots.getOrDefault(node.name(), 0L);
+    }
+
+    /** For reading only. */
+    public Custody custody() {
+        return truth.custody((_, _) -> {
+            throw new UnsupportedOperationException();
+        });
+    }
+
+    /** Calls back at the moment when a command takes effect, or is refused. */
+    public void onEntry(Consumer<Command> listener) {
+        listeners.add(listener);
+    }
+
+    /** Shows each command as the steps "before KIND" and "after KIND" of its proposer. Returns what removes the tap. */
+    public Runnable tap(Sockets.Tap tap) {
+        taps.add(tap);
+        return () -> taps.remove(tap);
+    }
+
+    /** Keeps proposals of one kind on their way, while others pass. Returns what lets them arrive, in any order. */
+    public Runnable holdBack(Command.KindCase kind) {
+        Hold hold = new Hold(kind, new ArrayList<>());
+        holds.add(hold);
+        return () -> {
+            holds.removeIf(each -> each.appends() == hold.appends());
+            hold.appends().forEach(append -> director.after(dice.millis(0.1, 100), append));
+        };
+    }
+
+    /** Lets further proposals of a kind pass. Those that were held back stay so. */
+    public void stopHolding(Command.KindCase kind) {
+        holds.removeIf(hold -> hold.kind() == kind);
+    }
+
+    /** Leaves the log without a leader. Returns what undoes it. */
+    public Runnable stall() {
+        elections++;
+        return () -> elections--;
+    }
+
+    /** Returns what is released at each new entry. */
+    Semaphore join(Host node) {
+        nodes.put(node.name(), node);
+        followers.put(node.name(), new Semaphore(1));
+        return followers.get(node.name());
+    }
+
+    void propose(Host from, Proposal proposal) {
+        if (hasMajority(voter -> links.isOpen(from, voter)) && !links.breaks()) {
+            Command command = commandOf(proposal);
+            show("before", from, command);
+            Runnable append = () -> append(from, proposal);
+            holds.stream()
+                    .filter(hold -> hold.kind() == command.getKindCase())
+                    .findFirst()
+                    .ifPresentOrElse(
+                            hold -> hold.appends().add(append),
+                            () -> director.after(links.delay(from, director), append));
+        }
+    }
+
+    private void show(String when, Host proposer, Command command) {
+        taps.forEach(tap -> tap.sent(proposer, proposer, when + " " + command.getKindCase(), command));
+    }
+
+    private static Command commandOf(Proposal proposal) {
+        return Store.parse(proposal.getCommand().toByteArray(), Command.parser());
+    }
+
+    /** The first that runs and that this one hears. Under a partition, several may think so. */
+    boolean seemsToLead(Host voter) {
+        return voters.stream()
+                .map(member -> nodes.get(member.name()))
+                .filter(Objects::nonNull)
+                .filter(other -> other.isRunning() && links.isOpen(other, voter) && reaches(other))
+                .findFirst()
+                .equals(Optional.of(voter));
+    }
+
+    boolean reaches(Host follower) {
+        return hasMajority(voter -> links.isOpen(voter, follower));
+    }
+
+    List<Entry> after(long index) {
+        return List.copyOf(entries.subList((int) index + 1, entries.size()));
+    }
+
+    private boolean hasMajority(Predicate<Host> inReach) {
+        return 2
+                        * voters.stream()
+                                .map(member -> nodes.get(member.name()))
+                                .filter(voter -> voter != null && voter.isRunning() && inReach.test(voter))
+                                .count()
+                > voters.size();
+    }
+
+    private void append(Host from, Proposal proposal) {
+        if (elections > 0) {
+            return;
+        }
+        Entry entry = Entry.newBuilder()
+                .setTerm(1)
+                .setIndex(entries.size())
+                .setProposal(proposal.toBuilder().setTimeMillis(director.wallClockMillis()))
+                .build();
+        entries.add(entry);
+        truth.apply(entry);
+        Command command = commandOf(proposal);
+        if (command.hasRegister() && truth.isRegistered(command.getRegister())) {
+            knownBoots.put(
+                    command.getRegister().getNode(), command.getRegister().getNonce());
+        }
+        listeners.forEach(listener -> listener.accept(command));
+        show("after", from, command);
+        followers.values().forEach(Semaphore::release);
+        if (dice.chance(0.03)) {
+            director.after(dice.millis(1, 20_000), () -> append(from, proposal));
+        }
+        if (command.hasRestand()) {
+            director.after(dice.millis(10, 5000), this::passSeats);
+        }
+    }
+
+    /** As the real catalog does, from a draining node to another of its site, once that one runs. */
+    private void passSeats() {
+        Federation roll = view().federation();
+        for (Member leaver :
+                voters.stream().filter(voter -> !roll.isActive(voter)).toList()) {
+            roll.membersAt(leaver.site()).stream()
+                    .filter(heir -> roll.isActive(heir)
+                            && !voters.contains(heir)
+                            && nodes.get(heir.name()).isRunning())
+                    .findFirst()
+                    .ifPresentOrElse(
+                            heir -> seat(voters.stream()
+                                    .map(voter -> voter.equals(leaver) ? heir : voter)
+                                    .toList()),
+                            () -> director.after(Duration.ofSeconds(1), this::passSeats));
+        }
+    }
+
+    private void seat(List<Member> next) {
+        voters = next;
+        entries.add(Entry.newBuilder()
+                .setTerm(1)
+                .setIndex(entries.size())
+                .addAllSeats(next.stream()
+                        .map(voter -> new Seat(voter.name(), "any").id())
+                        .toList())
+                .build());
+        truth.apply(entries.getLast());
+        followers.values().forEach(Semaphore::release);
+    }
+}

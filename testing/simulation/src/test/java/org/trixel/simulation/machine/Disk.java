@@ -1,0 +1,216 @@
+package org.trixel.simulation.machine;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.trixel.disk.PieceStore;
+import org.trixel.disk.TileSizes;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.piece.PieceBytes;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.simulation.world.Host;
+import org.trixel.simulation.world.World;
+
+/** A node's pieces. It remembers what faults have taken, so that a check can tell that from what the code lost. */
+public final class Disk {
+    private final World world;
+    private final Map<PieceKey, byte[]> pieces = new LinkedHashMap<>();
+    private final Set<byte[]> rotten = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Map<PieceKey, byte[]> unsyncedDiscards = new LinkedHashMap<>();
+    private final Map<PieceKey, Long> lastBootBeforeLoss = new HashMap<>();
+    private final Consumer<PieceKey> onDrop;
+    private int fillers;
+
+    /** @param onDrop is called after the node has given up a sound piece */
+    Disk(World world, Consumer<PieceKey> onDrop) {
+        this.world = world;
+        this.onDrop = onDrop;
+    }
+
+    public List<PieceKey> keys() {
+        return List.copyOf(pieces.keySet());
+    }
+
+    public boolean isIntact(PieceKey key) {
+        return pieces.containsKey(key) && !rotten.contains(pieces.get(key));
+    }
+
+    public Optional<byte[]> readIntact(PieceKey key) {
+        return isIntact(key) ? Optional.of(pieces.get(key)) : Optional.empty();
+    }
+
+    /** Whether a fault has taken the piece, and a node's start that is known as its latest gives no hint of that. */
+    public boolean isLostUnnoticed(PieceKey key, long knownBoot) {
+        return rotten.contains(pieces.get(key)) || lastBootBeforeLoss.getOrDefault(key, -1L) >= knownBoot;
+    }
+
+    /** Whether a fault has taken the piece, and it has not come back. */
+    public boolean isLost(PieceKey key) {
+        return isLostUnnoticed(key, 0);
+    }
+
+    /** Returns what undoes it. */
+    public Runnable fill() {
+        fillers++;
+        return () -> fillers--;
+    }
+
+    public void rot(PieceKey key) {
+        if (isIntact(key)) {
+            byte[] bytes = pieces.get(key).clone();
+            bytes[world.dice().between(0, bytes.length - 1)] ^=
+                    (byte) (1 << world.dice().between(0, 7));
+            pieces.put(key, bytes);
+            rotten.add(bytes);
+            lastBootBeforeLoss.put(key, Long.MAX_VALUE);
+        }
+    }
+
+    Map<PieceKey, byte[]> image() {
+        return new LinkedHashMap<>(pieces);
+    }
+
+    void restore(Map<PieceKey, byte[]> image, long lastBoot) {
+        keys().stream().filter(this::isIntact).forEach(key -> lastBootBeforeLoss.put(key, lastBoot));
+        // Rot goes unnoticed for good, but not once the rotten piece has gone with its disk.
+        lastBootBeforeLoss.replaceAll((key, boot) -> image.containsKey(key) ? boot : Math.min(boot, lastBoot));
+        pieces.clear();
+        pieces.putAll(image);
+        unsyncedDiscards.clear();
+        lastBootBeforeLoss.keySet().removeIf(this::isIntact);
+    }
+
+    void losePower() {
+        unsyncedDiscards.forEach(pieces::putIfAbsent);
+        unsyncedDiscards.clear();
+    }
+
+    PieceStore openedBy(Host host) {
+        return new Opened(host);
+    }
+
+    private void write(PieceKey key, byte[] bytes) {
+        pieces.put(key, bytes);
+        lastBootBeforeLoss.remove(key);
+    }
+
+    private Optional<byte[]> drop(PieceKey key) {
+        boolean sound = isIntact(key);
+        Optional<byte[]> bytes = Optional.ofNullable(pieces.remove(key));
+        if (sound) {
+            onDrop.accept(key);
+        } else if (bytes.isPresent()) {
+            world.count("rotten piece dropped");
+        }
+        return bytes;
+    }
+
+    private final class Opened implements PieceStore {
+        private final Host host;
+        private final List<Listener> listeners = new ArrayList<>();
+
+        Opened(Host host) {
+            this.host = host;
+        }
+
+        /** Some pieces reach the disk before the others. The writing goes on if the caller is interrupted. */
+        @Override
+        public void put(Map<PieceKey, byte[]> given) {
+            Map<PieceKey, byte[]> all = new LinkedHashMap<>(given);
+            Duration time = world.dice().millis(1, 200);
+            CompletableFuture<Boolean> synced = new CompletableFuture<>();
+            host.after(
+                    time.dividedBy(2),
+                    () -> all.keySet().stream()
+                            .filter(_ -> world.dice().chance(0.5))
+                            .forEach(key -> write(key, all.get(key))));
+            host.after(time, () -> {
+                if (fillers > 0) {
+                    synced.completeExceptionally(new TrixelException(ErrorCode.DISK_FULL, "The disk is full."));
+                } else {
+                    all.forEach(Disk.this::write);
+                    unsyncedDiscards.clear();
+                    synced.complete(true);
+                }
+                all.keySet()
+                        .forEach(key -> listeners.forEach(
+                                listener -> listener.added(key.batch().ingest())));
+            });
+            Waits.join(synced);
+        }
+
+        @Override
+        public boolean has(PieceKey key) {
+            return pieces.containsKey(key);
+        }
+
+        @Override
+        public Optional<PieceBytes> open(PieceKey key) {
+            return Optional.ofNullable(pieces.get(key)).map(PieceBytes::of);
+        }
+
+        @Override
+        public void discard(PieceKey key) {
+            drop(key).ifPresent(bytes -> unsyncedDiscards.put(key, bytes));
+        }
+
+        @Override
+        public void remove(Collection<PieceKey> keys) {
+            Waits.sleep(world.dice().millis(1, 200).plus(world.knobs().removalDelay()));
+            keys.forEach(Disk.this::drop);
+            unsyncedDiscards.clear();
+        }
+
+        @Override
+        public boolean hasRoom() {
+            return fillers == 0;
+        }
+
+        @Override
+        public Stream<UUID> ingests() {
+            return keys().stream().map(key -> key.batch().ingest()).distinct();
+        }
+
+        @Override
+        public Stream<PieceKey> keysOf(UUID ingest) {
+            return keys().stream().filter(key -> key.batch().ingest().equals(ingest));
+        }
+
+        @Override
+        public void listen(Listener listener) {
+            listeners.add(listener);
+        }
+
+        @Override
+        public void tidy() {}
+
+        @Override
+        public TileSizes sizes() {
+            TileSizes sizes = new TileSizes();
+            pieces.forEach((key, bytes) -> sizes.add(key.tile(), bytes.length));
+            return sizes;
+        }
+
+        @Override
+        public long bytesStored() {
+            return pieces.values().stream().mapToLong(bytes -> bytes.length).sum();
+        }
+
+        @Override
+        public void close() {}
+    }
+}

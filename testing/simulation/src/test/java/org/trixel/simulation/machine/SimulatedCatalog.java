@@ -1,0 +1,159 @@
+package org.trixel.simulation.machine;
+
+import io.grpc.BindableService;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import org.trixel.catalog.LoggedCatalog;
+import org.trixel.catalog.peer.CatalogTimeout;
+import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.state.tables.Proposals;
+import org.trixel.catalog.store.Store;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Entry;
+import org.trixel.catalog.v1.Proposal;
+import org.trixel.catalog.v1.Registration;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.Waits;
+import org.trixel.simulation.world.Host;
+
+/** One node's real replica and real commands, over the {@link CatalogLog}. */
+final class SimulatedCatalog extends LoggedCatalog {
+    private static final Duration RESEND = Duration.ofSeconds(1);
+    private static final Duration FOR_EVER = Duration.ofDays(1);
+    private static final Duration LOOK_AGAIN = Duration.ofMillis(500);
+
+    private final Machine machine;
+    private final Host host;
+    private final CatalogLog log;
+    private final Replica replica;
+    private final List<Runnable> listeners = new ArrayList<>();
+    private boolean ready;
+
+    SimulatedCatalog(Machine machine, Host host, CatalogLog log, Store store, Federation federation) {
+        super(host::start);
+        this.machine = machine;
+        this.host = host;
+        this.log = log;
+        replica = new Replica(store, federation, 1, () -> listeners.forEach(Runnable::run));
+        Semaphore news = log.join(host);
+        host.start(() -> follow(news));
+        host.start(this::registerUnlessRemoved);
+    }
+
+    private void follow(Semaphore news) {
+        while (true) {
+            news.acquireUninterruptibly();
+            news.drainPermits();
+            List<Entry> entries = log.after(replica.index());
+            Waits.sleep(host.world().dice().millis(1, 100));
+            for (Entry entry : entries) {
+                while (machine.isLagging() || !log.reaches(host)) {
+                    Waits.sleep(LOOK_AGAIN);
+                }
+                replica.apply(entry);
+                if (host.world().dice().chance(0.1)) {
+                    Waits.sleep(host.world().dice().millis(0.1, 20));
+                }
+            }
+        }
+    }
+
+    private void registerUnlessRemoved() {
+        try {
+            register();
+        } catch (TrixelException e) {
+            if (!view().federation().hasLeft(machine.member())) {
+                throw e;
+            }
+        }
+    }
+
+    /** As {@code Membership} does. A registration that an earlier process proposed may yet displace this one's. */
+    private void register() {
+        if (view().federation().find(machine.member().name()).isEmpty()) {
+            enrolment().join(machine.member(), 1, FOR_EVER);
+        }
+        while (!view().federation().hasLeft(machine.member())) {
+            Registration start = machine.registration();
+            write(Command.newBuilder().setRegister(start).build(), FOR_EVER);
+            ready = replica.isRegistered(start);
+            if (!ready) {
+                machine.renewIncarnation();
+            }
+            while (ready) {
+                Waits.sleep(LOOK_AGAIN);
+                ready = replica.isRegistered(start);
+            }
+        }
+    }
+
+    @Override
+    public long write(Command command, Duration timeout) {
+        Proposal proposal = Proposals.pack(command).toBuilder()
+                .setCommand(command.toByteString())
+                .setGzipped(false)
+                .build();
+        CatalogTimeout failure = new CatalogTimeout(replica::index);
+        CompletableFuture<Long> outcome = replica.expect(proposal);
+        BlockingQueue<Boolean> applied = new LinkedBlockingQueue<>();
+        var _ = outcome.whenComplete((_, _) -> applied.add(true));
+        try {
+            for (Patience patience = new Patience(timeout); !patience.isOver(); ) {
+                log.propose(host, proposal);
+                if (Waits.poll(applied, Collections.min(List.of(RESEND, patience.left()))) != null) {
+                    return Waits.join(outcome);
+                }
+            }
+            throw failure.describe();
+        } finally {
+            outcome.cancel(false);
+        }
+    }
+
+    @Override
+    public Replica replica() {
+        return replica;
+    }
+
+    @Override
+    public boolean isReady() {
+        return ready;
+    }
+
+    @Override
+    public boolean leads() {
+        return log.seemsToLead(host);
+    }
+
+    @Override
+    public String disk() {
+        return machine.registration().getDisk();
+    }
+
+    /** Seats are Raft's business. */
+    @Override
+    public boolean votersHealthy() {
+        return true;
+    }
+
+    @Override
+    public void onChange(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public BindableService service() {
+        throw new UnsupportedOperationException("The simulated log needs no calls");
+    }
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,98 @@
+package org.trixel.simulation.network;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.trixel.model.federation.Member;
+import org.trixel.node.rpc.Routes;
+import org.trixel.protocol.rpc.Dialer;
+import org.trixel.simulation.world.Host;
+import org.trixel.simulation.world.World;
+
+/** Stands in for Netty, TLS and TCP. All above gRPC's call interfaces is real, pings and suspicion included. */
+public final class Sockets {
+    record Listener(Member member, Host host, Routes routes) {}
+
+    /** Sees every request and reply as it is sent. */
+    public interface Tap {
+        void sent(Host from, Host to, String method, Object message);
+    }
+
+    final World world;
+    final Links links;
+    final Set<Call<?, ?>> open = new LinkedHashSet<>();
+    final List<Tap> taps = new CopyOnWriteArrayList<>();
+    final Set<String> held = new HashSet<>();
+
+    private final Map<String, Listener> listeners = new HashMap<>();
+    private final Set<Host> vanished = new HashSet<>();
+
+    public Sockets(World world, Links links) {
+        this.world = world;
+        this.links = links;
+    }
+
+    public void listen(Member member, Host host, Routes routes) {
+        listeners.put(host.name(), new Listener(member, host, routes));
+    }
+
+    /** A user's call counts as one from the node that takes it. */
+    Member callerOf(Host client, Host server) {
+        return listeners
+                .getOrDefault(client.name(), listeners.get(server.name()))
+                .member();
+    }
+
+    /** Returns what removes it. */
+    public Runnable tap(Tap tap) {
+        taps.add(tap);
+        return () -> taps.remove(tap);
+    }
+
+    /** Requests of one kind arrive, but are not served until what this returns is run. Pings are answered. */
+    public Runnable hold(String method) {
+        held.add(method);
+        return () -> held.remove(method);
+    }
+
+    /** @param silently as when the power fails: no socket is closed, so others must find out for themselves */
+    public void kill(Host host, boolean silently) {
+        host.kill();
+        if (silently) {
+            vanished.add(host);
+        }
+        List.copyOf(open).stream().filter(call -> call.involves(host)).forEach(call -> call.reset(noticeOfDeath(host)));
+    }
+
+    public Dialer dialerOf(Host caller) {
+        return (address, _) -> new Dialer.Line() {
+            @Override
+            public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+                return new Call<>(Sockets.this, caller, listeners.get(address), method, options);
+            }
+
+            @Override
+            public String authority() {
+                return address;
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    /** A silent death is found by a retransmission after the restart, or at last by gRPC's keep-alive. */
+    Duration noticeOfDeath(Host host) {
+        return vanished.contains(host)
+                ? world.dice().millis(1000, 60_000)
+                : world.dice().millis(0.2, 100);
+    }
+}

@@ -1,0 +1,97 @@
+package org.trixel.simulation.oracle;
+
+import com.google.common.collect.Streams;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.trixel.catalog.state.Custody;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.simulation.machine.Cluster;
+import org.trixel.simulation.machine.Machine;
+
+/** Who must keep which cells by the newest catalog, and whose disk really has them. */
+record Copies(Cluster cluster) {
+    /** The cells that a batch has in a leaf. */
+    record Part(StoredBatch batch, Tile leaf) {
+        PieceKey key() {
+            return new PieceKey(batch.id(), leaf);
+        }
+    }
+
+    CatalogView catalog() {
+        return cluster.log().view();
+    }
+
+    List<CatalogView.Ingest> ingests() {
+        return catalog().ingestsAfter(0, Integer.MAX_VALUE);
+    }
+
+    Stream<StoredBatch> batches() {
+        return ingests().stream().flatMap(ingest -> Streams.stream(ingest.batches()));
+    }
+
+    Stream<Part> parts(StoredBatch batch) {
+        return batch.footprint().stream().flatMap(base -> parts(batch, base));
+    }
+
+    /** Those that share cells with a tile, which may be larger or smaller than a leaf. */
+    Stream<Part> parts(StoredBatch batch, Tile tile) {
+        return catalog().tileMap().leaves(catalog().tileMap().tiling().baseOf(tile)).stream()
+                .filter(leaf -> leaf.contains(tile) || tile.contains(leaf))
+                .map(leaf -> new Part(batch, leaf));
+    }
+
+    boolean isHolder(Machine machine, Tile tile) {
+        return tile.isTimeless()
+                ? catalog().federation().members().contains(machine.member())
+                : catalog().tileMap().holds(machine.member(), tile);
+    }
+
+    List<Tile> lentTo(Machine machine, StoredBatch batch) {
+        return cluster.log()
+                .custody()
+                .lentTo(
+                        machine.member(),
+                        new Custody.Committed(batch.serial()),
+                        batch.id().number());
+    }
+
+    /** A copy that a fault has taken still counts while the catalog cannot know of that. */
+    boolean hasUnlessUnnoticed(Machine machine, PieceKey key) {
+        return machine.disk().isIntact(key)
+                || machine.disk().isLostUnnoticed(key, cluster.log().knownBootOf(machine.member()));
+    }
+
+    /** For a step that promises only to take away nothing: what faults have taken is not its doing. */
+    boolean hasUnlessLost(Machine machine, PieceKey key) {
+        return machine.disk().isIntact(key) || machine.disk().isLost(key);
+    }
+
+    /** Counts only copies that may not be swept: a holder's, and a loan of the leaf or of a tile around it. */
+    void checkRule(String moment, Part part, BiPredicate<Machine, PieceKey> has) {
+        List<Member> copies = cluster.members().stream()
+                .filter(machine -> (isHolder(machine, part.leaf()) && has.test(machine, part.key()))
+                        || lentTo(machine, part.batch()).stream()
+                                .anyMatch(lent -> lent.contains(part.leaf())
+                                        && has.test(
+                                                machine,
+                                                new PieceKey(part.batch().id(), lent))))
+                .map(Machine::member)
+                .toList();
+        for (String site : catalog().federation().sites()) {
+            long outside =
+                    copies.stream().filter(copy -> !copy.site().equals(site)).count();
+            cluster.world()
+                    .check(
+                            outside > cluster.spareNodes(),
+                            "Too few copies: at a %s, only %s have and must keep %s",
+                            moment,
+                            copies,
+                            part.key());
+        }
+    }
+}

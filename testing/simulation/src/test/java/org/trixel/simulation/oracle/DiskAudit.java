@@ -1,0 +1,188 @@
+package org.trixel.simulation.oracle;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.ProofSet;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.protocol.v1.Proof;
+import org.trixel.simulation.machine.Cluster;
+import org.trixel.simulation.machine.Machine;
+import org.trixel.simulation.oracle.Copies.Part;
+import org.trixel.simulation.world.World;
+
+/** Looks at what the disks really hold, whatever receipts, proofs and reports say. */
+public final class DiskAudit {
+    private final Cluster cluster;
+    private final World world;
+    private final CatalogView catalog;
+    private final Copies copies;
+    /** Released ones too. */
+    private final Map<BatchId, StoredBatch> committed = new LinkedHashMap<>();
+
+    private Set<BatchId> live = Set.of();
+    private List<Loan> loans = List.of();
+    private TileMap map;
+
+    private record Loan(Machine standIn, StoredBatch batch, Tile tile) {}
+
+    public DiskAudit(Cluster cluster) {
+        this.cluster = cluster;
+        world = cluster.world();
+        catalog = cluster.log().view();
+        copies = new Copies(cluster);
+        map = catalog.tileMap();
+        cluster.onDrop(this::checkDrop);
+    }
+
+    public void check(Command entry) {
+        if (entry.hasConfirm() || entry.hasRenew() || entry.hasRegister()) {
+            return;
+        }
+        List<StoredBatch> batches = copies.batches().toList();
+        live = batches.stream().map(StoredBatch::id).collect(Collectors.toSet());
+        List<Loan> lentBefore = loans;
+        loans = batches.stream().flatMap(this::loansOf).toList();
+        String moment = entry.getKindCase().name();
+        for (StoredBatch batch : batches) {
+            if (committed.putIfAbsent(batch.id(), batch) == null) {
+                checkNew(moment, batch);
+            }
+        }
+        if (entry.hasHandBack()) {
+            lentBefore.stream().filter(this::hasEnded).forEach(this::checkHandBack);
+        }
+        if (entry.hasSwitchOver() && catalog.tileMap().index() != map.index()) {
+            checkSwitch(batches, entry.getSwitchOver().getProofs());
+        }
+        if (entry.hasLeave()
+                && catalog.federation().gone().size() > map.federation().gone().size()) {
+            batches.stream()
+                    .filter(batch ->
+                            batch.serial() <= entry.getLeave().getProofs().getLogIndex())
+                    .flatMap(copies::parts)
+                    .forEach(part -> copies.checkRule(moment, part, copies::hasUnlessUnnoticed));
+        }
+        if (catalog.tileMap() != map || loans.size() != lentBefore.size()) {
+            batches.stream()
+                    .flatMap(copies::parts)
+                    .forEach(part -> copies.checkRule(moment, part, copies::hasUnlessLost));
+        }
+        map = catalog.tileMap();
+    }
+
+    private Stream<Loan> loansOf(StoredBatch batch) {
+        return cluster.machines().stream()
+                .flatMap(machine -> copies.lentTo(machine, batch).stream().map(tile -> new Loan(machine, batch, tile)));
+    }
+
+    private void checkNew(String moment, StoredBatch batch) {
+        copies.parts(batch).forEach(part -> copies.checkRule(moment, part, copies::hasUnlessUnnoticed));
+        if (batch.footprint().stream().anyMatch(Tile::isTimeless)
+                && loansOf(batch).findAny().isPresent()) {
+            world.count("stand-in for a long step");
+        }
+        if (loansOf(batch).anyMatch(loan -> catalog.tileMap().isSplit(loan.tile()))) {
+            world.count("commit of a tile that was split meanwhile");
+        }
+    }
+
+    private boolean hasEnded(Loan loan) {
+        return !copies.lentTo(loan.standIn(), loan.batch()).contains(loan.tile());
+    }
+
+    /** Once a stand-in is released, the holders must meet the rule by themselves. */
+    private void checkHandBack(Loan loan) {
+        world.count("piece handed back");
+        copies.parts(loan.batch(), loan.tile())
+                .forEach(part -> copies.checkRule(
+                        "hand-back",
+                        part,
+                        (machine, key) ->
+                                copies.isHolder(machine, key.tile()) && copies.hasUnlessUnnoticed(machine, key)));
+    }
+
+    /** Where the old copies are released, the new must meet the rule. Later batches' old copies become loans instead. */
+    private void checkSwitch(List<StoredBatch> batches, ProofSet proofs) {
+        List<Part> proven = new ArrayList<>();
+        for (Part part : batches.stream().flatMap(copies::parts).toList()) {
+            Tile leaf = part.leaf();
+            if (leaf.isTimeless()
+                    || (map.isLeaf(leaf) && catalog.tileMap().holders(leaf).containsAll(map.holders(leaf)))) {
+                continue;
+            }
+            if (part.batch().serial() <= proofs.getLogIndex()) {
+                copies.checkRule("switch", part, copies::hasUnlessUnnoticed);
+                proven.add(part);
+            } else {
+                world.count("switch before a batch was proven");
+            }
+        }
+        proofs.getProofsList().forEach(proof -> checkProof(proof, proven));
+    }
+
+    /** The rule has slack, which would hide one false proof. */
+    private void checkProof(Proof proof, List<Part> proven) {
+        Machine machine = cluster.machine(proof.getSignature().getNode());
+        BitSet incomplete = BitSet.valueOf(proof.getIncompleteSlots().toByteArray());
+        for (Part part : proven) {
+            world.check(
+                    !copies.isHolder(machine, part.leaf())
+                            || incomplete.get(catalog.tileMap().slotOf(part.leaf()))
+                            || copies.hasUnlessLost(machine, part.key()),
+                    "False proof: %s lacks %s",
+                    machine.member(),
+                    part.key());
+        }
+    }
+
+    private void checkDrop(PieceKey key) {
+        if (!key.rim().equals(Halo.NONE)) {
+            return;
+        }
+        if (live.contains(key.batch())) {
+            world.count("committed piece dropped");
+            copies.parts(committed.get(key.batch()), key.tile())
+                    .forEach(part -> copies.checkRule("removal", part, copies::hasUnlessLost));
+        } else {
+            world.count(committed.containsKey(key.batch()) ? "released piece swept" : "uncommitted piece swept");
+        }
+    }
+
+    /** A change that is pending, a loan, or a piece that a holder does not have intact, or that nobody needs there. */
+    public Optional<String> anyDisorder() {
+        if (!map.moves().isEmpty() || !map.pendingSplits().isEmpty()) {
+            return Optional.of(
+                    "%d moves and %s are pending".formatted(map.moves().size(), map.pendingSplits()));
+        }
+        if (!loans.isEmpty()) {
+            Loan loan = loans.getFirst();
+            return Optional.of(loan.standIn().member() + " still stands in for " + loan.tile());
+        }
+        List<PieceKey> wanted =
+                copies.batches().flatMap(copies::parts).map(Part::key).toList();
+        return cluster.members().stream()
+                .flatMap(machine -> Stream.concat(
+                        wanted.stream()
+                                .filter(key -> copies.isHolder(machine, key.tile())
+                                        && !machine.disk().isIntact(key))
+                                .map(key -> machine.member() + " lacks " + key),
+                        machine.disk().keys().stream()
+                                .filter(key -> !live.contains(key.batch()) || !copies.isHolder(machine, key.tile()))
+                                .map(key -> machine.member() + " still has " + key)))
+                .findFirst();
+    }
+}

@@ -1,0 +1,193 @@
+package org.trixel.cluster;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.Collectors;
+import org.trixel.catalog.membership.FoundingPermit;
+import org.trixel.catalog.placement.Voters;
+import org.trixel.catalog.raft.Configured;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.federation.Standing;
+import org.trixel.model.time.RetentionPolicy;
+import org.trixel.node.NodeConfig;
+import org.trixel.node.maintenance.gc.Sweeping;
+import org.trixel.node.query.coordinator.Limits;
+import org.trixel.protocol.security.Authority;
+import org.trixel.protocol.security.ClientTokens;
+import org.trixel.protocol.security.Credentials;
+import org.trixel.protocol.security.Token;
+import org.trixel.protocol.security.TokenHashes;
+
+/**
+ * Writes what a federation on real machines needs: a folder for each node, to be copied to its machine, and the
+ * clients' environment. The authority's key stays in the folder, for nodes that {@link #join} later.
+ *
+ * @param data where each node is to keep its data, on its own machine
+ */
+public record Deployment(Federation federation, Path data, RetentionPolicy retention, boolean allowSmall) {
+    /** Apart from the sites' files, which every user gets. No site has a dot in its name. */
+    public static final String LOADER_ENVIRONMENT = "loader.token.env";
+
+    private static final String CONFIG = "node.yaml";
+
+    /** Reads lines of a site and a host. Nodes are named after their site, and numbered in order. */
+    public static List<Member> members(List<String> lines, int port) {
+        List<Member> members = new ArrayList<>();
+        for (String line : lines.stream()
+                .map(line -> line.replaceFirst("#.*", "").strip())
+                .filter(line -> !line.isEmpty())
+                .toList()) {
+            if (!line.matches("[\\w-]+\\s+[\\w.:-]+")) {
+                throw new TrixelException(
+                        ErrorCode.BAD_ARGUMENT,
+                        "Each line must name a site and a host, as in 'oslo 10.1.0.7', not '%s'.",
+                        line);
+            }
+            String site = line.replaceFirst("\\s.*", "");
+            String host = line.substring(site.length()).strip();
+            if (members.stream().anyMatch(member -> member.host().equals(host))) {
+                throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Host %s is listed twice. Each runs one node.", host);
+            }
+            long number = 1
+                    + members.stream()
+                            .filter(member -> member.site().equals(site))
+                            .count();
+            members.add(new Member(site + "-" + number, site, host, port, port + 1));
+        }
+        if (members.isEmpty()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "No host is listed. Give a line for each: its site, and its name or address.");
+        }
+        return members;
+    }
+
+    /** The folder must be new: nodes would not accept the certificates of a second authority. */
+    public void writeTo(Path folder) {
+        NodeConfig.checkSize(federation, allowSmall);
+        if (Files.exists(folder)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "%s exists. Choose a new folder, so that no federation's keys are lost.",
+                    folder);
+        }
+        try {
+            Files.createDirectories(
+                    folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            Authority authority = new Authority();
+            authority.saveTo(folder);
+            Token token = authority.newToken();
+            Token loaderToken = authority.newToken();
+            for (Member member : federation.members()) {
+                writeNode(member, authority, TokenHashes.of(token, loaderToken), folder.resolve(member.name()));
+            }
+            FoundingPermit.beside(
+                            folder.resolve(Voters.first(federation).name()).resolve(CONFIG))
+                    .issue();
+            writeEnvironments(folder, federation.members(), token);
+            Files.writeString(
+                    folder.resolve(LOADER_ENVIRONMENT),
+                    "export %s=%s\n".formatted(ClientTokens.LOADER_VARIABLE, loaderToken.text()));
+        } catch (IOException e) {
+            throw new TrixelException(ErrorCode.IO_FAILURE, "Cannot write to %s: %s", folder, e).causedBy(e);
+        }
+    }
+
+    /**
+     * Adds a node's folder to those that were written before, with the settings of its site's newest node. The node
+     * enrols itself when it is started.
+     */
+    public static Member join(Path folder, String site, String host, OptionalInt port, double weight) {
+        if (!host.matches("[\\w.:-]+") || port.stream().anyMatch(number -> number < 1 || number >= 0xffff)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "Give the new node a host's name or address, and a port from 1 to 65534.");
+        }
+        Standing standing = new Standing(weight, false);
+        try {
+            Authority authority = Authority.loadFrom(folder);
+            List<Path> configs = MoreFiles.listFiles(folder).stream()
+                    .map(node -> node.resolve(CONFIG))
+                    .filter(Files::exists)
+                    .toList();
+            NodeConfig model = configs.stream()
+                    .map(Newcomers::read)
+                    .max(Comparator.comparing((NodeConfig config) ->
+                                    config.members().joined().size())
+                            .thenComparing(config -> config.self().site().equals(site))
+                            .thenComparing(config -> config.members().all().indexOf(config.self())))
+                    .orElseThrow(() -> new IOException("it has no node's folder"));
+            Token token = readToken(folder.resolve(model.self().site() + ".env"));
+            int first = port.orElse(model.self().port());
+            Member newcomer = new Member(Newcomers.nameAt(site, model.members().all()), site, host, first, first + 1);
+            Path own = folder.resolve(newcomer.name());
+            NodeConfig config =
+                    model.forNewcomer(newcomer, standing.weight(), model.dir(), issue(newcomer, authority, own));
+            config.write(own.resolve(CONFIG));
+            Newcomers.tell(configs, config.members().joined());
+            writeEnvironments(folder, config.members().all(), token);
+            return newcomer;
+        } catch (IOException e) {
+            throw new TrixelException(
+                            ErrorCode.BAD_ARGUMENT,
+                            "Cannot add a node to %s, which must be the folder that 'trixel configure' wrote: %s",
+                            folder,
+                            e)
+                    .causedBy(e);
+        }
+    }
+
+    private static Credentials issue(Member member, Authority authority, Path folder) throws IOException {
+        Credentials issued = authority.issue(member.name(), List.of(member.host()), folder);
+        return new Credentials(
+                issued.authority().getFileName(),
+                issued.certificate().getFileName(),
+                issued.key().getFileName(),
+                issued.sealKey().getFileName());
+    }
+
+    private static Token readToken(Path environment) throws IOException {
+        return Token.parse(Files.readString(environment).replaceFirst("(?s).*TRIXEL_TOKEN=(\\S*).*", "$1"));
+    }
+
+    private static void writeEnvironments(Path folder, List<Member> members, Token token) throws IOException {
+        for (String site : members.stream().map(Member::site).distinct().toList()) {
+            Files.writeString(folder.resolve(site + ".env"), environment(members, site, token));
+        }
+    }
+
+    private void writeNode(Member member, Authority authority, TokenHashes tokens, Path folder) throws IOException {
+        new NodeConfig(
+                        member.name(),
+                        data,
+                        "0.0.0.0",
+                        Configured.of(federation),
+                        issue(member, authority, folder),
+                        tokens,
+                        Limits.DEFAULT,
+                        NodeConfig.DEFAULT_REPAIR_MBIT,
+                        Sweeping.DEFAULT_PATIENCE,
+                        retention,
+                        allowSmall)
+                .write(folder.resolve(CONFIG));
+    }
+
+    /** Lists a site's own nodes first. The others are for when it is lost. */
+    private static String environment(List<Member> members, String site, Token token) {
+        String urls = members.stream()
+                .sorted(Comparator.comparing(member -> !member.site().equals(site)))
+                .map(member -> "https://" + HostAndPort.fromParts(member.host(), member.port()))
+                .collect(Collectors.joining(","));
+        return "export TRIXEL_URL='%s'\nexport TRIXEL_TOKEN=%s\n".formatted(urls, token.text());
+    }
+}
