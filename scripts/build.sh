@@ -105,7 +105,7 @@ make_startup_cache() {
     echo "\"-Djava.library.path=$build/lib/META-INF/native\"" >>"$jvm_options.new"
     JAVA_TOOL_OPTIONS='' JDK_JAVA_OPTIONS='' "$JAVA_HOME/bin/java" "@$jvm_options.new" -Xmx1g -XX:+UseG1GC \
         -XX:TieredStopAtLevel=2 -XX:Tier3InvocationThreshold=100 \
-        -Dtrixel.vectors=never "-XX:AOTCacheOutput=$cache" -cp "$build/trixel.jar" org.trixel.cli.Rehearsal \
+        -Dtrixel.vectors=never "-XX:AOTCacheOutput=$cache" -cp "$build/trixel.jar" org.trixel.cli.TrainingRun \
         "$jvm_options.new" "$client_cache" >"$log" 2>&1 ||
         say "commands may start slowly, since the rehearsal failed; see $log"
     if [[ -s $cache ]]; then echo "\"-XX:AOTCache=$cache\"" >>"$jvm_options.new"; fi

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.function.LongFunction;
 import org.trixel.ingest.IngestCalls;
-import org.trixel.ingest.Upload;
+import org.trixel.ingest.IngestPipeline;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.CommitRequest;
 import org.trixel.protocol.v1.Committed;
@@ -20,11 +20,11 @@ final class LoaderCalls implements IngestCalls {
     /** The seals of some thousand parcels. */
     private static final int MAX_UNMERGED_SEAL_BYTES = 1 << 20;
 
-    private final Nodes nodes;
+    private final FailoverNodes nodes;
     private final Duration timeout;
     private final SealCollector seals;
 
-    LoaderCalls(Nodes nodes, Duration timeout) {
+    LoaderCalls(FailoverNodes nodes, Duration timeout) {
         this.nodes = nodes;
         this.timeout = timeout;
         this.seals = new SealCollector(
@@ -36,7 +36,7 @@ final class LoaderCalls implements IngestCalls {
     public Receipts replicate(ReplicateRequest parcel) {
         LongFunction<ReplicateRequest> request =
                 millis -> parcel.toBuilder().setTimeoutMillis(millis).build();
-        Receipts receipts = parcel.getSerializedSize() >= Upload.PARCEL_BYTES
+        Receipts receipts = parcel.getSerializedSize() >= IngestPipeline.PARCEL_BYTES
                 ? nodes.callInTurn(ClientsGrpc.getReplicateMethod(), request, timeout)
                 : nodes.call(ClientsGrpc.getReplicateMethod(), request, timeout);
         seals.add(receipts.getSeal());

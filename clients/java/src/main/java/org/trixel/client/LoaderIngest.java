@@ -3,18 +3,19 @@ package org.trixel.client;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
-import org.trixel.ingest.Upload;
+import org.trixel.ingest.IngestPipeline;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.tile.Tiling;
-import org.trixel.piece.cut.Confinement;
-import org.trixel.protocol.rpc.Connection;
+import org.trixel.piece.cut.CutterLimits;
+import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.DatasetList;
 
 /** Cuts the files in this process, and sends the nodes their pieces. That takes a loader's token. */
-record LoaderIngest(Nodes nodes, Duration timeout, List<Function<Dataset, CellSource>> files, ProgressListener progress)
-        implements Ingest.Attempt {
+record LoaderIngest(
+        FailoverNodes nodes, Duration timeout, List<Function<Dataset, CellSource>> files, ProgressListener progress)
+        implements IngestAttempts.Attempt {
     private static final long BATCH_BYTES =
             Math.min(160L << 20, Runtime.getRuntime().maxMemory() / 6);
     private static final int PARCELS_IN_FLIGHT = 8;
@@ -23,16 +24,16 @@ record LoaderIngest(Nodes nodes, Duration timeout, List<Function<Dataset, CellSo
     public IngestReport run(DatasetList description, Runnable checkpoint) {
         Tiling tiling = new Tiling(description.getTileLevel(), description.getBucketMillis());
         Duration renewalPeriod = Duration.ofMillis(description.getRenewalMillis());
-        Upload.Settings settings = new Upload.Settings(
+        IngestPipeline.Settings settings = new IngestPipeline.Settings(
                 BATCH_BYTES,
-                Confinement.NONE,
-                Connection.LARGEST_MESSAGE_BYTES,
+                CutterLimits.NONE,
+                NodeConnection.LARGEST_MESSAGE_BYTES,
                 PARCELS_IN_FLIGHT,
                 renewalPeriod,
                 timeout);
-        Dataset dataset = Ingest.datasetOf(description);
+        Dataset dataset = IngestAttempts.datasetOf(description);
         IngestProgress reached = new IngestProgress(progress, files.size());
-        Upload.Listener listener = new Upload.Listener() {
+        IngestPipeline.Listener listener = new IngestPipeline.Listener() {
             @Override
             public void beforeBatch() {
                 checkpoint.run();
@@ -43,15 +44,17 @@ record LoaderIngest(Nodes nodes, Duration timeout, List<Function<Dataset, CellSo
                 reached.stored(cells);
             }
         };
-        try (Upload upload = new Upload(new LoaderCalls(nodes, timeout), dataset, tiling, settings, listener)) {
+        try (IngestPipeline ingestPipeline =
+                new IngestPipeline(new LoaderCalls(nodes, timeout), dataset, tiling, settings, listener)) {
             for (int file = 0; file < files.size(); file++) {
                 try (CellSource source = files.get(file).apply(dataset)) {
-                    upload.add(reached.watch(source, file));
+                    ingestPipeline.add(reached.watch(source, file));
                 }
             }
-            upload.finish();
-            Committed outcome = upload.commit();
-            return new IngestReport(outcome.getVersion(), upload.cells(), upload.dropped(), outcome.getReplaced());
+            ingestPipeline.finish();
+            Committed outcome = ingestPipeline.commit();
+            return new IngestReport(
+                    outcome.getVersion(), ingestPipeline.cells(), ingestPipeline.dropped(), outcome.getReplaced());
         }
     }
 }

@@ -11,7 +11,7 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.DuplexCall;
-import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.DatasetList;
 import org.trixel.protocol.v1.IngestReply;
@@ -21,13 +21,13 @@ import org.trixel.protocol.v1.IngestRequest;
  * Streams plain cells to a node, which cuts, replicates and commits them. If that node fails, all cells are sent again to
  * another, which first settles whether the earlier attempt committed; so the ingest takes effect once.
  */
-final class StreamedIngest implements Ingest.Attempt {
-    private final Nodes nodes;
+final class StreamedIngest implements IngestAttempts.Attempt {
+    private final FailoverNodes nodes;
     private final Duration timeout;
     private final String user;
     private final List<Function<Dataset, CellSource>> files;
     private final ProgressListener progress;
-    private final Patience patience;
+    private final IdleTimeout idleTimeout;
 
     /** The last attempt that was told to commit. */
     private IngestReply.Staged staged = IngestReply.Staged.getDefaultInstance();
@@ -36,7 +36,7 @@ final class StreamedIngest implements Ingest.Attempt {
     private double furthest;
 
     StreamedIngest(
-            Nodes nodes,
+            FailoverNodes nodes,
             Duration timeout,
             String user,
             List<Function<Dataset, CellSource>> files,
@@ -46,13 +46,13 @@ final class StreamedIngest implements Ingest.Attempt {
         this.user = user;
         this.files = files;
         this.progress = progress;
-        this.patience = new Patience(timeout);
+        this.idleTimeout = new IdleTimeout(timeout);
     }
 
     /** A lone file declares its size, so that a small one need not wait for large ingests to end. */
     @Override
     public IngestReport run(DatasetList description, Runnable checkpoint) {
-        Dataset dataset = Ingest.datasetOf(description);
+        Dataset dataset = IngestAttempts.datasetOf(description);
         if (files.size() == 1) {
             try (CellSource lone = files.getFirst().apply(dataset)) {
                 return stream(start(dataset, Math.max(1, cellsOf(lone))), call -> send(call, lone, 0));
@@ -76,8 +76,8 @@ final class StreamedIngest implements Ingest.Attempt {
     private IngestReport stream(
             IngestRequest.Start.Builder start, Consumer<DuplexCall<IngestRequest, IngestReply>> sendFiles) {
         List<IngestReply.Committed> outcomes = new ArrayList<>();
-        patience.progressed();
-        nodes.withFailover(patience, node -> {
+        idleTimeout.progressed();
+        nodes.withFailover(idleTimeout, node -> {
             try (DuplexCall<IngestRequest, IngestReply> call = node.open(ClientsGrpc.getIngestMethod())) {
                 start.setEarlierAttempt(staged.getAttempt());
                 call.send(IngestRequest.newBuilder().setStart(start).build());
@@ -116,7 +116,7 @@ final class StreamedIngest implements Ingest.Attempt {
                 .setEnd(IngestRequest.End.getDefaultInstance())
                 .build());
         IngestReply reply = call.receive();
-        Patience conflicts = new Patience(timeout);
+        IdleTimeout conflicts = new IdleTimeout(timeout);
         for (int asked = 0; reply.hasStaged(); asked++) {
             if (asked > 1 && conflicts.isOver()) {
                 throw new TrixelException(
@@ -135,7 +135,7 @@ final class StreamedIngest implements Ingest.Attempt {
     private void reached(double fraction) {
         if (fraction > furthest) {
             furthest = fraction;
-            patience.progressed();
+            idleTimeout.progressed();
             progress.reached(fraction);
         }
     }

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.protocol.rpc.Patience;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.DivisionProto;
 import org.trixel.protocol.v1.MapReply;
@@ -21,10 +21,10 @@ import org.trixel.protocol.v1.TileProto;
 public final class TileMapClient {
     private static final Duration POLL = Duration.ofSeconds(1);
 
-    private final Nodes nodes;
+    private final FailoverNodes nodes;
     private final Duration timeout;
 
-    TileMapClient(Nodes nodes, Duration timeout) {
+    TileMapClient(FailoverNodes nodes, Duration timeout) {
         this.nodes = nodes;
         this.timeout = timeout;
     }
@@ -41,7 +41,7 @@ public final class TileMapClient {
      * time, and a request that meets one comes after it: it is then for the children.
      */
     public MapReply leavesToSplit(SelectionProto selection, int limit, int levels, int parts) {
-        Patience patience = new Patience(timeout);
+        IdleTimeout idleTimeout = new IdleTimeout(timeout);
         while (true) {
             MapReply map = map(selection, limit);
             Optional<MapReply.Leaf> busy = map.getLeavesList().stream()
@@ -52,14 +52,14 @@ public final class TileMapClient {
             if (busy.isEmpty() || map.getHasMoreLeaves()) {
                 return map;
             }
-            if (patience.isOver()) {
+            if (idleTimeout.isOver()) {
                 throw new TrixelException(
                         ErrorCode.DATA_UNAVAILABLE,
                         "A tile of trixel %d is being split in another way, and that did not end within the timeout."
                                 + " Nothing was changed. See `trixel status` and `trixel map`, or allow a longer --timeout.",
                         busy.get().getHeat().getTile().getTrixel());
             }
-            Waits.sleep(POLL);
+            InterruptibleWaits.sleep(POLL);
         }
     }
 
@@ -70,11 +70,11 @@ public final class TileMapClient {
                 .setDivision(DivisionProto.newBuilder().setLevels(levels).setParts(parts))
                 .setTimeoutMillis(timeout.toMillis())
                 .build();
-        Patience patience = new Patience(timeout);
+        IdleTimeout idleTimeout = new IdleTimeout(timeout);
         nodes.withFailover(
-                patience,
+                idleTimeout,
                 node -> node.stream(ClientsGrpc.getSplitTilesMethod(), request, reply -> {
-                    patience.progressed();
+                    idleTimeout.progressed();
                     progress.reached(reply.getFraction());
                 }));
     }

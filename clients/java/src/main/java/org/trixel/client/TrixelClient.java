@@ -21,11 +21,11 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.Dialer;
-import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.SocketThreads;
-import org.trixel.protocol.rpc.Waits;
 import org.trixel.protocol.security.ClientTokens;
-import org.trixel.protocol.security.Tls;
+import org.trixel.protocol.security.TlsContexts;
 import org.trixel.protocol.v1.AlterRequest;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.CompactionRequest;
@@ -50,7 +50,7 @@ import org.trixel.protocol.v1.SubmitRequest;
  * Failures are {@link TrixelException}s.
  */
 public final class TrixelClient implements AutoCloseable {
-    private final Nodes nodes;
+    private final FailoverNodes nodes;
     private final Duration timeout;
     private final String user;
     private final boolean isLoader;
@@ -59,7 +59,7 @@ public final class TrixelClient implements AutoCloseable {
     public TrixelClient(List<String> urls, ClientTokens tokens, Duration timeout) {
         this(
                 urls,
-                new SocketThreads(Tls.forClient(tokens)),
+                new SocketThreads(TlsContexts.forClient(tokens)),
                 timeout,
                 tokens.loaderToken().isPresent());
     }
@@ -71,11 +71,11 @@ public final class TrixelClient implements AutoCloseable {
 
     /** @param isLoader whether it cuts its ingests itself, rather than streaming them */
     public TrixelClient(List<String> urls, Dialer dialer, Duration timeout, boolean isLoader) {
-        this(new Nodes(urls, dialer), timeout, "", isLoader);
+        this(new FailoverNodes(urls, dialer), timeout, "", isLoader);
         checkArgument(!urls.isEmpty(), "A client needs at least one node");
     }
 
-    private TrixelClient(Nodes nodes, Duration timeout, String user, boolean isLoader) {
+    private TrixelClient(FailoverNodes nodes, Duration timeout, String user, boolean isLoader) {
         this.nodes = nodes;
         this.timeout = timeout;
         this.user = user;
@@ -120,7 +120,7 @@ public final class TrixelClient implements AutoCloseable {
 
     private boolean allPongs(Predicate<Pong> test) {
         return nodes.pingAll().stream()
-                .allMatch(ping -> Waits.join(ping.handle((pong, _) -> pong != null && test.test(pong))));
+                .allMatch(ping -> InterruptibleWaits.join(ping.handle((pong, _) -> pong != null && test.test(pong))));
     }
 
     public FederationStatus status() {
@@ -140,8 +140,8 @@ public final class TrixelClient implements AutoCloseable {
         return new TileMapClient(nodes, timeout);
     }
 
-    public Members members() {
-        return new Members(nodes, timeout);
+    public MembersClient members() {
+        return new MembersClient(nodes, timeout);
     }
 
     public void createDataset(Dataset dataset) {
@@ -185,14 +185,15 @@ public final class TrixelClient implements AutoCloseable {
         request.getSeenBuilder()
                 .setIngestHalo(ModelWire.encode(seen.ingestHalo()))
                 .setCancelledWidenings(seen.cancelledWidenings());
-        Patience patience = new Patience(timeout);
+        IdleTimeout idleTimeout = new IdleTimeout(timeout);
         nodes.withFailover(
-                patience,
+                idleTimeout,
                 node -> node.stream(
                         ClientsGrpc.getAlterDatasetMethod(),
-                        request.setTimeoutMillis(nodes.millisForTry(patience)).build(),
+                        request.setTimeoutMillis(nodes.millisForTry(idleTimeout))
+                                .build(),
                         reply -> {
-                            patience.progressed();
+                            idleTimeout.progressed();
                             progress.reached(reply.getFraction());
                         }));
     }
@@ -255,10 +256,10 @@ public final class TrixelClient implements AutoCloseable {
      * @param files each opens one file for the given dataset; they are opened one at a time, and maybe more than once
      */
     public IngestReport ingest(String dataset, List<Function<Dataset, CellSource>> files, ProgressListener progress) {
-        Ingest.Attempt attempt = isLoader
+        IngestAttempts.Attempt attempt = isLoader
                 ? new LoaderIngest(nodes, timeout, files, progress)
                 : new StreamedIngest(nodes, timeout, user, files, progress);
-        return new Ingest(mayBeStale -> describeOne(dataset, mayBeStale), attempt).run();
+        return new IngestAttempts(mayBeStale -> describeOne(dataset, mayBeStale), attempt).run();
     }
 
     /** Returns the version from which the steps are gone. */
@@ -300,12 +301,12 @@ public final class TrixelClient implements AutoCloseable {
     }
 
     public JobReport result(String job, ResultSink sink, ProgressListener progress) {
-        return new Download(job, sink, progress, timeout).from(nodes);
+        return new ResultDownload(job, sink, progress, timeout).from(nodes);
     }
 
     public JobReport run(JobText job, OptionalLong snapshot, ResultSink sink, ProgressListener progress) {
         SubmitRequest submission = submission(job, snapshot).build();
-        return new Download(submission.getId(), sink, progress, timeout)
+        return new ResultDownload(submission.getId(), sink, progress, timeout)
                 .submitting(submission)
                 .from(nodes);
     }

@@ -1,10 +1,10 @@
 package org.trixel.client;
 
 import java.util.List;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Schema;
 
@@ -23,14 +23,14 @@ final class WatchedSource implements CellSource {
     }
 
     @Override
-    public Values read(int unit, int layer, int firstRow, int rowCount) {
+    public LayerValues read(int unit, int layer, int firstRow, int rowCount) {
         rowsRead += rowCount;
         progress.reached(Math.min(1, rowsRead / rowsInAll));
         return source.read(unit, layer, firstRow, rowCount);
     }
 
     @Override
-    public void recycle(Values values) {
+    public void recycle(LayerValues values) {
         source.recycle(values);
     }
 
@@ -40,7 +40,7 @@ final class WatchedSource implements CellSource {
     }
 
     @Override
-    public Positions positions(int firstRow, int rowCount) {
+    public CellPositions positions(int firstRow, int rowCount) {
         return source.positions(firstRow, rowCount);
     }
 
@@ -55,7 +55,7 @@ final class WatchedSource implements CellSource {
     }
 
     @Override
-    public List<Unit> units() {
+    public List<IngestUnit> units() {
         return source.units();
     }
 

@@ -9,7 +9,7 @@ import io.grpc.StatusRuntimeException;
 import java.util.function.Function;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Dialer;
-import org.trixel.protocol.rpc.Failures;
+import org.trixel.protocol.rpc.RpcFailures;
 
 /** A socket to a node whose answers the test gives. */
 final class ScriptedLine extends Dialer.Line {
@@ -47,7 +47,7 @@ final class ScriptedLine extends Dialer.Line {
                 caller.onMessage((R) answers.apply(request));
                 caller.onClose(Status.OK, new Metadata());
             } catch (TrixelException e) {
-                StatusRuntimeException failure = Failures.encode(e);
+                StatusRuntimeException failure = RpcFailures.encode(e);
                 caller.onClose(failure.getStatus(), failure.getTrailers());
             }
         }

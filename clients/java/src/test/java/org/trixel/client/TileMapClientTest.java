@@ -50,7 +50,7 @@ class TileMapClientTest {
         Dialer dialer = (_, _) -> new ScriptedLine(request -> request instanceof MapRequest
                 ? replies.next()
                 : Pong.newBuilder().setReady(true).build());
-        try (Nodes nodes = new Nodes(List.of("a:1"), dialer)) {
+        try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
             return new TileMapClient(nodes, timeout).leavesToSplit(SelectionProto.getDefaultInstance(), 10, 1, 1);
         }
     }

@@ -11,11 +11,11 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.cells.ArraySource;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
@@ -72,9 +72,9 @@ class UploadTest {
     private IngestReport ingest() {
         CellSource file = ArraySource.ofPoints(
                 SCHEMA,
-                List.of(new Unit.Granule("g")),
-                new Positions(new int[1], new int[1], new long[1]),
-                List.of(List.of(new Values.Doubles(new double[1], Packing.NONE))));
+                List.of(new IngestUnit.Granule("g")),
+                new CellPositions(new int[1], new int[1], new long[1]),
+                List.of(List.of(new LayerValues.Doubles(new double[1], Packing.NONE))));
         Dialer dialer = (_, _) -> new ScriptedLine(this::answer);
         try (TrixelClient client = new TrixelClient(List.of("node:1"), dialer, Duration.ofMillis(100))) {
             return client.ingest("track", List.of(_ -> file), ProgressListener.NONE);

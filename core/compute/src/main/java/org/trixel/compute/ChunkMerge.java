@@ -13,15 +13,15 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.trixel.compute.eval.Entries;
-import org.trixel.compute.eval.Program;
-import org.trixel.compute.quantile.Question;
-import org.trixel.compute.quantile.Selection;
-import org.trixel.compute.quantile.Window;
+import org.trixel.compute.eval.EntryEvaluator;
+import org.trixel.compute.eval.ExpressionProgram;
+import org.trixel.compute.quantile.KeyRange;
+import org.trixel.compute.quantile.QuantileQuery;
+import org.trixel.compute.quantile.QuantileSelection;
+import org.trixel.compute.state.CellCounts;
 import org.trixel.compute.state.GroupTable;
 import org.trixel.compute.state.Moments;
 import org.trixel.compute.state.StatePlan;
-import org.trixel.compute.state.Tally;
 import org.trixel.compute.task.Partial;
 import org.trixel.compute.task.TooManyGroups;
 import org.trixel.compute.wire.WireReader;
@@ -32,7 +32,7 @@ import org.trixel.job.group.SpaceGroups;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 
 /**
  * Merges the partials of one chunk, in any order, and finishes its groups. Used by one thread at a time, unless a method
@@ -57,14 +57,14 @@ public final class ChunkMerge {
     private final Chunk chunk;
     private final StatePlan plan;
     private final Map<Expression, Moments> moments;
-    private final List<Selection> selections;
-    private final Tally tally;
+    private final List<QuantileSelection> selections;
+    private final CellCounts cellCounts;
     /** Only for a sparse chunk. In a dense one, a group's slot is its key. */
     private final GroupTable sparseGroups;
 
     private final BitSet finished = new BitSet();
     private boolean hasRoom;
-    private Question question = Question.FIRST;
+    private QuantileQuery quantileQuery = QuantileQuery.FIRST;
 
     public ChunkMerge(Job job, Chunk chunk) {
         this.job = job;
@@ -73,9 +73,9 @@ public final class ChunkMerge {
         plan = new StatePlan(job.aggregates());
         moments = plan.newMoments();
         selections = plan.quantiles().stream()
-                .map(quantile -> new Selection(quantile.q()))
+                .map(quantile -> new QuantileSelection(quantile.q()))
                 .toList();
-        tally = new Tally(job.joins().size());
+        cellCounts = new CellCounts(job.joins().size());
         long bytesPerGroup = bytesPerGroup(job, plan);
         sparseGroups = new GroupTable(chunk, bytesPerGroup, this::grow);
         if (!chunk.isSparse()) {
@@ -98,7 +98,7 @@ public final class ChunkMerge {
         long bytesPerGroup = bytesPerGroup(job, plan) + (chunk.isSparse() ? TABLE_BYTES_PER_GROUP : 0);
         return programBytes(job)
                 + groups * bytesPerGroup
-                + Question.bytesNeeded(groups, plan.quantiles().size());
+                + QuantileQuery.bytesNeeded(groups, plan.quantiles().size());
     }
 
     private static long bytesPerGroup(Job job, StatePlan plan) {
@@ -111,7 +111,7 @@ public final class ChunkMerge {
     }
 
     private static long programBytes(Job job) {
-        return (long) Double.BYTES * Program.LENGTH * job.distinctSteps();
+        return (long) Double.BYTES * ExpressionProgram.LENGTH * job.distinctSteps();
     }
 
     private void grow(int capacity) {
@@ -120,8 +120,8 @@ public final class ChunkMerge {
     }
 
     /** What the scans of this pass must be given. Empty in the first pass. */
-    public byte[] question() {
-        return question.toBytes();
+    public byte[] quantileQuery() {
+        return quantileQuery.toBytes();
     }
 
     public void add(Partial partial) {
@@ -132,16 +132,16 @@ public final class ChunkMerge {
     public synchronized void add(byte[] partial) {
         makeRoom();
         WireReader in = new WireReader(partial);
-        in.require(in.readUnsigned() == question.pass());
+        in.require(in.readUnsigned() == quantileQuery.pass());
         // Later passes scan the same cells again.
-        (question.isFirst() ? tally : new Tally(job.joins().size())).merge(in);
+        (quantileQuery.isFirst() ? cellCounts : new CellCounts(job.joins().size())).merge(in);
         int[] slots = sparseGroups.readSlots(in.readLength(), in);
         checkOpen(slots);
-        if (question.isFirst()) {
+        if (quantileQuery.isFirst()) {
             moments.values().forEach(state -> state.merge(slots, in));
         }
-        int bucketLimit = question.bucketLimit(GroupTable.mostGroups(chunk), selections.size());
-        for (Selection selection : selections) {
+        int bucketLimit = quantileQuery.bucketLimit(GroupTable.mostGroups(chunk), selections.size());
+        for (QuantileSelection selection : selections) {
             for (int slot : slots) {
                 selection.merge(slot, in, bucketLimit);
             }
@@ -199,19 +199,21 @@ public final class ChunkMerge {
         }
         makeRoom();
         selections.forEach(selection -> {
-            Pause.offer();
+            YieldPoint.offer();
             selection.narrow();
         });
         MemoryAccount.current().release(MemoryUse.HISTOGRAMS);
         int[] open = IntStream.range(0, slotCount())
                 .filter(slot -> selections.stream().anyMatch(selection -> selection.window(slot) != null))
                 .toArray();
-        Window[][] windows = selections.stream()
+        KeyRange[][] windows = selections.stream()
                 .map(selection ->
-                        Arrays.stream(open).mapToObj(selection::window).toArray(Window[]::new))
-                .toArray(Window[][]::new);
-        question = new Question(
-                question.pass() + 1, Arrays.stream(open).mapToLong(this::keyOf).toArray(), windows);
+                        Arrays.stream(open).mapToObj(selection::window).toArray(KeyRange[]::new))
+                .toArray(KeyRange[][]::new);
+        quantileQuery = new QuantileQuery(
+                quantileQuery.pass() + 1,
+                Arrays.stream(open).mapToLong(this::keyOf).toArray(),
+                windows);
         return open.length > 0;
     }
 
@@ -220,7 +222,9 @@ public final class ChunkMerge {
      * may run on several threads at once. Sparse blocks have the groups with any value.
      */
     public List<Supplier<ResultBlock>> finish(int groupsPerBlock) {
-        checkState(selections.isEmpty() || (!question.isFirst() && question.keys().length == 0), "Quantiles are open");
+        checkState(
+                selections.isEmpty() || (!quantileQuery.isFirst() && quantileQuery.keys().length == 0),
+                "Quantiles are open");
         makeRoom();
         long[] keys = IntStream.range(0, sparseGroups.size())
                 .mapToLong(this::keyOf)
@@ -261,7 +265,7 @@ public final class ChunkMerge {
         List<IntToDoubleFunction> aggregates = job.aggregates().stream()
                 .map(aggregate -> plan.finisher(aggregate, moments, selected))
                 .toList();
-        return Entries.evaluate(job.entries(), aggregates, slots);
+        return EntryEvaluator.evaluate(job.entries(), aggregates, slots);
     }
 
     private int slotCount() {
@@ -274,14 +278,14 @@ public final class ChunkMerge {
 
     /** The chunk's driving cells. */
     public long cellsScanned() {
-        return tally.cellsScanned();
+        return cellCounts.cellsScanned();
     }
 
     /** For every alias, in the job's order, how many of the chunk's driving cells had no partner. */
     public Map<String, Long> unmatched() {
         Map<String, Long> unmatched = new LinkedHashMap<>();
         for (int join = 0; join < job.joins().size(); join++) {
-            unmatched.put(job.joins().get(join).alias(), tally.unmatched(join));
+            unmatched.put(job.joins().get(join).alias(), cellCounts.unmatched(join));
         }
         return unmatched;
     }

@@ -1,7 +1,7 @@
 package org.trixel.compute;
 
 import java.util.function.BiFunction;
-import org.trixel.compute.eval.Program;
+import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.grid.GridScanner;
 import org.trixel.compute.plain.PlainScanner;
 import org.trixel.compute.point.PointScanner;
@@ -23,14 +23,14 @@ import org.trixel.model.work.MemoryUse;
  */
 public final class ChunkScan {
     /** A step of a formula needs an array of values, and a condition of its own a few more. */
-    private static final long BYTES_PER_STEP = 2L * Double.BYTES * Program.LENGTH;
+    private static final long BYTES_PER_STEP = 2L * Double.BYTES * ExpressionProgram.LENGTH;
 
     private final Job job;
     private final ScanState state;
     private final TileScanner scanner;
 
     /**
-     * @param question from {@link ChunkMerge#question}
+     * @param question from {@link ChunkMerge#quantileQuery}
      * @param mayShareValues whether partials may hold cell values, which is so only if the merger is at this site
      */
     public ChunkScan(Job job, Chunk chunk, byte[] question, boolean mayShareValues) {

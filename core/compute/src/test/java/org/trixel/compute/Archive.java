@@ -8,11 +8,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.tile.Tile;
@@ -21,13 +21,14 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.cut.Batch;
-import org.trixel.piece.cut.Cutter;
+import org.trixel.piece.cut.PieceCutter;
 
 /** A dataset held in plain arrays, which the naive twin reads directly and the engine reads through real pieces. */
 record Archive(Dataset dataset, List<Field> fields) {
 
     /** One unit's cells, row by row. */
-    record Field(Unit unit, int columns, int[] latitudes, int[] longitudes, long[] times, List<Values> layers) {}
+    record Field(
+            IngestUnit unit, int columns, int[] latitudes, int[] longitudes, long[] times, List<LayerValues> layers) {}
 
     /** The patches of each tile. Some files are ingested apart, so that a tile has pieces of different lengths. */
     Map<Tile, List<Patch>> cut(Tiling tiling, Random random) {
@@ -35,12 +36,12 @@ record Archive(Dataset dataset, List<Field> fields) {
         Consumer<Batch> sink = batch -> batch.pieces()
                 .forEach((tile, bytes) -> patches.computeIfAbsent(tile, _ -> new ArrayList<>())
                         .addAll(Piece.open(PieceBytes.of(bytes)).patches(dataset, _ -> true)));
-        Cutter cutter = new Cutter(dataset, tiling, 64 << 20, sink);
+        PieceCutter cutter = new PieceCutter(dataset, tiling, 64 << 20, sink);
         for (Field field : fields) {
             cutter.add(new Source(dataset.schema(), field));
             if (field != fields.getLast() && random.nextInt(6) == 0) {
                 cutter.finish();
-                cutter = new Cutter(dataset, tiling, 64 << 20, sink);
+                cutter = new PieceCutter(dataset, tiling, 64 << 20, sink);
             }
         }
         cutter.finish();
@@ -55,7 +56,7 @@ record Archive(Dataset dataset, List<Field> fields) {
         }
 
         @Override
-        public List<Unit> units() {
+        public List<IngestUnit> units() {
             return List.of(field.unit());
         }
 
@@ -70,25 +71,27 @@ record Archive(Dataset dataset, List<Field> fields) {
         }
 
         @Override
-        public Values read(int unit, int layer, int firstRow, int rowCount) {
+        public LayerValues read(int unit, int layer, int firstRow, int rowCount) {
             int from = firstRow * columns();
             int to = from + rowCount * columns();
             return switch (field.layers().get(layer)) {
-                case Values.Floats(float[] stored, Packing packing) ->
-                    new Values.Floats(Arrays.copyOfRange(stored, from, to), packing);
-                case Values.Doubles(double[] stored, Packing packing) ->
-                    new Values.Doubles(Arrays.copyOfRange(stored, from, to), packing);
+                case LayerValues.Floats(float[] stored, Packing packing) ->
+                    new LayerValues.Floats(Arrays.copyOfRange(stored, from, to), packing);
+                case LayerValues.Doubles(double[] stored, Packing packing) ->
+                    new LayerValues.Doubles(Arrays.copyOfRange(stored, from, to), packing);
             };
         }
 
         @Override
-        public Positions positions(int firstRow, int rowCount) {
+        public CellPositions positions(int firstRow, int rowCount) {
             int from = firstRow * columns();
             int to = from + rowCount * columns();
-            return new Positions(
+            return new CellPositions(
                     Arrays.copyOfRange(field.latitudes(), from, to),
                     Arrays.copyOfRange(field.longitudes(), from, to),
-                    field.unit() instanceof Unit.Granule ? Arrays.copyOfRange(field.times(), from, to) : new long[0]);
+                    field.unit() instanceof IngestUnit.Granule
+                            ? Arrays.copyOfRange(field.times(), from, to)
+                            : new long[0]);
         }
 
         @Override

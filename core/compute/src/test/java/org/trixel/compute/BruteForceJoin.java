@@ -15,7 +15,7 @@ import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
 import org.trixel.mesh.Distance;
 import org.trixel.mesh.Htm;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.time.TimeRange;
@@ -27,11 +27,11 @@ final class BruteForceJoin {
 
     record Cell(Archive.Field field, int index, int latitude, int longitude, long time, long trixel) {
         String granule() {
-            return field.unit() instanceof Unit.Granule(String name) ? name : "";
+            return field.unit() instanceof IngestUnit.Granule(String name) ? name : "";
         }
 
         TimeRange bounds() {
-            return field.unit() instanceof Unit.Step step ? step.bounds() : new TimeRange(time, time);
+            return field.unit() instanceof IngestUnit.Step step ? step.bounds() : new TimeRange(time, time);
         }
     }
 
@@ -41,7 +41,7 @@ final class BruteForceJoin {
             for (int index = 0; index < field.latitudes().length; index++) {
                 int latitude = field.latitudes()[index];
                 int longitude = field.longitudes()[index];
-                long time = field.unit() instanceof Unit.Step step ? step.time() : field.times()[index];
+                long time = field.unit() instanceof IngestUnit.Step step ? step.time() : field.times()[index];
                 cells.add(new Cell(field, index, latitude, longitude, time, trixelOf(latitude, longitude)));
             }
         }

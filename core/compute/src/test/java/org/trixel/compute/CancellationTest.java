@@ -4,21 +4,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.trixel.compute.eval.Program;
-import org.trixel.compute.match.reduce.Totals;
+import org.trixel.compute.eval.ExpressionProgram;
+import org.trixel.compute.match.reduce.PartnerTotals;
 import org.trixel.job.JobSpec;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.UnaryOperator;
 import org.trixel.job.join.Reduce;
 import org.trixel.job.region.RegionFile;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 
 /** Work whose length a job controls must offer pauses, which is also where it is cancelled. */
 class CancellationTest {
     private static void assertStopsAtAPause(Runnable work) {
         try {
-            assertThatThrownBy(() -> Pause.during(work, Thread.currentThread()::interrupt))
+            assertThatThrownBy(() -> YieldPoint.during(work, Thread.currentThread()::interrupt))
                     .isInstanceOf(TrixelException.class)
                     .hasMessageContaining("cancelled");
         } finally {
@@ -39,13 +39,13 @@ class CancellationTest {
         for (int step = 0; step < 100; step++) {
             formula = new Expression.Unary(UnaryOperator.SIN, formula);
         }
-        Program program = Program.of(List.of(formula));
-        assertStopsAtAPause(() -> program.run(Program.LENGTH));
+        ExpressionProgram program = ExpressionProgram.of(List.of(formula));
+        assertStopsAtAPause(() -> program.run(ExpressionProgram.LENGTH));
     }
 
     @Test
     void reducingManyLayersOfPartners() {
-        Totals totals = new Totals(Reduce.SUM, 100, 1);
+        PartnerTotals totals = new PartnerTotals(Reduce.SUM, 100, 1);
         assertStopsAtAPause(() -> totals.add(0, new double[100][2048], 0, 2048));
     }
 }

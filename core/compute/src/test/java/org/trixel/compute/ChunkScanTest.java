@@ -17,9 +17,9 @@ import org.trixel.compute.task.Partial;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
 import org.trixel.job.group.Chunk;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -31,13 +31,13 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
-import org.trixel.testing.Search;
+import org.trixel.testing.RandomSearch;
 
 class ChunkScanTest {
     private static final String TIME = "from: d\ntime: [2020-02-28, 2020-03-03]\n";
     private static final long NOON = RandomArchives.START + 12 * Calendar.HOUR_MILLIS;
 
-    private final Random random = Search.random();
+    private final Random random = RandomSearch.random();
 
     /** One step of a square grid north-east of 10 N, 10 E. */
     private static Archive square(String name, int side, int microdegrees, IntToDoubleFunction value) {
@@ -49,9 +49,9 @@ class ChunkScanTest {
                 Schema.Timing.INSTANTS,
                 Calendar.STANDARD,
                 List.of(new Variable("a", "", List.of()), new Variable("b", "", List.of())));
-        Values layer = new Values.Doubles(values, Packing.NONE);
+        LayerValues layer = new LayerValues.Doubles(values, Packing.NONE);
         Archive.Field field = new Archive.Field(
-                Unit.Step.at(NOON),
+                IngestUnit.Step.at(NOON),
                 side,
                 IntStream.range(0, values.length).map(cell -> axis[cell / side]).toArray(),
                 IntStream.range(0, values.length).map(cell -> axis[cell % side]).toArray(),
@@ -193,7 +193,7 @@ class ChunkScanTest {
         ChunkMerge merge = new ChunkMerge(setting.job(), setting.chunk());
         int passes = 0;
         do {
-            merge.add(setting.scan(merge.question(), mayShareValues));
+            merge.add(setting.scan(merge.quantileQuery(), mayShareValues));
             passes++;
         } while (merge.nextPass());
         return passes;
@@ -203,11 +203,11 @@ class ChunkScanTest {
     void aPassThatSeesOtherValuesThanTheLastFails() {
         Setting setting = setting(TIME + "compute: {median: 'quantile(d.a, 0.5)'}");
         ChunkMerge merge = new ChunkMerge(setting.job(), setting.chunk());
-        Partial first = setting.scan(merge.question(), false);
+        Partial first = setting.scan(merge.quantileQuery(), false);
         merge.add(first);
         assertThat(merge.nextPass()).isTrue();
         assertThatThrownBy(() -> merge.add(first)).hasMessageContaining("damaged");
-        Partial second = setting.scan(merge.question(), false);
+        Partial second = setting.scan(merge.quantileQuery(), false);
         merge.add(second);
         merge.add(second);
         assertThatThrownBy(merge::nextPass).hasMessageContaining("values where the last saw");
@@ -217,7 +217,7 @@ class ChunkScanTest {
     void aPartialForABandThatIsFinishedIsRefused() {
         Setting setting = setting(TIME + "group: {degrees: 1}\ncompute: {n: count(d.a)}");
         ChunkMerge merge = new ChunkMerge(setting.job(), setting.chunk());
-        Partial partial = setting.scan(merge.question(), true);
+        Partial partial = setting.scan(merge.quantileQuery(), true);
         List<Chunk> halves = merge.bands(30_000);
         merge.finish(halves.getFirst());
         merge.add(partial);

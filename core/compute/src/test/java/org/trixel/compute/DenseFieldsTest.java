@@ -12,20 +12,20 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.trixel.job.Job;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
-import org.trixel.testing.Search;
+import org.trixel.testing.RandomSearch;
 
 /** Long series whose non-zero cells stay the same, which the shortcuts for dense fields need and random jobs seldom have. */
 class DenseFieldsTest {
     private static final int STEPS = 40;
 
     static IntStream seeds() {
-        return Search.seeds(8);
+        return RandomSearch.seeds(8);
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -69,12 +69,12 @@ class DenseFieldsTest {
             long[] times = new long[cells];
             Arrays.fill(times, RandomArchives.START + step * Calendar.HOUR_MILLIS);
             fields.add(new Archive.Field(
-                    Unit.Step.at(times[0]),
+                    IngestUnit.Step.at(times[0]),
                     first.columns(),
                     first.latitudes(),
                     first.longitudes(),
                     times,
-                    List.of(new Values.Floats(dense, Packing.NONE), new Values.Floats(mask, Packing.NONE))));
+                    List.of(new LayerValues.Floats(dense, Packing.NONE), new LayerValues.Floats(mask, Packing.NONE))));
         }
         return new Archive(model.dataset(), fields);
     }

@@ -11,9 +11,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.trixel.job.Job;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
@@ -75,22 +75,27 @@ class DenseTotalsTest {
         for (int step = 0; step < STEPS; step++) {
             long[] times = new long[CELLS];
             Arrays.fill(times, RandomArchives.START + step * Calendar.HOUR_MILLIS);
-            Values mask =
-                    new Values.Doubles(random.ints(CELLS, 0, 3).asDoubleStream().toArray(), Packing.NONE);
+            LayerValues mask = new LayerValues.Doubles(
+                    random.ints(CELLS, 0, 3).asDoubleStream().toArray(), Packing.NONE);
             fields.add(new Archive.Field(
-                    Unit.Step.at(times[0]), COLUMNS, latitudes, longitudes, times, List.of(values(kind, step), mask)));
+                    IngestUnit.Step.at(times[0]),
+                    COLUMNS,
+                    latitudes,
+                    longitudes,
+                    times,
+                    List.of(values(kind, step), mask)));
         }
         Dataset dataset = RandomArchives.dataset("d", grid, Schema.Timing.INSTANTS);
         return new Archive(dataset, fields);
     }
 
-    private static Values values(Kind kind, int step) {
+    private static LayerValues values(Kind kind, int step) {
         Random random = new Random(kind == Kind.CANCELLING ? step % (STEPS / 2) : step);
         double[] values = new double[CELLS];
         for (int cell = 0; cell < CELLS; cell++) {
             values[(cell + 7 * step) % CELLS] = value(kind, step, random);
         }
-        return new Values.Doubles(values, kind == Kind.PACKED ? new Packing(0.0017, 271.3) : Packing.NONE);
+        return new LayerValues.Doubles(values, kind == Kind.PACKED ? new Packing(0.0017, 271.3) : Packing.NONE);
     }
 
     private static double value(Kind kind, int step, Random random) {

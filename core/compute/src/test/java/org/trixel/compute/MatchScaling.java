@@ -9,14 +9,14 @@ import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.trixel.compute.match.Matcher;
-import org.trixel.compute.plain.Matchers;
+import org.trixel.compute.match.JoinMatcher;
+import org.trixel.compute.plain.JoinMatchers;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
 import org.trixel.job.JobSpec;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.GridAxes;
@@ -109,9 +109,9 @@ final class MatchScaling {
             List<Patch> owned =
                     driving.get(tile).stream().filter(Patch::isOwned).toList();
             TileInput input = new TileInput(tile, owned, Map.of("b", partners.getOrDefault(tile, List.of())), Map.of());
-            Matcher matcher = Matchers.of(job, job.joins().getFirst(), input);
+            JoinMatcher matcher = JoinMatchers.of(job, job.joins().getFirst(), input);
             for (Patch patch : owned) {
-                Matcher.Partners found = matcher.partnersOf(patch);
+                JoinMatcher.Partners found = matcher.partnersOf(patch);
                 for (int step = 0; step < patch.stepCount(); step++) {
                     found.gather(step, cells, patch.cellCount(), values);
                     count += patch.cellCount();
@@ -128,7 +128,7 @@ final class MatchScaling {
                 new Geometry.Swath(),
                 IntStream.range(0, granules)
                         .mapToObj(granule -> new Archive.Field(
-                                new Unit.Granule("g" + granule),
+                                new IngestUnit.Granule("g" + granule),
                                 1,
                                 RANDOM.ints(cells, 10_000_000, 10_000_000 + side)
                                         .toArray(),
@@ -154,7 +154,7 @@ final class MatchScaling {
                 grid,
                 IntStream.range(0, steps)
                         .mapToObj(step -> new Archive.Field(
-                                Unit.Step.at(step * (BUCKET / steps)),
+                                IngestUnit.Step.at(step * (BUCKET / steps)),
                                 columns,
                                 none,
                                 none,
@@ -168,8 +168,8 @@ final class MatchScaling {
         return new Archive(new Dataset("any", schema, new Halo(50_000_000, 0), Map.of()), fields.toList());
     }
 
-    private static List<Values> values(int cells) {
-        return List.of(
-                new Values.Doubles(RANDOM.ints(cells, 0, 1000).asDoubleStream().toArray(), Packing.NONE));
+    private static List<LayerValues> values(int cells) {
+        return List.of(new LayerValues.Doubles(
+                RANDOM.ints(cells, 0, 1000).asDoubleStream().toArray(), Packing.NONE));
     }
 }

@@ -12,16 +12,16 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import org.trixel.compute.match.Matcher;
+import org.trixel.compute.match.JoinMatcher;
 import org.trixel.compute.match.reduce.TrixelSummary;
-import org.trixel.compute.plain.Matchers;
+import org.trixel.compute.plain.JoinMatchers;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
 import org.trixel.job.JobSpec;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
@@ -77,7 +77,7 @@ class MatchersTest {
         RandomJoins.Case drawn = new RandomJoins(random).drawNearTies(40);
         Archive.Field scan = drawn.archives().get("b").fields().getFirst();
         Archive.Field driving = drawn.archives().get("a").fields().getFirst();
-        List<Values> swapped = scan.layers().reversed();
+        List<LayerValues> swapped = scan.layers().reversed();
         for (String join :
                 List.of("km: 30, within: 1h", "km: 0.02, within: 1h", "km: 30, within: 1h, direction: backward")) {
             String job = drawn.job().replaceFirst("km: [^}]*", join);
@@ -93,10 +93,10 @@ class MatchersTest {
         }
     }
 
-    private static Archive.Field changed(Archive.Field field, String name, int northward, List<Values> layers) {
+    private static Archive.Field changed(Archive.Field field, String name, int northward, List<LayerValues> layers) {
         int[] latitudes =
                 Arrays.stream(field.latitudes()).map(each -> each + northward).toArray();
-        return new Archive.Field(new Unit.Granule(name), 1, latitudes, field.longitudes(), field.times(), layers);
+        return new Archive.Field(new IngestUnit.Granule(name), 1, latitudes, field.longitudes(), field.times(), layers);
     }
 
     private static RandomJoins.Case with(RandomJoins.Case drawn, String job, String name, Archive.Field... fields) {
@@ -139,9 +139,9 @@ class MatchersTest {
                         .sum();
         drawn.archives().get("a").cut(tiling, random).forEach((tile, patches) -> {
             TileInput input = input(join, tile, patches, partners);
-            Matcher matcher = Matchers.of(job, join, input);
+            JoinMatcher matcher = JoinMatchers.of(job, join, input);
             for (Patch driver : input.driving()) {
-                Matcher.Partners found = matcher.partnersOf(driver);
+                JoinMatcher.Partners found = matcher.partnersOf(driver);
                 for (int step = 0; step < driver.stepCount(); step++) {
                     compare(job, driver, step, found, twin, () -> random.nextDouble() < share);
                 }
@@ -152,7 +152,12 @@ class MatchersTest {
 
     /** Asks for all the job's cells, and checks a sample; then asks for the sample alone, to check the unmatched. */
     private static void compare(
-            Job job, Patch driver, int step, Matcher.Partners found, BruteForceJoin twin, BooleanSupplier isSampled) {
+            Job job,
+            Patch driver,
+            int step,
+            JoinMatcher.Partners found,
+            BruteForceJoin twin,
+            BooleanSupplier isSampled) {
         int[] layers = job.joins().getFirst().layers();
         int[] cells = IntStream.range(0, driver.cellCount())
                 .filter(cell -> job.time().contains(driver.time(step, cell))

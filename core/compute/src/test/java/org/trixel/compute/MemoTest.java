@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.trixel.compute.match.search.Memo;
+import org.trixel.compute.match.search.ScanCache;
 import org.trixel.model.work.CacheAllowance;
 import org.trixel.model.work.MemoryAccount;
 
@@ -31,10 +31,10 @@ class MemoTest {
     /** Each value is its key, a constant, which the collector cannot clear. */
     private static List<String> misses(CacheAllowance allowance, String... keys) {
         List<String> missed = new ArrayList<>();
-        Memo<String, String> memo = new Memo<>(64, _ -> VALUE_BYTES);
+        ScanCache<String, String> scanCache = new ScanCache<>(64, _ -> VALUE_BYTES);
         new MemoryAccount(Long.MAX_VALUE, total -> total, allowance).run(() -> {
             for (String key : keys) {
-                memo.get(key, _ -> {
+                scanCache.get(key, _ -> {
                     missed.add(key);
                     return key;
                 });

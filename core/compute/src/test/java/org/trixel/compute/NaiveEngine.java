@@ -16,7 +16,7 @@ import org.trixel.job.expression.Expression;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.job.join.Join;
 import org.trixel.mesh.Htm;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
 
@@ -94,7 +94,7 @@ final class NaiveEngine {
         int column = extents.columnOf(longitude);
         Archive.Field best = null;
         for (Archive.Field field : archives.get(join.dataset().name()).fields()) {
-            Unit.Step step = (Unit.Step) field.unit();
+            IngestUnit.Step step = (IngestUnit.Step) field.unit();
             if (join.eligibility().admits(time, step.time(), step.bounds())
                     && (best == null || Math.abs(step.time() - time) < Math.abs(best.times()[0] - time))) {
                 best = field;

@@ -9,9 +9,9 @@ import java.util.Random;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
@@ -59,7 +59,7 @@ final class RandomArchives {
                     .map(cell -> first + cell / 30 * HOUR / 4)
                     .toArray();
             granules.add(new Archive.Field(
-                    new Unit.Granule("g" + granule),
+                    new IngestUnit.Granule("g" + granule),
                     30,
                     latitudes(3000),
                     longitudes(3000),
@@ -93,7 +93,7 @@ final class RandomArchives {
                 times[cell] = first + (long) (along * duration);
             }
             granules.add(new Archive.Field(
-                    new Unit.Granule("g" + granule), pixels, latitudes, longitudes, times, layers(kinds, count)));
+                    new IngestUnit.Granule("g" + granule), pixels, latitudes, longitudes, times, layers(kinds, count)));
         }
         Schema schema =
                 dataset(name, new Geometry.Swath(), Schema.Timing.INSTANTS).schema();
@@ -145,7 +145,7 @@ final class RandomArchives {
             String name, Geometry geometry, Schema.Timing timing, int columns, int[] latitudes, int[] longitudes) {
         List<DoubleSupplier> kinds = List.of(values(), values());
         List<Archive.Field> fields = new ArrayList<>();
-        for (Unit.Step step : steps(timing)) {
+        for (IngestUnit.Step step : steps(timing)) {
             long[] times = new long[latitudes.length];
             Arrays.fill(times, step.time());
             fields.add(new Archive.Field(step, columns, latitudes, longitudes, times, layers(kinds, latitudes.length)));
@@ -153,15 +153,15 @@ final class RandomArchives {
         return new Archive(dataset(name, geometry, timing), fields);
     }
 
-    private List<Unit.Step> steps(Schema.Timing timing) {
+    private List<IngestUnit.Step> steps(Schema.Timing timing) {
         if (timing == Schema.Timing.TIMELESS) {
-            return List.of(Unit.Step.TIMELESS);
+            return List.of(IngestUnit.Step.TIMELESS);
         }
-        List<Unit.Step> steps = new ArrayList<>();
+        List<IngestUnit.Step> steps = new ArrayList<>();
         long time = START + random.nextInt(14, 22) * HOUR;
         for (int step = random.nextInt(1, 12); step > 0; step--) {
             TimeRange bounds = new TimeRange(time - random.nextInt(8) * HOUR, time + random.nextInt(1, 8) * HOUR);
-            steps.add(timing == Schema.Timing.BOUNDED ? new Unit.Step(time, bounds) : Unit.Step.at(time));
+            steps.add(timing == Schema.Timing.BOUNDED ? new IngestUnit.Step(time, bounds) : IngestUnit.Step.at(time));
             time += random.nextInt(1, 5) * HOUR;
         }
         return steps;
@@ -191,11 +191,11 @@ final class RandomArchives {
         };
     }
 
-    private List<Values> layers(List<DoubleSupplier> kinds, int cells) {
+    private List<LayerValues> layers(List<DoubleSupplier> kinds, int cells) {
         return kinds.stream().map(kind -> layer(kind, cells)).toList();
     }
 
-    private Values layer(DoubleSupplier kind, int cells) {
+    private LayerValues layer(DoubleSupplier kind, int cells) {
         double missing = List.of(0.0, 0.0, 0.02, 0.02, 0.5, 1.0).get(random.nextInt(6));
         Packing packing = random.nextInt(8) == 0 ? new Packing(0.1, -0.1) : Packing.NONE;
         double[] doubles = new double[cells];
@@ -206,6 +206,6 @@ final class RandomArchives {
             floats[cell] = (float) doubles[cell];
             fitsFloats &= Double.compare(floats[cell], doubles[cell]) == 0;
         }
-        return fitsFloats ? new Values.Floats(floats, packing) : new Values.Doubles(doubles, packing);
+        return fitsFloats ? new LayerValues.Floats(floats, packing) : new LayerValues.Doubles(doubles, packing);
     }
 }

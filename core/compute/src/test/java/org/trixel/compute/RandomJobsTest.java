@@ -16,7 +16,7 @@ import org.trixel.job.Job;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
-import org.trixel.testing.Search;
+import org.trixel.testing.RandomSearch;
 
 class RandomJobsTest {
     private static final int JOBS_PER_SEED = 6;
@@ -29,7 +29,7 @@ class RandomJobsTest {
             ChunkScan::new);
 
     static IntStream seeds() {
-        return Search.seeds(60);
+        return RandomSearch.seeds(60);
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -73,7 +73,7 @@ class RandomJobsTest {
     }
 
     static IntStream swathSeeds() {
-        return Search.seeds(15);
+        return RandomSearch.seeds(15);
     }
 
     private static Map<String, Archive> archives(Random random) {

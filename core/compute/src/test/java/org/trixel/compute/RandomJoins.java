@@ -10,9 +10,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.trixel.mesh.Distance;
 import org.trixel.mesh.Microdegrees;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.GridAxes;
@@ -136,7 +136,7 @@ final class RandomJoins {
         int[] wrapped = Arrays.stream(longitudes).map(Microdegrees::wrap).toArray();
         return new Archive(
                 dataset(name, new Geometry.Swath(), Schema.Timing.INSTANTS),
-                List.of(new Archive.Field(new Unit.Granule("g"), 1, latitudes, wrapped, times, layers(count))));
+                List.of(new Archive.Field(new IngestUnit.Granule("g"), 1, latitudes, wrapped, times, layers(count))));
     }
 
     private String region() {
@@ -236,8 +236,8 @@ final class RandomJoins {
             long[] times = random.longs(count, 0, halfHours)
                     .map(half -> first + half * HOUR / 2)
                     .toArray();
-            fields.add(
-                    new Archive.Field(new Unit.Granule("g" + granule), 1, places[0], places[1], times, layers(count)));
+            fields.add(new Archive.Field(
+                    new IngestUnit.Granule("g" + granule), 1, places[0], places[1], times, layers(count)));
         }
         return fields;
     }
@@ -249,8 +249,8 @@ final class RandomJoins {
         int[][] places = geometry instanceof RectilinearGrid grid
                 ? places(grid)
                 : places(columns * ((Geometry.CurvilinearGrid) geometry).rows(), pick(2, 12));
-        List<Unit.Step> steps = timing == Schema.Timing.TIMELESS
-                ? List.of(Unit.Step.TIMELESS)
+        List<IngestUnit.Step> steps = timing == Schema.Timing.TIMELESS
+                ? List.of(IngestUnit.Step.TIMELESS)
                 : random.longs(random.nextInt(2, 12), 0, 18)
                         .distinct()
                         .mapToObj(half -> step(half, timing))
@@ -262,11 +262,11 @@ final class RandomJoins {
     }
 
     /** Bounds overlap, nest and leave gaps. */
-    private Unit.Step step(long halfHours, Schema.Timing timing) {
+    private IngestUnit.Step step(long halfHours, Schema.Timing timing) {
         long time = FIRST_TIME + halfHours * HOUR / 2;
         return timing == Schema.Timing.BOUNDED
-                ? new Unit.Step(time, new TimeRange(time - pick(0, 1, 9) * HOUR, time + pick(1, 1, 9) * HOUR))
-                : Unit.Step.at(time);
+                ? new IngestUnit.Step(time, new TimeRange(time - pick(0, 1, 9) * HOUR, time + pick(1, 1, 9) * HOUR))
+                : IngestUnit.Step.at(time);
     }
 
     private static int[][] places(RectilinearGrid grid) {
@@ -294,8 +294,8 @@ final class RandomJoins {
     }
 
     /** Spread over so many binades that only an exact sum comes out right. */
-    private List<Values> layers(int count) {
-        Supplier<Values> layer = () -> new Values.Doubles(
+    private List<LayerValues> layers(int count) {
+        Supplier<LayerValues> layer = () -> new LayerValues.Doubles(
                 random.doubles(count)
                         .map(draw -> draw < 0.2 ? Double.NaN : Math.scalb(draw - 0.6, random.nextInt(-60, 60)))
                         .toArray(),

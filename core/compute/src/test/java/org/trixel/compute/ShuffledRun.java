@@ -54,7 +54,7 @@ final class ShuffledRun {
             ChunkMerge merge = new ChunkMerge(job, chunk);
             List<TileInput> tiles = store.tilesOf(job, chunk);
             do {
-                scan(chunk, tiles, merge.question()).forEach(merge::add);
+                scan(chunk, tiles, merge.quantileQuery()).forEach(merge::add);
             } while (merge.nextPass());
             List<Chunk> bands = merge.bands(1 + random.nextInt(GROUPS_PER_BLOCK));
             List<Supplier<ResultBlock>> blocks = bands.isEmpty()

@@ -11,20 +11,20 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.trixel.job.Job;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
-import org.trixel.testing.Search;
+import org.trixel.testing.RandomSearch;
 
 /** Long series of mostly zeros, whose other floats span about as many bits as a double has, or more. */
 class SparseFieldsTest {
     private static final int STEPS = 40;
 
     static IntStream seeds() {
-        return Search.seeds(8);
+        return RandomSearch.seeds(8);
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -68,9 +68,15 @@ class SparseFieldsTest {
             }
             long[] times = new long[cells];
             Arrays.fill(times, RandomArchives.START + step * Calendar.HOUR_MILLIS);
-            List<Values> layers = List.of(new Values.Floats(rain, Packing.NONE), new Values.Floats(mask, Packing.NONE));
+            List<LayerValues> layers =
+                    List.of(new LayerValues.Floats(rain, Packing.NONE), new LayerValues.Floats(mask, Packing.NONE));
             fields.add(new Archive.Field(
-                    Unit.Step.at(times[0]), first.columns(), first.latitudes(), first.longitudes(), times, layers));
+                    IngestUnit.Step.at(times[0]),
+                    first.columns(),
+                    first.latitudes(),
+                    first.longitudes(),
+                    times,
+                    layers));
         }
         return new Archive(model.dataset(), fields);
     }

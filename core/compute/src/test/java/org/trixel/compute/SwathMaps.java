@@ -8,17 +8,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.trixel.compute.match.Matcher;
-import org.trixel.compute.match.search.SweepSearch;
+import org.trixel.compute.match.JoinMatcher;
+import org.trixel.compute.match.search.BruteForceNearest;
 import org.trixel.compute.match.search.VicinitySearch;
 import org.trixel.compute.match.swath.JoinMap;
 import org.trixel.compute.match.swath.NearestMaps;
 import org.trixel.compute.point.PointScanner;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
-import org.trixel.job.join.Eligibility;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
+import org.trixel.job.join.TimeEligibility;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
@@ -33,7 +33,7 @@ final class SwathMaps {
     private final double[][] expected;
     private final int unmatched;
 
-    private SwathMaps(Job job, PointPatch driver, List<PointPatch> near, Matcher plain) {
+    private SwathMaps(Job job, PointPatch driver, List<PointPatch> near, JoinMatcher plain) {
         this.job = job;
         this.layers = job.joins().getFirst().layers();
         this.driver = driver;
@@ -47,13 +47,13 @@ final class SwathMaps {
     }
 
     /** Does nothing for other joins. */
-    static void check(Job job, TileInput input, Matcher plain) {
+    static void check(Job job, TileInput input, JoinMatcher plain) {
         Join join = job.joins().getFirst();
         if (!(join.match() instanceof Match.Nearest(long millimetres)) || !PointScanner.canScan(job)) {
             return;
         }
         NearestMaps maps = new NearestMaps(join, millimetres, input.partners().get(join.alias()));
-        SweepSearch sweep = new SweepSearch((Eligibility.Within) join.eligibility(), millimetres);
+        BruteForceNearest sweep = new BruteForceNearest((TimeEligibility.Within) join.eligibility(), millimetres);
         PointBuffer points = new PointBuffer();
         for (Patch patch : input.driving()) {
             PointPatch driver = (PointPatch) patch;

@@ -8,7 +8,7 @@ import org.trixel.protocol.v1.Receipts;
 import org.trixel.protocol.v1.ReplicateRequest;
 
 /**
- * What an {@link Upload} asks of the federation: over the network in a loader, and directly in a node. Each means what
+ * What an {@link IngestPipeline} asks of the federation: over the network in a loader, and directly in a node. Each means what
  * the call of its name does in {@code client.proto}, and is safe to repeat. Thread-safe.
  */
 public interface IngestCalls {

@@ -8,9 +8,9 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.trixel.job.expression.Aggregate;
-import org.trixel.job.expression.Entry;
+import org.trixel.job.expression.ComputeEntry;
 import org.trixel.job.expression.Expression;
-import org.trixel.job.expression.Formulas;
+import org.trixel.job.expression.JobFormulas;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.Grouping;
 import org.trixel.job.group.SpaceGroups;
@@ -29,7 +29,7 @@ import org.trixel.model.result.ResultLayout;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Durations;
 import org.trixel.model.time.TimeRange;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 
 /** A job whose names are resolved, and which is known to make sense for its datasets. Immutable and thread-safe. */
 public final class Job {
@@ -40,7 +40,7 @@ public final class Job {
     private final Dataset driver;
     private final List<Join> joins;
     private final Set<String> exchangingAliases;
-    private final Formulas formulas;
+    private final JobFormulas formulas;
     private final Grouping grouping;
     private final int[] driverLayers;
     private final int distinctSteps;
@@ -51,7 +51,7 @@ public final class Job {
             Dataset driver,
             List<Join> joins,
             Set<String> exchangingAliases,
-            Formulas formulas,
+            JobFormulas formulas,
             Grouping grouping) {
         this.text = text;
         this.driver = driver;
@@ -71,7 +71,7 @@ public final class Job {
      */
     public static Job bind(
             JobSpec spec, @Nullable String regionsGeoJson, Function<String, Optional<Dataset>> datasets) {
-        return new Binder(spec, datasets).bind(Objects.requireNonNullElse(regionsGeoJson, ""));
+        return new JobBinder(spec, datasets).bind(Objects.requireNonNullElse(regionsGeoJson, ""));
     }
 
     /** Refuses a job that looks further than its partners' halos, unless it says {@code halo: exchange}. */
@@ -126,7 +126,7 @@ public final class Job {
         return formulas.aggregates();
     }
 
-    public List<Entry> entries() {
+    public List<ComputeEntry> entries() {
         return formulas.entries();
     }
 
@@ -180,8 +180,8 @@ public final class Job {
                 grouping.axes(), entries().stream().map(this::describe).toList(), text, snapshot);
     }
 
-    private ResultLayout.Entry describe(Entry entry) {
-        Pause.offer();
+    private ResultLayout.Entry describe(ComputeEntry entry) {
+        YieldPoint.offer();
         Optional<Aggregate> bare = entry.expression() instanceof Expression.Aggregated(int index)
                 ? Optional.of(aggregates().get(index))
                 : Optional.empty();

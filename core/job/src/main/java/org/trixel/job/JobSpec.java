@@ -1,22 +1,22 @@
 package org.trixel.job;
 
 import java.util.Optional;
-import org.trixel.job.text.Field;
-import org.trixel.job.text.JobText;
+import org.trixel.job.text.JobField;
+import org.trixel.job.text.JobTextParser;
 
 /** A job as it was written, before it is {@link Job#bind bound} to datasets. Immutable. */
 public final class JobSpec {
     private final String text;
-    private final Field root;
+    private final JobField root;
 
-    private JobSpec(String text, Field root) {
+    private JobSpec(String text, JobField root) {
         this.text = text;
         this.root = root;
     }
 
     /** Takes YAML or JSON. Only its outline is checked here. */
     public static JobSpec parse(String text) {
-        Field root = JobText.read(text)
+        JobField root = JobTextParser.read(text)
                 .withKeys("from", "join", "select", "time", "region", "where", "group", "compute", "halo");
         root.get("from").required("Name the driving dataset, as in 'from: rain'.");
         root.get("compute").required("Say what to compute, as in 'compute: {total: sum(rain.rate)}'.");
@@ -30,10 +30,10 @@ public final class JobSpec {
 
     /** The GeoJSON file that it groups by, as written. The client reads that file and sends its content. */
     public Optional<String> regionsFile() {
-        return root.get("group").get("regions").optional().map(Field::text);
+        return root.get("group").get("regions").optional().map(JobField::text);
     }
 
-    Field get(String key) {
+    JobField get(String key) {
         return root.get(key);
     }
 }

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.job.Fixtures.rainJob;
 
 import org.junit.jupiter.api.Test;
-import org.trixel.job.expression.Entry;
-import org.trixel.job.join.Eligibility;
+import org.trixel.job.expression.ComputeEntry;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
 import org.trixel.job.join.Reduce;
+import org.trixel.job.join.TimeEligibility;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
-import org.trixel.model.result.Axis;
+import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
@@ -39,7 +39,7 @@ class JobTest {
 
         Join cloud = job.joins().getFirst();
         assertThat(cloud.match()).isEqualTo(new Match.Cell());
-        assertThat(cloud.eligibility()).isEqualTo(new Eligibility.Within(1_800_000, false));
+        assertThat(cloud.eligibility()).isEqualTo(new TimeEligibility.Within(1_800_000, false));
         assertThat(cloud.layers()).containsExactly(0);
         assertThat(job.aggregates()).hasSize(2);
         assertThat(job.resultBytes(0)).isEqualTo(3653L * 180 * 360 * 3 * 8);
@@ -63,7 +63,7 @@ class JobTest {
     void yamlsBooleansAreOrdinaryNames() {
         assertThat(rainJob("compute: {no: count(rain.rate), on: max(rain.rate)}")
                         .entries())
-                .extracting(Entry::name)
+                .extracting(ComputeEntry::name)
                 .containsExactly("no", "on");
     }
 
@@ -125,7 +125,7 @@ class JobTest {
     void aModelCalendarIsKept() {
         Job job = rainJob(
                 "from: model", "time: [2015-02-30, 2016-01-01]", "group: {time: day}", "compute: {t: max(model.tas)}");
-        Axis.Time axis = (Axis.Time) job.layout(0).axes().getFirst();
+        ResultAxis.Time axis = (ResultAxis.Time) job.layout(0).axes().getFirst();
         assertThat(axis.calendar()).isEqualTo(Calendar.DAY_360);
         assertThat(axis.starts()).hasSize(301);
     }

@@ -23,7 +23,7 @@ public final class HtmLocator {
 
     public long idOf(int latitude, int longitude) {
         checkArgument(Math.abs(latitude) <= Microdegrees.QUARTER_TURN, "Not a latitude: %s microdegrees", latitude);
-        Vector near = Vector.near(latitude, longitude);
+        Vector3 near = Vector3.near(latitude, longitude);
         int depth = known;
         while (depth > 0 && !path[depth].clearlyHolds(near)) {
             depth--;

@@ -4,19 +4,19 @@ import java.math.BigDecimal;
 import java.util.List;
 
 /** A trixel's corners, counter-clockwise, and the rule that gives each position to exactly one of its children. */
-record Triangle(long id, Vector a, Vector b, Vector c) {
+record Triangle(long id, Vector3 a, Vector3 b, Vector3 c) {
     /**
      * A side that is clear by this many radians needs no exact arithmetic. The error is under 1e-14: 2e-15 from {@link
-     * Vector#near}, 1e-15 from the determinant, and 2e-16 for each level by which midpoints stray from an edge.
+     * Vector3#near}, 1e-15 from the determinant, and 2e-16 for each level by which midpoints stray from an edge.
      */
     private static final double CLEAR = 1e-13;
 
-    private static final Vector NORTH = new Vector(0, 0, 1);
-    private static final Vector SOUTH = new Vector(0, 0, -1);
-    private static final Vector AT_0 = new Vector(1, 0, 0);
-    private static final Vector AT_90 = new Vector(0, 1, 0);
-    private static final Vector AT_180 = new Vector(-1, 0, 0);
-    private static final Vector AT_270 = new Vector(0, -1, 0);
+    private static final Vector3 NORTH = new Vector3(0, 0, 1);
+    private static final Vector3 SOUTH = new Vector3(0, 0, -1);
+    private static final Vector3 AT_0 = new Vector3(1, 0, 0);
+    private static final Vector3 AT_90 = new Vector3(0, 1, 0);
+    private static final Vector3 AT_180 = new Vector3(-1, 0, 0);
+    private static final Vector3 AT_270 = new Vector3(0, -1, 0);
 
     static final List<Triangle> ROOTS = List.of(
             new Triangle(8, AT_0, SOUTH, AT_90),
@@ -36,9 +36,9 @@ record Triangle(long id, Vector a, Vector b, Vector c) {
     }
 
     Triangle child(int digit) {
-        Vector bc = b.midpoint(c);
-        Vector ac = a.midpoint(c);
-        Vector ab = a.midpoint(b);
+        Vector3 bc = b.midpoint(c);
+        Vector3 ac = a.midpoint(c);
+        Vector3 ab = a.midpoint(b);
         return switch (digit) {
             case 0 -> new Triangle(4 * id, a, ab, ac);
             case 1 -> new Triangle(4 * id + 1, b, bc, ab);
@@ -47,11 +47,11 @@ record Triangle(long id, Vector a, Vector b, Vector c) {
         };
     }
 
-    /** Tests the three inner edges only, so that no position can be lost. {@code near} is {@link Vector#near} of it. */
-    Triangle childHolding(int latitude, int longitude, Vector near) {
-        Vector bc = b.midpoint(c);
-        Vector ac = a.midpoint(c);
-        Vector ab = a.midpoint(b);
+    /** Tests the three inner edges only, so that no position can be lost. {@code near} is {@link Vector3#near} of it. */
+    Triangle childHolding(int latitude, int longitude, Vector3 near) {
+        Vector3 bc = b.midpoint(c);
+        Vector3 ac = a.midpoint(c);
+        Vector3 ab = a.midpoint(b);
         if (isOnOrLeftOf(ab, ac, latitude, longitude, near)) {
             return new Triangle(4 * id, a, ab, ac);
         }
@@ -65,17 +65,17 @@ record Triangle(long id, Vector a, Vector b, Vector c) {
     }
 
     /** If so, a descent from the roots passes through this triangle. */
-    boolean clearlyHolds(Vector point) {
+    boolean clearlyHolds(Vector3 point) {
         return clearSide(a, b, point) > 0 && clearSide(b, c, point) > 0 && clearSide(c, a, point) > 0;
     }
 
-    private static boolean isOnOrLeftOf(Vector from, Vector to, int latitude, int longitude, Vector near) {
+    private static boolean isOnOrLeftOf(Vector3 from, Vector3 to, int latitude, int longitude, Vector3 near) {
         int side = clearSide(from, to, near);
-        return (side != 0 ? side : exactSide(from, to, Vector.of(latitude, longitude))) >= 0;
+        return (side != 0 ? side : exactSide(from, to, Vector3.of(latitude, longitude))) >= 0;
     }
 
     /** 1 for left, -1 for right, 0 when in doubt. Subtracting first makes the error shrink with the edge. */
-    private static int clearSide(Vector from, Vector to, Vector point) {
+    private static int clearSide(Vector3 from, Vector3 to, Vector3 point) {
         // This is point . (from x edge).
         // Until the JIT has optimised it, making those vectors would be most of the work.
         double x = to.x() - from.x();
@@ -88,7 +88,7 @@ record Triangle(long id, Vector a, Vector b, Vector c) {
         return determinant > doubt ? 1 : determinant < -doubt ? -1 : 0;
     }
 
-    static int exactSide(Vector from, Vector to, Vector point) {
+    static int exactSide(Vector3 from, Vector3 to, Vector3 point) {
         return term(point.x(), from.y(), to.z(), from.z(), to.y())
                 .add(term(point.y(), from.z(), to.x(), from.x(), to.z()))
                 .add(term(point.z(), from.x(), to.y(), from.y(), to.x()))

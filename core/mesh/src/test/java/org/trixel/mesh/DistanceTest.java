@@ -23,8 +23,8 @@ class DistanceTest {
     void agreesWithTheAngleBetweenVectors(@ForAll Random random) {
         Position from = Position.awkward(random);
         Position to = random.nextBoolean() ? Position.awkward(random) : from.moved(random, 1 << random.nextInt(24));
-        Vector a = Vector.of(from.latitude(), from.longitude());
-        Vector b = Vector.of(to.latitude(), to.longitude());
+        Vector3 a = Vector3.of(from.latitude(), from.longitude());
+        Vector3 b = Vector3.of(to.latitude(), to.longitude());
         double radians = Math.atan2(Math.sqrt(a.cross(b).dot(a.cross(b))), a.dot(b));
         assertThat((double) from.millimetresTo(to))
                 .isCloseTo(radians * Distance.EARTH_RADIUS_MILLIMETRES, within(0.5 + 2e-5));

@@ -52,7 +52,7 @@ class HtmTest {
 
     @Property(tries = 3000)
     void shortcutsAgreeWithExactArithmetic(@ForAll(supplier = Position.Awkward.class) Position position) {
-        Vector point = Vector.of(position.latitude(), position.longitude());
+        Vector3 point = Vector3.of(position.latitude(), position.longitude());
         Triangle triangle = Triangle.rootHolding(position.latitude(), position.longitude());
         for (int level = 1; level <= Trixel.MAX_LEVEL; level++) {
             Triangle child = triangle.child(0);
@@ -78,8 +78,8 @@ class HtmTest {
 
     @Property(tries = 20_000)
     void quickVectorsKeepTheirErrorBound(@ForAll(supplier = Position.Awkward.class) Position position) {
-        Vector near = Vector.near(position.latitude(), position.longitude());
-        assertThat(Math.sqrt(near.chordSquaredTo(Vector.of(position.latitude(), position.longitude()))))
+        Vector3 near = Vector3.near(position.latitude(), position.longitude());
+        assertThat(Math.sqrt(near.chordSquaredTo(Vector3.of(position.latitude(), position.longitude()))))
                 .isLessThan(1e-15);
     }
 

@@ -48,7 +48,7 @@ record Position(int latitude, int longitude) {
         for (int level = random.nextInt(7); level > 0; level--) {
             triangle = triangle.child(random.nextInt(4));
         }
-        Vector point = triangle.a();
+        Vector3 point = triangle.a();
         for (int halving = random.nextInt(6); halving > 0; halving--) {
             point = point.midpoint(random.nextBoolean() ? triangle.a() : triangle.b());
         }

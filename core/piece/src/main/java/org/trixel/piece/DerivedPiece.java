@@ -4,7 +4,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 
 /**
  * A piece that is being made from other pieces. Their size says little of its own, since a block that is encoded again
@@ -29,7 +29,7 @@ public final class DerivedPiece {
     /** Returns a block that is meant for the next patch. Fails with {@link ErrorCode#LIMIT_EXCEEDED}. */
     byte[] count(byte[] block) {
         grow(block.length, block.length + HEAP_BYTES_PER_BLOCK);
-        Pause.offer();
+        YieldPoint.offer();
         return block;
     }
 

@@ -8,8 +8,8 @@ import org.trixel.piece.codec.BlockParts;
  *
  * @param blocks its positions, if it is made of points; then one block for each layer
  */
-public record EncodedPatch(boolean isOwned, Shape shape, Steps steps, List<BlockParts> blocks) {
-    public static EncodedPatch of(boolean isOwned, Shape shape, Steps steps, List<byte[]> blocks) {
+public record EncodedPatch(boolean isOwned, PatchShape shape, PatchSteps steps, List<BlockParts> blocks) {
+    public static EncodedPatch of(boolean isOwned, PatchShape shape, PatchSteps steps, List<byte[]> blocks) {
         return new EncodedPatch(
                 isOwned, shape, steps, blocks.stream().map(BlockParts::of).toList());
     }

@@ -2,23 +2,23 @@ package org.trixel.piece;
 
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.ByteWriter;
-import org.trixel.piece.codec.Damage;
-import org.trixel.piece.codec.bitmap.Cells;
+import org.trixel.piece.codec.Corruption;
+import org.trixel.piece.codec.bitmap.CellMask;
 
 /** The cells of a {@link GridPatch}: a mask for each of the {@link GridPatch#ROWS} rows of its rectangle. */
-public final class GridShape implements Shape {
+public final class GridShape implements PatchShape {
     private static final int MAX_RECTANGLES = 1 << 24;
 
     private final int firstRow;
     private final int firstColumn;
     private final long[] rowMasks;
-    private final Cells cells;
+    private final CellMask cells;
 
     /** Takes the masks over. */
     public GridShape(int firstRow, int firstColumn, long[] rowMasks) {
         this.firstRow = firstRow;
         this.firstColumn = firstColumn;
-        this.cells = Cells.of(rowMasks);
+        this.cells = CellMask.of(rowMasks);
         this.rowMasks = cells.words();
     }
 
@@ -40,7 +40,7 @@ public final class GridShape implements Shape {
     }
 
     @Override
-    public Cells cells() {
+    public CellMask cells() {
         return cells;
     }
 
@@ -116,7 +116,7 @@ public final class GridShape implements Shape {
             rowMasks[row] = mask;
         }
         GridShape shape = new GridShape(firstRow, firstColumn, rowMasks);
-        Damage.check(shape.cellCount() > 0, "a patch has no cell");
+        Corruption.check(shape.cellCount() > 0, "a patch has no cell");
         return shape;
     }
 }

@@ -1,7 +1,7 @@
 package org.trixel.piece;
 
 import org.trixel.mesh.Box;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.codec.BlockBuffer;
@@ -36,7 +36,7 @@ public sealed interface Patch permits GridPatch, PointPatch {
     int stepCount();
 
     /** Steps are in order of time. */
-    Unit unit(int step);
+    IngestUnit unit(int step);
 
     /** The index of a step's unit among the units of its ingest. */
     int unitIndex(int step);

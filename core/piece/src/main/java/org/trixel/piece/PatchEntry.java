@@ -2,20 +2,20 @@ package org.trixel.piece;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.trixel.piece.codec.Block;
 import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.BlockParts;
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.ByteWriter;
-import org.trixel.piece.codec.Damage;
+import org.trixel.piece.codec.ChecksummedBlock;
+import org.trixel.piece.codec.Corruption;
 
 /**
  * What the header of a piece says about one patch.
  *
- * @param steps an index into {@link Header#stepLists}
+ * @param steps an index into {@link PieceHeader#stepLists}
  * @param blockStarts where each block starts in the piece, and where the last one ends
  */
-record PatchEntry(boolean isOwned, Shape shape, int steps, int[] blockStarts) {
+record PatchEntry(boolean isOwned, PatchShape shape, int steps, int[] blockStarts) {
     private static final int OWNED = 1;
     private static final int POINTS = 2;
 
@@ -37,7 +37,7 @@ record PatchEntry(boolean isOwned, Shape shape, int steps, int[] blockStarts) {
     }
 
     /** Its blocks have their lengths but no bytes, so a {@link PieceWriter} puts it in the header alone. */
-    EncodedPatch withoutContent(Steps itsSteps) {
+    EncodedPatch withoutContent(PatchSteps itsSteps) {
         List<BlockParts> blocks = IntStream.range(0, blockCount())
                 .mapToObj(block -> new BlockParts(List.of(), blockStarts[block + 1] - blockStarts[block]))
                 .toList();
@@ -56,17 +56,17 @@ record PatchEntry(boolean isOwned, Shape shape, int steps, int[] blockStarts) {
     }
 
     /** Reads the entry of a patch whose blocks begin at {@code start}. */
-    static PatchEntry read(ByteReader in, List<Steps> stepLists, int start, int pieceLength) {
+    static PatchEntry read(ByteReader in, List<PatchSteps> stepLists, int start, int pieceLength) {
         int flags = in.readBetween(0, OWNED | POINTS);
         int steps = in.readBetween(0, stepLists.size() - 1);
-        Shape shape = (flags & POINTS) == 0 ? GridShape.read(in) : PointShape.read(in);
+        PatchShape shape = (flags & POINTS) == 0 ? GridShape.read(in) : PointShape.read(in);
         boolean hasTimes = shape instanceof PointShape points && points.hasTimes();
-        Damage.check(hasTimes == stepLists.get(steps).isGranule(), "a patch's times do not suit its units");
+        Corruption.check(hasTimes == stepLists.get(steps).isGranule(), "a patch's times do not suit its units");
         int[] starts = new int[in.readBetween(shape.leadingBlocks(), in.remaining()) + 1];
         starts[0] = start;
         for (int block = 1; block < starts.length; block++) {
-            int length = in.readBetween(Block.TRAILER_BYTES, Block.MAX_BYTES);
-            Damage.check(length <= pieceLength - starts[block - 1], "it is cut short");
+            int length = in.readBetween(ChecksummedBlock.TRAILER_BYTES, ChecksummedBlock.MAX_BYTES);
+            Corruption.check(length <= pieceLength - starts[block - 1], "it is cut short");
             starts[block] = starts[block - 1] + length;
         }
         return new PatchEntry((flags & OWNED) != 0, shape, steps, starts);

@@ -5,14 +5,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.trixel.model.cells.Positions;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.trixel.piece.codec.Block;
-import org.trixel.piece.codec.bitmap.Cells;
+import org.trixel.piece.codec.ChecksummedBlock;
+import org.trixel.piece.codec.bitmap.CellMask;
+import org.trixel.piece.codec.value.ByteAlignedCodes;
+import org.trixel.piece.codec.value.FrameReader;
 import org.trixel.piece.codec.value.FrameSlicer;
-import org.trixel.piece.codec.value.Frames;
-import org.trixel.piece.codec.value.WholeBytes;
 
 /**
  * Makes smaller patches of one that is stored. It reads and verifies each block when it is first needed, and keeps it for
@@ -28,7 +28,7 @@ public final class PatchSlicer {
     private final StoredPatch patch;
     private final FrameSlicer slicer;
     private final byte[] @Nullable [] blocks;
-    private final @Nullable Frames[] frames;
+    private final @Nullable FrameReader[] frames;
     private long keptBytes;
 
     /** The patch must be one of {@link Piece#patches}. */
@@ -36,11 +36,11 @@ public final class PatchSlicer {
         this.patch = (StoredPatch) patch;
         this.slicer = slicer;
         this.blocks = new byte[this.patch.entry.blockCount()][];
-        this.frames = new Frames[blocks.length];
+        this.frames = new FrameReader[blocks.length];
     }
 
     /** Of a {@link PointPatch}. */
-    public Positions positions() {
+    public CellPositions positions() {
         return points().positions();
     }
 
@@ -53,7 +53,7 @@ public final class PatchSlicer {
      */
     public EncodedPatch slice(boolean isOwned, long[] cells, int[] steps, DerivedPiece target) {
         int count = Arrays.stream(cells).mapToInt(Long::bitCount).sum();
-        Shape shape = patch.entry.shape();
+        PatchShape shape = patch.entry.shape();
         List<byte[]> sliced = new ArrayList<>(blocks.length);
         if (count == shape.cellCount()) {
             for (int block = 0; block < blocks.length; block++) {
@@ -62,7 +62,7 @@ public final class PatchSlicer {
             }
             return EncodedPatch.of(isOwned, shape, units(steps), sliced);
         }
-        Cells remaining = shape instanceof GridShape ? Cells.of(cells) : Cells.first(count);
+        CellMask remaining = shape instanceof GridShape ? CellMask.of(cells) : CellMask.first(count);
         for (int block = shape.leadingBlocks(); block < blocks.length; block++) {
             sliced.add(target.count(someCells(block, steps, cells, remaining)));
         }
@@ -75,27 +75,27 @@ public final class PatchSlicer {
         return part;
     }
 
-    private Points.Encoded somePoints(long[] cells) {
+    private PointWriter.Encoded somePoints(long[] cells) {
         PointPatch points = points();
         int[] indexes = IntStream.range(0, patch.cellCount())
                 .filter(cell -> (cells[cell >> 6] >>> cell & 1) != 0)
                 .toArray();
-        return Points.encode(points.positions(), indexes, points::indexInFile);
+        return PointWriter.encode(points.positions(), indexes, points::indexInFile);
     }
 
     private byte[] someSteps(int block, int[] steps) {
-        Frames open = open(block);
-        return WholeBytes.seal(
+        FrameReader open = open(block);
+        return ByteAlignedCodes.seal(
                         Arrays.stream(steps)
-                                .mapToObj(step -> WholeBytes.narrowed(frame(open, step)))
+                                .mapToObj(step -> ByteAlignedCodes.narrowed(frame(open, step)))
                                 .toList(),
                         patch.entry.shape().cells())
                 .join();
     }
 
-    private byte[] someCells(int block, int[] steps, long[] cells, Cells remaining) {
-        Frames open = open(block);
-        return WholeBytes.seal(
+    private byte[] someCells(int block, int[] steps, long[] cells, CellMask remaining) {
+        FrameReader open = open(block);
+        return ByteAlignedCodes.seal(
                         Arrays.stream(steps)
                                 .mapToObj(step -> slicer.slice(frame(open, step), cells, remaining))
                                 .toList(),
@@ -103,8 +103,8 @@ public final class PatchSlicer {
                 .join();
     }
 
-    private Steps units(int[] steps) {
-        return new Steps(
+    private PatchSteps units(int[] steps) {
+        return new PatchSteps(
                 Arrays.stream(steps).mapToObj(patch.steps.entries()::get).toList());
     }
 
@@ -112,18 +112,18 @@ public final class PatchSlicer {
         return (PointPatch) patch;
     }
 
-    private Frames frame(Frames open, int step) {
+    private FrameReader frame(FrameReader open, int step) {
         return open.at(patch.steps.frames()[step]);
     }
 
-    private Frames open(int block) {
+    private FrameReader open(int block) {
         if (frames[block] != null) {
             return frames[block];
         }
         byte[] bytes = verified(block);
-        Frames open =
-                new Frames(bytes, patch.steps.frameCount(), patch.entry.shape().cells());
-        if (blocks[block] != null && mayKeep(Block.decompressedLength(bytes) + BYTES_PER_OPEN_BLOCK)) {
+        FrameReader open = new FrameReader(
+                bytes, patch.steps.frameCount(), patch.entry.shape().cells());
+        if (blocks[block] != null && mayKeep(ChecksummedBlock.decompressedLength(bytes) + BYTES_PER_OPEN_BLOCK)) {
             frames[block] = open;
         }
         return open;
@@ -134,7 +134,7 @@ public final class PatchSlicer {
             return blocks[block];
         }
         byte[] bytes = patch.entry.readBlock(patch.bytes, block);
-        Block.verify(bytes);
+        ChecksummedBlock.verify(bytes);
         if (mayKeep(bytes.length)) {
             blocks[block] = bytes;
         }

@@ -7,7 +7,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.trixel.mesh.Box;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -15,15 +15,15 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.trixel.piece.codec.Damage;
-import org.trixel.piece.codec.value.Frames;
+import org.trixel.piece.codec.Corruption;
+import org.trixel.piece.codec.value.FrameReader;
 
 /** The cells that one batch gave one tile. Immutable and thread-safe. Any damage is {@link ErrorCode#CORRUPT_DATA}. */
 public final class Piece {
     private final PieceBytes bytes;
-    private final Header header;
+    private final PieceHeader header;
 
-    private Piece(PieceBytes bytes, Header header) {
+    private Piece(PieceBytes bytes, PieceHeader header) {
         this.bytes = bytes;
         this.header = header;
     }
@@ -35,14 +35,14 @@ public final class Piece {
 
     /** For a piece from outside. A header takes up to 50 times its length in the heap. */
     public static Piece open(PieceBytes bytes, int maxHeaderBytes) {
-        return new Piece(bytes, Header.read(bytes, maxHeaderBytes));
+        return new Piece(bytes, PieceHeader.read(bytes, maxHeaderBytes));
     }
 
     /** Likewise, but of a grid's piece with a great many patches it keeps only those that overlap a box. */
     public static Piece openWithin(PieceBytes bytes, Dataset dataset, Box places) {
         return new Piece(
                 bytes,
-                Header.read(
+                PieceHeader.read(
                         bytes,
                         Integer.MAX_VALUE,
                         shape -> !(shape instanceof GridShape cells
@@ -52,7 +52,7 @@ public final class Piece {
 
     /** The most bytes of header that opening these would read, even if they are damaged. */
     public static int maxHeaderBytes(PieceBytes bytes) {
-        return Header.statedLength(bytes);
+        return PieceHeader.statedLength(bytes);
     }
 
     /** False if {@link #openWithin} has left patches out. */
@@ -77,7 +77,7 @@ public final class Piece {
 
     /** Likewise, reading a block at a time. */
     public static void verify(PieceBytes piece) {
-        Header.forEachPatch(piece, (entry, steps) -> verify(piece, entry, steps));
+        PieceHeader.forEachPatch(piece, (entry, steps) -> verify(piece, entry, steps));
     }
 
     /**
@@ -91,7 +91,7 @@ public final class Piece {
     }
 
     /** Leaves out the steps that are not wanted, too. */
-    public List<Patch> patches(Dataset dataset, IntPredicate unitIsVisible, Predicate<Unit> wanted) {
+    public List<Patch> patches(Dataset dataset, IntPredicate unitIsVisible, Predicate<IngestUnit> wanted) {
         Schema schema = dataset.schema();
         int layers = schema.layerCount();
         List<VisibleSteps> stepLists = header.stepLists().stream()
@@ -100,7 +100,7 @@ public final class Piece {
                 .toList();
         List<Patch> patches = new ArrayList<>(header.patches().size());
         for (PatchEntry entry : header.patches()) {
-            Damage.check(
+            Corruption.check(
                     suits(entry, schema.geometry(), layers),
                     "it has another geometry, or other layers, than its dataset");
             VisibleSteps steps = stepLists.get(entry.steps());
@@ -146,7 +146,7 @@ public final class Piece {
         return suitsGeometry && entry.blockCount() == entry.shape().leadingBlocks() + layers;
     }
 
-    private static void verify(PieceBytes bytes, PatchEntry entry, Steps steps) {
+    private static void verify(PieceBytes bytes, PatchEntry entry, PatchSteps steps) {
         if (entry.shape() instanceof PointShape shape) {
             PointBuffer points = new PointBuffer(shape.cellCount()).load(bytes, entry);
             points.times();
@@ -155,13 +155,13 @@ public final class Piece {
         }
         int frameCount = steps.entries().size();
         for (int block = entry.shape().leadingBlocks(); block < entry.blockCount(); block++) {
-            Frames frames = new Frames(
+            FrameReader frames = new FrameReader(
                     entry.readBlock(bytes, block), frameCount, entry.shape().cells());
             IntStream.range(0, frameCount).forEach(frame -> frames.at(frame).verify());
         }
     }
 
-    private Steps stepsOf(PatchEntry entry) {
+    private PatchSteps stepsOf(PatchEntry entry) {
         return header.stepLists().get(entry.steps());
     }
 }

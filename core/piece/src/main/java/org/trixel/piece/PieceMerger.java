@@ -9,7 +9,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.trixel.piece.codec.Block;
+import org.trixel.piece.codec.ChecksummedBlock;
 
 /**
  * Makes one piece of several that belong to the same tile and dataset. Steps of the same cells are joined into patches
@@ -41,22 +41,22 @@ public final class PieceMerger {
 
     /** @param newIndex takes a unit's index in this piece, and gives that in the result or {@link #LEFT_OUT} */
     public void add(PieceBytes piece, IntUnaryOperator newIndex) {
-        Header header = Header.read(piece, piece.length());
+        PieceHeader header = PieceHeader.read(piece, piece.length());
         MemoryAccount.current().add(MemoryUse.PATCHES, header.bytesHeld());
         for (PatchEntry patch : header.patches()) {
-            Steps steps = header.stepLists().get(patch.steps());
+            PatchSteps steps = header.stepLists().get(patch.steps());
             List<StepStack.Step> kept = new ArrayList<>();
             StepStack.Source source =
                     new StepStack.Source(piece, patch, steps.entries().size());
             for (int frame = 0; frame < source.frameCount(); frame++) {
-                Steps.Entry old = steps.entries().get(frame);
+                PatchSteps.Entry old = steps.entries().get(frame);
                 int index = newIndex.applyAsInt(old.index());
                 if (index != LEFT_OUT) {
-                    kept.add(new StepStack.Step(new Steps.Entry(index, old.unit()), source, frame));
+                    kept.add(new StepStack.Step(new PatchSteps.Entry(index, old.unit()), source, frame));
                 }
             }
             if (!kept.isEmpty() && steps.isGranule()) {
-                merged.add(copy(source, new Steps(List.of(kept.getFirst().entry()))));
+                merged.add(copy(source, new PatchSteps(List.of(kept.getFirst().entry()))));
             } else if (!kept.isEmpty()) {
                 MemoryAccount.current().add(MemoryUse.PATCHES, (long) BYTES_PER_STEP * kept.size());
                 stacks.computeIfAbsent(cellsOf(source), PieceMerger::newStack).addAll(kept);
@@ -77,13 +77,13 @@ public final class PieceMerger {
         return new StepStack();
     }
 
-    private EncodedPatch copy(StepStack.Source source, Steps steps) {
+    private EncodedPatch copy(StepStack.Source source, PatchSteps steps) {
         PatchEntry patch = source.patch();
         List<byte[]> blocks = IntStream.range(0, patch.blockCount())
                 .mapToObj(source::block)
                 .map(merged::count)
                 .toList();
-        blocks.forEach(Block::verify);
+        blocks.forEach(ChecksummedBlock::verify);
         return EncodedPatch.of(patch.isOwned(), patch.shape(), steps, blocks);
     }
 

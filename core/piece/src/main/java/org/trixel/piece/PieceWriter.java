@@ -10,12 +10,12 @@ import org.trixel.piece.codec.ByteWriter;
 
 /** Gathers patches into the bytes of one piece. It shares their blocks until the end. */
 public final class PieceWriter {
-    private final Map<Steps, Integer> stepListNumbers = new HashMap<>();
+    private final Map<PatchSteps, Integer> stepListNumbers = new HashMap<>();
     private final ByteWriter stepLists = new ByteWriter(32);
     private final ByteWriter entries = new ByteWriter(32);
     private final List<byte[]> blocks = new ArrayList<>();
     private long blockBytes;
-    private @Nullable Steps lastSteps;
+    private @Nullable PatchSteps lastSteps;
     private int lastStepsNumber;
 
     public void add(EncodedPatch patch) {
@@ -43,7 +43,7 @@ public final class PieceWriter {
 
     /** Likewise, of its header. */
     public int headerSize() {
-        return Header.PREFIX_BYTES + Long.BYTES + stepLists.size() + entries.size();
+        return PieceHeader.PREFIX_BYTES + Long.BYTES + stepLists.size() + entries.size();
     }
 
     public byte[] toBytes() {
@@ -57,7 +57,7 @@ public final class PieceWriter {
         body.write(stepLists.toByteArray());
         body.write(entries.toByteArray());
         List<byte[]> parts = new ArrayList<>(1 + blocks.size());
-        parts.add(Header.withPrefix(body.toByteArray()));
+        parts.add(PieceHeader.withPrefix(body.toByteArray()));
         parts.addAll(blocks);
         return parts;
     }

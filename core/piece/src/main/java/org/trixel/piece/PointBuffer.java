@@ -2,12 +2,12 @@ package org.trixel.piece;
 
 import java.util.Arrays;
 import org.trixel.mesh.Box;
-import org.trixel.model.cells.Positions;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.time.TimeRange;
-import org.trixel.piece.codec.Block;
 import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.ByteReader;
-import org.trixel.piece.codec.Damage;
+import org.trixel.piece.codec.ChecksummedBlock;
+import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.position.CurveReader;
 
 /**
@@ -42,7 +42,7 @@ public final class PointBuffer {
     ByteReader open(PieceBytes bytes, PatchEntry entry) {
         shape = (PointShape) entry.shape();
         entry.readBlock(bytes, 0, block);
-        ByteReader in = Block.open(block);
+        ByteReader in = ChecksummedBlock.open(block);
         ByteReader places = in.readPart();
         timesPart = shape.hasTimes() ? in.readPart() : in;
         indexesPart = in.readPart();
@@ -58,7 +58,7 @@ public final class PointBuffer {
         int north = extent.north() == Box.WORLD.north() ? extent.north() : extent.north() - 1;
         int[] origins = {extent.south(), extent.west()};
         int[] greatest = {north - extent.south(), extent.east() - 1 - extent.west()};
-        Damage.check(
+        Corruption.check(
                 curves.read(places, count(), new int[][] {latitudes, longitudes}, origins, greatest),
                 "a cell lies outside its patch");
         return this;
@@ -81,7 +81,7 @@ public final class PointBuffer {
         if (!hasDelays) {
             delays = delays.length == 0 ? new int[latitudes.length] : delays;
             int[] greatest = {Math.toIntExact(longestDelay())};
-            Damage.check(curves.read(timesPart, count(), new int[][] {delays}, new int[1], greatest), TIME_OUTSIDE);
+            Corruption.check(curves.read(timesPart, count(), new int[][] {delays}, new int[1], greatest), TIME_OUTSIDE);
             hasDelays = true;
         }
         return delays;
@@ -100,7 +100,7 @@ public final class PointBuffer {
     private void readTimes(TimeRange range, int count) {
         if (longestDelay() > Integer.MAX_VALUE) {
             curves.read(timesPart, count, range.start(), times);
-            Damage.check(Arrays.stream(times, 0, count).allMatch(range::contains), TIME_OUTSIDE);
+            Corruption.check(Arrays.stream(times, 0, count).allMatch(range::contains), TIME_OUTSIDE);
             return;
         }
         int[] after = delays();
@@ -114,8 +114,8 @@ public final class PointBuffer {
         return shape.times().end() - 1 - shape.times().start();
     }
 
-    Positions toPositions() {
-        return new Positions(
+    CellPositions toPositions() {
+        return new CellPositions(
                 Arrays.copyOf(latitudes, count()),
                 Arrays.copyOf(longitudes, count()),
                 Arrays.copyOf(times(), shape.hasTimes() ? count() : 0));

@@ -1,6 +1,6 @@
 package org.trixel.piece;
 
-import org.trixel.model.cells.Positions;
+import org.trixel.model.cells.CellPositions;
 
 /** Neighbouring cells of a curvilinear grid or of one granule of a swath, in the order of their file. */
 public non-sealed interface PointPatch extends Patch {
@@ -11,13 +11,13 @@ public non-sealed interface PointPatch extends Patch {
     long[] indexesInFile(PointBuffer scratch);
 
     /** Of all its cells, with times only if it is of a swath. The arrays must not be changed. */
-    Positions positions();
+    CellPositions positions();
 
     /** Reads the positions, and keeps none: for those who need them once. */
     void locate(PointBuffer buffer);
 
     /** Equal only for patches whose cells have the same positions, times and indexes. Known without reading them. */
-    Digest digest();
+    PatchDigest digest();
 
     /** Throws {@link org.trixel.model.error.ErrorCode#CORRUPT_DATA} unless the {@link #digest} is that of its positions. */
     void verifyDigest();

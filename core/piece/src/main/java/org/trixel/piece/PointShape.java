@@ -4,20 +4,20 @@ import org.trixel.mesh.Box;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.ByteWriter;
-import org.trixel.piece.codec.Damage;
-import org.trixel.piece.codec.bitmap.Cells;
+import org.trixel.piece.codec.Corruption;
+import org.trixel.piece.codec.bitmap.CellMask;
 
 /**
  * The cells of a {@link PointPatch}. Their positions are the patch's first block.
  *
  * @param times holds each cell's time for a swath, and is empty for a grid
  */
-public record PointShape(int cellCount, Box extent, TimeRange times, Digest digest) implements Shape {
+public record PointShape(int cellCount, Box extent, TimeRange times, PatchDigest digest) implements PatchShape {
     static final TimeRange NO_TIMES = new TimeRange(0, 0);
 
     @Override
-    public Cells cells() {
-        return Cells.first(cellCount);
+    public CellMask cells() {
+        return CellMask.first(cellCount);
     }
 
     @Override
@@ -30,8 +30,8 @@ public record PointShape(int cellCount, Box extent, TimeRange times, Digest dige
     }
 
     void verifyDigest(byte[] positions) {
-        Damage.check(
-                Digest.of(cellCount, extent, times, positions).equals(digest),
+        Corruption.check(
+                PatchDigest.of(cellCount, extent, times, positions).equals(digest),
                 "positions do not have the digest that their patch gives");
     }
 
@@ -41,7 +41,7 @@ public record PointShape(int cellCount, Box extent, TimeRange times, Digest dige
         out.writeInt(extent.north());
         out.writeInt(extent.west());
         out.writeInt(extent.east());
-        Times.writeRange(times, 0, out);
+        HeaderTimes.writeRange(times, 0, out);
         out.writeLong(digest.first());
         out.writeLong(digest.second());
     }
@@ -52,16 +52,16 @@ public record PointShape(int cellCount, Box extent, TimeRange times, Digest dige
         int north = in.readInt();
         int west = in.readInt();
         int east = in.readInt();
-        Damage.check(
+        Corruption.check(
                 Box.WORLD.south() <= south && south < north && north <= Box.WORLD.north(),
                 "a patch has impossible latitudes");
-        Damage.check(
+        Corruption.check(
                 Box.WORLD.west() <= west && west < east && east <= Box.WORLD.east(),
                 "a patch has impossible longitudes");
         return new PointShape(
                 cellCount,
                 new Box(south, north, west, east),
-                Times.readRange(in, 0),
-                new Digest(in.readLong(), in.readLong()));
+                HeaderTimes.readRange(in, 0),
+                new PatchDigest(in.readLong(), in.readLong()));
     }
 }

@@ -6,10 +6,10 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import org.trixel.model.cells.Unit;
-import org.trixel.piece.codec.Block;
-import org.trixel.piece.codec.value.Frames;
-import org.trixel.piece.codec.value.WholeBytes;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.piece.codec.ChecksummedBlock;
+import org.trixel.piece.codec.value.ByteAlignedCodes;
+import org.trixel.piece.codec.value.FrameReader;
 
 /** The steps that stored patches have of the very same cells, to be joined into as few patches as possible. */
 final class StepStack {
@@ -18,15 +18,15 @@ final class StepStack {
             return patch.readBlock(piece, block);
         }
 
-        Frames frames(int block) {
-            return new Frames(block(block), frameCount, patch.shape().cells());
+        FrameReader frames(int block) {
+            return new FrameReader(block(block), frameCount, patch.shape().cells());
         }
     }
 
     /** @param frame its place among the steps of its source */
-    record Step(Steps.Entry entry, Source source, int frame) {
+    record Step(PatchSteps.Entry entry, Source source, int frame) {
         long time() {
-            return ((Unit.Step) entry.unit()).time();
+            return ((IngestUnit.Step) entry.unit()).time();
         }
     }
 
@@ -73,23 +73,24 @@ final class StepStack {
         return EncodedPatch.of(
                 like.isOwned(),
                 like.shape(),
-                new Steps(run.stream().map(Step::entry).toList()),
+                new PatchSteps(run.stream().map(Step::entry).toList()),
                 blocks);
     }
 
     private static byte[] layer(List<Step> run, int block) {
-        Map<Source, Frames> opened = new IdentityHashMap<>();
+        Map<Source, FrameReader> opened = new IdentityHashMap<>();
         List<byte[]> frames = run.stream()
                 .map(step -> opened.computeIfAbsent(step.source(), source -> source.frames(block))
                         .at(step.frame()))
-                .map(WholeBytes::narrowed)
+                .map(ByteAlignedCodes::narrowed)
                 .toList();
-        return WholeBytes.seal(frames, run.getFirst().source().patch().shape().cells())
+        return ByteAlignedCodes.seal(
+                        frames, run.getFirst().source().patch().shape().cells())
                 .join();
     }
 
     private static byte[] verified(byte[] block) {
-        Block.verify(block);
+        ChecksummedBlock.verify(block);
         return block;
     }
 }

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.mesh.Box;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.time.TimeRange;
-import org.trixel.piece.codec.Damage;
+import org.trixel.piece.codec.Corruption;
 
 final class StoredGridPatch extends StoredPatch implements GridPatch {
     private final RectilinearGrid grid;
@@ -103,8 +103,8 @@ final class StoredGridPatch extends StoredPatch implements GridPatch {
         }
         int lastRow = shape.firstRow() + ROWS - 1 - Integer.numberOfLeadingZeros(rows);
         int lastColumn = shape.firstColumn() + COLUMNS - 1 - Long.numberOfLeadingZeros(columns);
-        Damage.check(lastRow < grid.rows() && lastColumn < grid.columns(), "a patch lies outside its grid");
-        return Extents.around(
+        Corruption.check(lastRow < grid.rows() && lastColumn < grid.columns(), "a patch lies outside its grid");
+        return PatchExtents.around(
                 grid.latitude(shape.firstRow() + Integer.numberOfTrailingZeros(rows)),
                 grid.latitude(lastRow),
                 grid.longitude(shape.firstColumn() + Long.numberOfTrailingZeros(columns)),

@@ -3,16 +3,16 @@ package org.trixel.piece;
 import java.util.Objects;
 import org.trixel.model.cells.Packing;
 import org.trixel.piece.codec.BlockBuffer;
-import org.trixel.piece.codec.value.Frames;
+import org.trixel.piece.codec.value.FrameReader;
 
 /** A layer whose block has been read and verified. */
 final class StoredLayer implements Layer {
-    private final Frames frames;
+    private final FrameReader frames;
     private final int[] frameOfStep;
     private final int bytesHeld;
 
-    StoredLayer(Shape shape, VisibleSteps steps, BlockBuffer block) {
-        this.frames = new Frames(block, steps.frameCount(), shape.cells());
+    StoredLayer(PatchShape shape, VisibleSteps steps, BlockBuffer block) {
+        this.frames = new FrameReader(block, steps.frameCount(), shape.cells());
         this.frameOfStep = steps.frames();
         this.bytesHeld = 2048 + block.capacity();
     }
@@ -127,7 +127,7 @@ final class StoredLayer implements Layer {
         return at(step).addBits(kept, scale, addend, totals);
     }
 
-    private Frames at(int step) {
+    private FrameReader at(int step) {
         return frames.at(frameOfStep[step]);
     }
 }

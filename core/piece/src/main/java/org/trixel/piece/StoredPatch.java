@@ -1,6 +1,6 @@
 package org.trixel.piece;
 
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.piece.codec.BlockBuffer;
 
 /** What both kinds of {@link Patch} do alike. */
@@ -27,7 +27,7 @@ abstract class StoredPatch {
         return steps.frames().length;
     }
 
-    public Unit unit(int step) {
+    public IngestUnit unit(int step) {
         return steps.entries().get(step).unit();
     }
 

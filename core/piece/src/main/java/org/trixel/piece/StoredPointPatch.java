@@ -3,13 +3,13 @@ package org.trixel.piece;
 import java.lang.ref.SoftReference;
 import org.jspecify.annotations.Nullable;
 import org.trixel.mesh.Box;
-import org.trixel.model.cells.Positions;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.time.TimeRange;
 
 /** Reads its positions when they are asked for. It keeps them softly, since a whole tile's may not fit in the heap. */
 final class StoredPointPatch extends StoredPatch implements PointPatch {
     private final PointShape shape;
-    private @Nullable SoftReference<Positions> positions;
+    private @Nullable SoftReference<CellPositions> positions;
     private @Nullable SoftReference<long[]> indexesInFile;
 
     StoredPointPatch(PieceBytes bytes, PatchEntry entry, VisibleSteps steps) {
@@ -44,8 +44,8 @@ final class StoredPointPatch extends StoredPatch implements PointPatch {
     }
 
     @Override
-    public Positions positions() {
-        Positions known = positions == null ? null : positions.get();
+    public CellPositions positions() {
+        CellPositions known = positions == null ? null : positions.get();
         if (known == null) {
             known = new PointBuffer(cellCount()).load(bytes, entry).toPositions();
             positions = new SoftReference<>(known);
@@ -74,7 +74,7 @@ final class StoredPointPatch extends StoredPatch implements PointPatch {
     }
 
     @Override
-    public Digest digest() {
+    public PatchDigest digest() {
         return shape.digest();
     }
 

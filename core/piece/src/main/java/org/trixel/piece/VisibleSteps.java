@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.TimeRange;
 
@@ -15,10 +15,10 @@ import org.trixel.model.time.TimeRange;
  * @param times holds the time of each step of a grid
  * @param stepTimes of a grid's steps
  */
-record VisibleSteps(List<Steps.Entry> entries, int[] frames, int frameCount, TimeRange times, long[] stepTimes) {
-    static VisibleSteps of(Steps steps, Schema schema, Predicate<Steps.Entry> isVisible) {
-        List<Steps.Entry> all = steps.entries();
-        List<Steps.Entry> entries = new ArrayList<>(all.size());
+record VisibleSteps(List<PatchSteps.Entry> entries, int[] frames, int frameCount, TimeRange times, long[] stepTimes) {
+    static VisibleSteps of(PatchSteps steps, Schema schema, Predicate<PatchSteps.Entry> isVisible) {
+        List<PatchSteps.Entry> all = steps.entries();
+        List<PatchSteps.Entry> entries = new ArrayList<>(all.size());
         int[] frames = new int[all.size()];
         for (int frame = 0; frame < frames.length; frame++) {
             if (isVisible.test(all.get(frame))) {
@@ -34,7 +34,7 @@ record VisibleSteps(List<Steps.Entry> entries, int[] frames, int frameCount, Tim
         return new VisibleSteps(entries, Arrays.copyOf(frames, entries.size()), frames.length, times, stepTimes);
     }
 
-    private static long timeOf(Steps.Entry entry) {
-        return ((Unit.Step) entry.unit()).time();
+    private static long timeOf(PatchSteps.Entry entry) {
+        return ((IngestUnit.Step) entry.unit()).time();
     }
 }

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
-import org.trixel.model.cells.Values;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.value.FrameEncoder;
@@ -21,7 +21,7 @@ class LayerPropertiesTest {
         Random random = new Random(seed);
         GridShape shape = randomShape(random);
         int count = shape.cellCount();
-        Values values = RandomValues.of(random, count);
+        LayerValues values = RandomValues.of(random, count);
         Layer layer = layerOf(shape, values);
         double[] expected = IntStream.range(0, count).mapToDouble(values::value).toArray();
 
@@ -142,7 +142,7 @@ class LayerPropertiesTest {
         return values;
     }
 
-    private static Layer layerOf(GridShape shape, Values values) {
+    private static Layer layerOf(GridShape shape, LayerValues values) {
         int count = values.length();
         byte[] frame =
                 new FrameEncoder(count).encode(values, IntStream.range(0, count).toArray(), shape.cells());

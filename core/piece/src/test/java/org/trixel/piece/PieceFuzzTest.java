@@ -13,10 +13,10 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.piece.SamplePieces.Sample;
-import org.trixel.piece.codec.Bytes;
+import org.trixel.piece.codec.LittleEndian;
 import org.trixel.piece.cut.CellOwners;
 import org.trixel.piece.verify.PieceVerifier;
-import org.trixel.testing.Search;
+import org.trixel.testing.RandomSearch;
 
 /**
  * Whatever the bytes, the decoder reads them or reports damage; and if the verifier accepts them, all that scans are
@@ -50,8 +50,8 @@ class PieceFuzzTest {
 
     @Test
     void randomMutationsAreSurvived() {
-        Random random = Search.random();
-        for (int trial = 0; trial < Search.tries(3000); trial++) {
+        Random random = RandomSearch.random();
+        for (int trial = 0; trial < RandomSearch.tries(3000); trial++) {
             byte[] bytes = SamplePieces.ALL
                     .get(trial % SamplePieces.ALL.size())
                     .bytes()
@@ -109,15 +109,17 @@ class PieceFuzzTest {
     }
 
     private static void repairChecksums(byte[] bytes) {
-        int length = bytes.length < Header.PREFIX_BYTES ? -1 : Bytes.intAt(bytes, 2 * Integer.BYTES);
-        if (length >= 0 && length <= bytes.length - Header.PREFIX_BYTES) {
-            Bytes.putInt(bytes, 3 * Integer.BYTES, Bytes.checksum(bytes, Header.PREFIX_BYTES, length));
+        int length = bytes.length < PieceHeader.PREFIX_BYTES ? -1 : LittleEndian.intAt(bytes, 2 * Integer.BYTES);
+        if (length >= 0 && length <= bytes.length - PieceHeader.PREFIX_BYTES) {
+            LittleEndian.putInt(
+                    bytes, 3 * Integer.BYTES, LittleEndian.checksum(bytes, PieceHeader.PREFIX_BYTES, length));
         }
-        for (PatchEntry patch : Header.read(PieceBytes.of(bytes), bytes.length).patches()) {
+        for (PatchEntry patch :
+                PieceHeader.read(PieceBytes.of(bytes), bytes.length).patches()) {
             for (int block = 0; block < patch.blockCount(); block++) {
                 int start = patch.blockStarts()[block];
                 int end = patch.blockStarts()[block + 1] - Integer.BYTES;
-                Bytes.putInt(bytes, end, Bytes.checksum(bytes, start, end - start));
+                LittleEndian.putInt(bytes, end, LittleEndian.checksum(bytes, start, end - start));
             }
         }
     }

@@ -6,7 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -27,7 +27,7 @@ class StoredFormatTest {
         RectilinearGrid grid = new RectilinearGrid(new int[] {1_000_000, 2_000_000}, new int[] {1_000_000, 2_000_000});
         Schema schema = Scenario.schema(grid, Schema.Timing.INSTANTS, 1);
         Dataset dataset = new Dataset("example", schema, Halo.NONE, Map.of());
-        Unit step = Unit.Step.at(1000);
+        IngestUnit step = IngestUnit.Step.at(1000);
 
         assertThat(Cell.of(EXAMPLE, dataset, Patch::isOwned))
                 .containsExactly(

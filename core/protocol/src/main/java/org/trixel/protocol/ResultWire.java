@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.function.Consumer;
-import org.trixel.model.result.Axis;
+import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.time.Calendar;
@@ -46,7 +46,8 @@ public final class ResultWire {
                         entry.getIsCount(),
                         entry.getWhenEmpty()))
                 .toList();
-        List<Axis> axes = message.getAxesList().stream().map(ResultWire::decode).toList();
+        List<ResultAxis> axes =
+                message.getAxesList().stream().map(ResultWire::decode).toList();
         return new ResultLayout(axes, entries, message.getJobText(), message.getSnapshot());
     }
 
@@ -90,41 +91,41 @@ public final class ResultWire {
         return message.build();
     }
 
-    private static void encode(Axis axis, LayoutProto.Axis.Builder message) {
+    private static void encode(ResultAxis axis, LayoutProto.Axis.Builder message) {
         switch (axis) {
-            case Axis.Time time ->
+            case ResultAxis.Time time ->
                 message.getTimeBuilder().setCalendar(time.calendar().name()).addAllStarts(Longs.asList(time.starts()));
-            case Axis.Cycle cycle ->
+            case ResultAxis.Cycle cycle ->
                 message.getCycleBuilder()
                         .setName(cycle.name())
                         .setFirst(cycle.first())
                         .setLength(cycle.length());
-            case Axis.Latitude latitude ->
+            case ResultAxis.Latitude latitude ->
                 message.getLatitudeBuilder().addAllValues(Doubles.asList(latitude.degrees()));
-            case Axis.Longitude longitude ->
+            case ResultAxis.Longitude longitude ->
                 message.getLongitudeBuilder().addAllValues(Doubles.asList(longitude.degrees()));
-            case Axis.Regions regions -> message.getRegionsBuilder().addAllNames(regions.names());
-            case Axis.Trixels trixels -> message.setTrixelLevel(trixels.level());
+            case ResultAxis.Regions regions -> message.getRegionsBuilder().addAllNames(regions.names());
+            case ResultAxis.Trixels trixels -> message.setTrixelLevel(trixels.level());
         }
     }
 
-    private static Axis decode(LayoutProto.Axis axis) {
+    private static ResultAxis decode(LayoutProto.Axis axis) {
         return switch (axis.getKindCase()) {
             case TIME ->
-                new Axis.Time(
+                new ResultAxis.Time(
                         Calendar.valueOf(axis.getTime().getCalendar()),
                         Longs.toArray(axis.getTime().getStartsList()));
             case CYCLE ->
-                new Axis.Cycle(
+                new ResultAxis.Cycle(
                         axis.getCycle().getName(),
                         axis.getCycle().getFirst(),
                         axis.getCycle().getLength());
             case LATITUDE ->
-                new Axis.Latitude(Doubles.toArray(axis.getLatitude().getValuesList()));
+                new ResultAxis.Latitude(Doubles.toArray(axis.getLatitude().getValuesList()));
             case LONGITUDE ->
-                new Axis.Longitude(Doubles.toArray(axis.getLongitude().getValuesList()));
-            case REGIONS -> new Axis.Regions(List.copyOf(axis.getRegions().getNamesList()));
-            case TRIXEL_LEVEL -> new Axis.Trixels(axis.getTrixelLevel());
+                new ResultAxis.Longitude(Doubles.toArray(axis.getLongitude().getValuesList()));
+            case REGIONS -> new ResultAxis.Regions(List.copyOf(axis.getRegions().getNamesList()));
+            case TRIXEL_LEVEL -> new ResultAxis.Trixels(axis.getTrixelLevel());
             case KIND_NOT_SET -> throw new IllegalArgumentException("The result has an axis of an unknown kind");
         };
     }

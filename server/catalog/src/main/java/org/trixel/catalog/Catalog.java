@@ -4,10 +4,10 @@ import io.grpc.BindableService;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.UUID;
-import org.trixel.catalog.state.Compactions;
-import org.trixel.catalog.state.Custody;
-import org.trixel.catalog.state.Enrolment;
-import org.trixel.catalog.state.Keeping;
+import org.trixel.catalog.state.CompactionRegistry;
+import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.catalog.state.MemberWriter;
+import org.trixel.catalog.state.RetentionRegistry;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
@@ -47,7 +47,7 @@ public interface Catalog extends AutoCloseable {
      * Returns the ingest's version, which is the same for a repeat. Refuses with {@code STALE_INGEST} if it was
      * barred, if the halo is too narrow by now, or if the receipts that have not lapsed break the copy rule for any tile.
      * Refuses with {@code WRITE_CONFLICT} if one of its units was written or deleted after its {@code seen_version}.
-     * {@link Custody#outcomeOf} says how many units it replaced.
+     * {@link IngestRegistry#outcomeOf} says how many units it replaced.
      */
     long commit(IngestManifest manifest, Duration timeout);
 
@@ -87,17 +87,17 @@ public interface Catalog extends AutoCloseable {
     boolean votersHealthy();
 
     /** Says which pieces may be removed, and makes it so. */
-    Custody custody();
+    IngestRegistry custody();
 
     /** Changes who the members are. */
-    Enrolment enrolment();
+    MemberWriter enrolment();
 
     /** Says how long versions and jobs are kept, drops datasets, and collects what has expired. */
-    Keeping keeping();
+    RetentionRegistry keeping();
 
-    Compactions compactions();
+    CompactionRegistry compactions();
 
-    Reshaping reshaping();
+    TileMapWriter reshaping();
 
     /** Whether this node leads the log. Only a hint: for a moment, two may think so. */
     boolean leads();

@@ -6,12 +6,12 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.trixel.catalog.peer.CatalogTimeout;
-import org.trixel.catalog.peer.SharedWrites;
-import org.trixel.catalog.state.Compactions;
-import org.trixel.catalog.state.Custody;
-import org.trixel.catalog.state.Enrolment;
-import org.trixel.catalog.state.Keeping;
-import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.peer.JobWriteBatcher;
+import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.state.CompactionRegistry;
+import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.catalog.state.MemberWriter;
+import org.trixel.catalog.state.RetentionRegistry;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.dataset.Dataset;
@@ -27,13 +27,13 @@ import org.trixel.protocol.v1.SplittingProto;
 
 /** What a catalog does whoever orders its log: each write is a command, and each read is of this node's replica. */
 public abstract class LoggedCatalog implements Catalog {
-    private final SharedWrites sharedWrites;
+    private final JobWriteBatcher jobWriteBatcher;
 
     protected LoggedCatalog(Executor threads) {
-        sharedWrites = new SharedWrites(this::write, () -> replica().index(), threads);
+        jobWriteBatcher = new JobWriteBatcher(this::write, () -> replica().index(), threads);
     }
 
-    public abstract Replica replica();
+    public abstract CatalogReplica replica();
 
     /** Returns the command's value once the replica has applied it, or throws its refusal. */
     public abstract long write(Command command, Duration timeout);
@@ -73,7 +73,7 @@ public abstract class LoggedCatalog implements Catalog {
                 .setPinned(snapshot.isPresent())
                 .build();
         replica().checkRoom(entry.getRecord());
-        sharedWrites.write(Optional.of(entry), timeout);
+        jobWriteBatcher.write(Optional.of(entry), timeout);
         return view().job(job.getId()).orElseThrow(() -> {
             JobRecord refused = job.toBuilder()
                     .setSnapshot(snapshot.orElseGet(view()::version))
@@ -93,7 +93,7 @@ public abstract class LoggedCatalog implements Catalog {
 
     @Override
     public void sync(Duration timeout) {
-        sharedWrites.write(Optional.empty(), timeout);
+        jobWriteBatcher.write(Optional.empty(), timeout);
     }
 
     @Override
@@ -109,28 +109,28 @@ public abstract class LoggedCatalog implements Catalog {
     }
 
     @Override
-    public Custody custody() {
+    public IngestRegistry custody() {
         return replica().custody(this::write);
     }
 
     @Override
-    public Enrolment enrolment() {
+    public MemberWriter enrolment() {
         return replica().enrolment(this::write);
     }
 
     @Override
-    public Compactions compactions() {
+    public CompactionRegistry compactions() {
         return replica().compactions(this::write);
     }
 
     @Override
-    public Keeping keeping() {
+    public RetentionRegistry keeping() {
         return replica().keeping(this::write);
     }
 
     @Override
-    public Reshaping reshaping() {
-        return new Reshaping(this::write);
+    public TileMapWriter reshaping() {
+        return new TileMapWriter(this::write);
     }
 
     @Override

@@ -4,23 +4,23 @@ import io.grpc.BindableService;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Future;
-import org.trixel.catalog.raft.Retention;
-import org.trixel.catalog.state.Replica;
-import org.trixel.catalog.state.tables.Proposals;
+import org.trixel.catalog.raft.LogRetention;
+import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.state.tables.ProposalCodec;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.model.federation.Federation;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /** The real state machine on a real disk, without Raft: each command is applied at once. For tests and benchmarks, on one thread. */
 public class LoneCatalog extends LoggedCatalog {
-    private final Replica replica;
+    private final CatalogReplica replica;
     private long clockMillis;
 
     public LoneCatalog(Path folder, Federation federation) {
         super(Thread::startVirtualThread);
-        replica = new Replica(folder, federation, Retention.DEFAULT.entries(), () -> {});
+        replica = new CatalogReplica(folder, federation, LogRetention.DEFAULT.entries(), () -> {});
     }
 
     public void setClock(long millis) {
@@ -29,7 +29,7 @@ public class LoneCatalog extends LoggedCatalog {
 
     @Override
     public long write(Command command, Duration timeout) {
-        return write(Proposals.pack(command));
+        return write(ProposalCodec.pack(command));
     }
 
     public long write(Proposal proposal) {
@@ -38,11 +38,11 @@ public class LoneCatalog extends LoggedCatalog {
                 .setIndex(replica.index() + 1)
                 .setProposal(proposal.toBuilder().setTimeMillis(clockMillis))
                 .build());
-        return Waits.join(outcome);
+        return InterruptibleWaits.join(outcome);
     }
 
     @Override
-    public Replica replica() {
+    public CatalogReplica replica() {
         return replica;
     }
 

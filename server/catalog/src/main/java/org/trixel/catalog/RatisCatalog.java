@@ -7,22 +7,22 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.trixel.catalog.membership.BootstrapPermit;
 import org.trixel.catalog.membership.DiskReporter;
-import org.trixel.catalog.membership.FoundingPermit;
-import org.trixel.catalog.membership.Membership;
+import org.trixel.catalog.membership.MembershipManager;
+import org.trixel.catalog.peer.CatalogNodeContext;
+import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.peer.CatalogService;
-import org.trixel.catalog.peer.Follower;
-import org.trixel.catalog.peer.Identity;
-import org.trixel.catalog.peer.LocalNode;
-import org.trixel.catalog.peer.Peers;
+import org.trixel.catalog.peer.CommandWriter;
+import org.trixel.catalog.peer.LogLearner;
+import org.trixel.catalog.peer.NodeIdentity;
 import org.trixel.catalog.peer.SeatOffer;
-import org.trixel.catalog.peer.Writer;
-import org.trixel.catalog.placement.Seat;
-import org.trixel.catalog.raft.Configured;
+import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.raft.RaftSettings;
-import org.trixel.catalog.raft.Retention;
-import org.trixel.catalog.raft.Voter;
-import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.raft.RaftVoter;
+import org.trixel.catalog.raft.SeedMembers;
+import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.store.StoreFailure;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.error.ErrorCode;
@@ -30,59 +30,60 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
-import org.trixel.protocol.security.Credentials;
+import org.trixel.protocol.security.NodeCredentials;
 
 /**
- * The catalog, replicated by Apache Ratis. Every node has a {@link Replica} of the state. Up to fifteen also vote; the
+ * The catalog, replicated by Apache Ratis. Every node has a {@link CatalogReplica} of the state. Up to fifteen also vote; the
  * others follow the log from one of those.
  */
 public final class RatisCatalog extends LoggedCatalog {
-    private final Background background;
-    private final LocalNode node;
-    private final Writer writer;
-    private final Membership membership;
+    private final CatalogThreads catalogThreads;
+    private final CatalogNodeContext node;
+    private final CommandWriter writer;
+    private final MembershipManager membership;
     private final CatalogService service;
 
     RatisCatalog(
             RaftSettings settings,
             Path folder,
-            FoundingPermit permit,
+            BootstrapPermit permit,
             Function<Member, Channel> channels,
             Runnable makeRoom,
             Consumer<TrixelException> onFatal) {
-        this(settings, folder, permit, channels, makeRoom, new Background(settings.self(), onFatal));
+        this(settings, folder, permit, channels, makeRoom, new CatalogThreads(settings.self(), onFatal));
     }
 
     private RatisCatalog(
             RaftSettings settings,
             Path folder,
-            FoundingPermit permit,
+            BootstrapPermit permit,
             Function<Member, Channel> channels,
             Runnable makeRoom,
-            Background background) {
-        super(background.threads());
-        this.background = background;
-        Federation founders = settings.configured().founders();
+            CatalogThreads catalogThreads) {
+        super(catalogThreads.threads());
+        this.catalogThreads = catalogThreads;
+        Federation founders = settings.seedMembers().founders();
         // The replica comes first: its lock keeps a second process away from the folder.
-        Replica replica = new Replica(folder, founders, settings.retention().entries(), background::announceChange);
+        CatalogReplica replica =
+                new CatalogReplica(folder, founders, settings.retention().entries(), catalogThreads::announceChange);
         try {
             // Long enough for a new leader to find a voter silent, and give its seat to another.
             SeatOffer offer = new SeatOffer(settings.longestSilence().multipliedBy(2));
-            node = new LocalNode(
-                    settings.configured(),
+            node = new CatalogNodeContext(
+                    settings.seedMembers(),
                     settings.self(),
-                    new Identity(folder, settings.self()),
+                    new NodeIdentity(folder, settings.self()),
                     replica,
                     offer,
-                    background.threads());
-            Peers peers = new Peers(node, channels, settings.health());
-            Follower follower = new Follower(node, peers);
-            writer = new Writer(node, peers, follower, background.threads());
-            service = new CatalogService(node, background.threads());
-            membership = new Membership(node, peers, writer, settings, permit, folder.resolve("raft"), makeRoom);
-            background.repeat(follower::step);
-            background.repeat(membership::step);
-            background.repeat(new DiskReporter(node, writer, folder)::step);
+                    catalogThreads.threads());
+            CatalogPeerClient peers = new CatalogPeerClient(node, channels, settings.health());
+            LogLearner logLearner = new LogLearner(node, peers);
+            writer = new CommandWriter(node, peers, logLearner, catalogThreads.threads());
+            service = new CatalogService(node, catalogThreads.threads());
+            membership = new MembershipManager(node, peers, writer, settings, permit, folder.resolve("raft"), makeRoom);
+            catalogThreads.repeat(logLearner::step);
+            catalogThreads.repeat(membership::step);
+            catalogThreads.repeat(new DiskReporter(node, writer, folder)::step);
         } catch (RuntimeException e) {
             replica.close();
             throw e;
@@ -100,11 +101,11 @@ public final class RatisCatalog extends LoggedCatalog {
      * @throws TrixelException if the folder cannot be used, or belongs to a federation that differs
      */
     public static Catalog start(
-            Configured configured,
+            SeedMembers seedMembers,
             Member self,
             Path folder,
-            FoundingPermit permit,
-            Credentials credentials,
+            BootstrapPermit permit,
+            NodeCredentials credentials,
             String bindAddress,
             Function<Member, Channel> channels,
             Runnable makeRoom,
@@ -112,11 +113,11 @@ public final class RatisCatalog extends LoggedCatalog {
         try {
             return new RatisCatalog(
                     new RaftSettings(
-                            configured,
+                            seedMembers,
                             self,
                             credentials,
                             bindAddress,
-                            Retention.DEFAULT,
+                            LogRetention.DEFAULT,
                             RaftSettings.LONGEST_SILENCE,
                             LocalHealth.ofProcess()),
                     folder,
@@ -136,7 +137,7 @@ public final class RatisCatalog extends LoggedCatalog {
     }
 
     @Override
-    public Replica replica() {
+    public CatalogReplica replica() {
         return node.replica();
     }
 
@@ -152,7 +153,7 @@ public final class RatisCatalog extends LoggedCatalog {
 
     @Override
     public boolean leads() {
-        return node.voter().filter(Voter::leads).isPresent();
+        return node.voter().filter(RaftVoter::leads).isPresent();
     }
 
     @Override
@@ -170,13 +171,13 @@ public final class RatisCatalog extends LoggedCatalog {
         List<String> seats = node.replica().head().getSeatsList();
         return view().voters().stream()
                 .allMatch(voter -> view().diskOf(voter)
-                        .filter(disk -> seats.contains(new Seat(voter.name(), disk).id()))
+                        .filter(disk -> seats.contains(new VoterSeat(voter.name(), disk).id()))
                         .isPresent());
     }
 
     @Override
     public void onChange(Runnable listener) {
-        background.listen(listener);
+        catalogThreads.listen(listener);
     }
 
     @Override
@@ -186,7 +187,7 @@ public final class RatisCatalog extends LoggedCatalog {
 
     @Override
     public void close() {
-        background.close();
+        catalogThreads.close();
         membership.close();
         node.replica().close();
     }

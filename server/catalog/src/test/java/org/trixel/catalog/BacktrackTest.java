@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.placement.VoterSeat;
 
 class BacktrackTest {
     @TempDir
@@ -16,7 +16,7 @@ class BacktrackTest {
     @Test
     void aLogThatDiffersIsSentAgainFromItsLastCommitAndAShortOneFromItsEnd() throws Exception {
         try (FakeLeader leader =
-                new FakeLeader(root, new Seat("a1", UUID.randomUUID().toString()))) {
+                new FakeLeader(root, new VoterSeat("a1", UUID.randomUUID().toString()))) {
             // What an earlier leader left, and never committed.
             leader.append(0, 99, TERM - 1).join();
 

@@ -13,7 +13,7 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.raftlog.segmented.DiskStall;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.placement.VoterSeat;
 
 class ClosingVoterTest {
     /** For Ratis to get as far as waiting for the log's lock. */
@@ -30,7 +30,7 @@ class ClosingVoterTest {
      */
     @Test
     void aVoterClosesInTheMiddleOfALongAppend() throws Exception {
-        Seat seat = new Seat("a1", UUID.randomUUID().toString());
+        VoterSeat seat = new VoterSeat("a1", UUID.randomUUID().toString());
         CompletableFuture<Object> writes = new CompletableFuture<>();
         try (RatisHook _ = new RatisHook(RatisHook.WRITER_STARTING, seat, arguments -> writes.complete(arguments[0]))) {
             FakeLeader leader = new FakeLeader(root, seat);

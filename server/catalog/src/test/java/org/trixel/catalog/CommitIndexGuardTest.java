@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.placement.VoterSeat;
 
 class CommitIndexGuardTest {
     @TempDir
@@ -15,7 +15,7 @@ class CommitIndexGuardTest {
     @Test
     void aDeposedLeadersFirstEntryIsReplacedThoughAHeartbeatCameFirst() throws Exception {
         try (FakeLeader leader =
-                new FakeLeader(root, new Seat("a1", UUID.randomUUID().toString()))) {
+                new FakeLeader(root, new VoterSeat("a1", UUID.randomUUID().toString()))) {
             leader.append(0, 0, TERM - 1).join();
 
             leader.heartbeatFromTheStart(10).join();

@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.raft.Retention;
+import org.trixel.catalog.raft.LogRetention;
 
 /** Rot in the small files that say who a voter is, and where its log may begin. */
 class DamagedFilesTest {
@@ -31,15 +31,15 @@ class DamagedFilesTest {
 
     @Test
     void aVoterWithADamagedCheckpointAndAWholeLogVotesAgain() throws Exception {
-        damageTheCheckpoint(Retention.DEFAULT, 1);
+        damageTheCheckpoint(LogRetention.DEFAULT, 1);
     }
 
     @Test
     void aVoterWithADamagedCheckpointAndAPurgedLogVotesAgain() throws Exception {
-        damageTheCheckpoint(new Retention(30, 4096), 100);
+        damageTheCheckpoint(new LogRetention(30, 4096), 100);
     }
 
-    private void damageTheCheckpoint(Retention retention, int ingests) throws Exception {
+    private void damageTheCheckpoint(LogRetention retention, int ingests) throws Exception {
         try (TestFederation nodes = new TestFederation(root, 3).keeping(retention)) {
             nodes.found();
             for (int hour = 0; hour < ingests; hour++) {

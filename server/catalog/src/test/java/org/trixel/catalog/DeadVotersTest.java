@@ -16,10 +16,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.trixel.catalog.placement.Seat;
-import org.trixel.catalog.raft.Retention;
-import org.trixel.protocol.rpc.Crew;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.LogRetention;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
 
 /** Seats that pass from silent voters to other nodes of their site. */
 class DeadVotersTest {
@@ -61,7 +61,7 @@ class DeadVotersTest {
     @EnumSource
     void aReplacedVoterFollowsAndLaterVotesAgain(Disk disk) throws Exception {
         try (TestFederation nodes =
-                new TestFederation(root, 6).replacingVotersAfter(SILENCE).keeping(new Retention(30, 4096))) {
+                new TestFederation(root, 6).replacingVotersAfter(SILENCE).keeping(new LogRetention(30, 4096))) {
             nodes.found();
             nodes.stop("a1");
             nodes.backUp("a1");
@@ -113,7 +113,7 @@ class DeadVotersTest {
             nodes.found();
             AtomicReference<String> first = new AtomicReference<>();
             AtomicInteger commits = new AtomicInteger();
-            try (Crew writer = new Crew(1);
+            try (TaskGroup writer = new TaskGroup(1);
                     RatisHook _ = muteIfFirst(nodes, "a6", RatisHook.INSTALLING, first);
                     RatisHook _ = muteIfFirst(nodes, "a6", RatisHook.APPENDING, first);
                     RatisHook _ = muteIfFirst(nodes, "a7", RatisHook.INSTALLING, first);
@@ -122,7 +122,7 @@ class DeadVotersTest {
                     for (int hour = 0; ; hour++) {
                         nodes.ingest("a2", hour);
                         commits.incrementAndGet();
-                        Waits.sleep(Duration.ofMillis(20));
+                        InterruptibleWaits.sleep(Duration.ofMillis(20));
                     }
                 });
                 nodes.stop("a1");
@@ -184,7 +184,7 @@ class DeadVotersTest {
 
     private static RatisHook muteIfFirst(
             TestFederation nodes, String spare, String point, AtomicReference<String> first) {
-        return new RatisHook(point, new Seat(spare, nodes.catalog(spare).disk()), _ -> {
+        return new RatisHook(point, new VoterSeat(spare, nodes.catalog(spare).disk()), _ -> {
             first.compareAndSet(null, spare);
             checkState(!first.get().equals(spare), "It never answers");
         });

@@ -8,14 +8,14 @@ import java.nio.file.Path;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.placement.VoterSeat;
 
 /** A voter that can send but not hear asks for pre-votes for ever, and never follows them up. */
 class DeafVotersTest {
     @TempDir
     Path root;
 
-    private final Seat seat = new Seat("a1", UUID.randomUUID().toString());
+    private final VoterSeat seat = new VoterSeat("a1", UUID.randomUUID().toString());
 
     @Test
     void aVoterStandsAlthoughAnotherKeepsAskingForItsPreVote() throws Exception {

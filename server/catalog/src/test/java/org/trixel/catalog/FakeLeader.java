@@ -29,38 +29,38 @@ import org.apache.ratis.thirdparty.io.grpc.Grpc;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.TlsChannelCredentials;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
-import org.trixel.catalog.placement.Seat;
-import org.trixel.catalog.raft.Configured;
+import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.raft.RaftSettings;
-import org.trixel.catalog.raft.Retention;
-import org.trixel.catalog.raft.Voter;
-import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.raft.RaftVoter;
+import org.trixel.catalog.raft.SeedMembers;
+import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Founding;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
-import org.trixel.protocol.security.Credentials;
+import org.trixel.protocol.security.NodeCredentials;
 
 /** Starts one real voter of three, and speaks Raft to it in the name of the other two. Nothing is ever committed. */
 final class FakeLeader implements AutoCloseable {
     static final long TERM = 5;
 
-    private static final Seat LEADER = new Seat("a2", "disk");
-    private static final Seat RIVAL = new Seat("a3", "disk");
+    private static final VoterSeat LEADER = new VoterSeat("a2", "disk");
+    private static final VoterSeat RIVAL = new VoterSeat("a3", "disk");
 
     final LocalHealth health = new LocalHealth();
 
     private final UUID group = UUID.randomUUID();
-    private final Seat seat;
-    private final Replica replica;
-    private final Voter voter;
+    private final VoterSeat seat;
+    private final CatalogReplica replica;
+    private final RaftVoter voter;
     private final ManagedChannel channel;
 
-    FakeLeader(Path root, Seat seat) throws IOException, InterruptedException {
+    FakeLeader(Path root, VoterSeat seat) throws IOException, InterruptedException {
         Federation federation = new TestFederation(root, 3).federation;
         Member member = federation.member(seat.node());
-        Credentials keys = TestNode.credentials(root);
+        NodeCredentials keys = TestNode.credentials(root);
         Founding founding = Founding.newBuilder()
                 .setId(group.toString())
                 .addSeats(seat.id())
@@ -68,11 +68,11 @@ final class FakeLeader implements AutoCloseable {
                 .addSeats(RIVAL.id())
                 .build();
         RaftSettings settings = new RaftSettings(
-                Configured.of(federation),
+                SeedMembers.of(federation),
                 member,
                 keys,
                 TestNode.LOOPBACK,
-                Retention.DEFAULT,
+                LogRetention.DEFAULT,
                 RaftSettings.LONGEST_SILENCE,
                 health);
         ChannelCredentials tls = TlsChannelCredentials.newBuilder()
@@ -80,8 +80,8 @@ final class FakeLeader implements AutoCloseable {
                 .trustManager(keys.authority().toFile())
                 .build();
         this.seat = seat;
-        this.replica = new Replica(root.resolve("replica"), federation, 100, () -> {});
-        this.voter = Voter.start(settings, founding, seat, root.resolve("raft"), replica, -1);
+        this.replica = new CatalogReplica(root.resolve("replica"), federation, 100, () -> {});
+        this.voter = RaftVoter.start(settings, founding, seat, root.resolve("raft"), replica, -1);
         this.channel = Grpc.newChannelBuilderForAddress(member.host(), member.raftPort(), tls)
                 .build();
     }
@@ -175,7 +175,7 @@ final class FakeLeader implements AutoCloseable {
         return voter.expectsEntries();
     }
 
-    private CompletableFuture<RequestVoteReplyProto> ask(Seat candidate, long last, boolean preVote) {
+    private CompletableFuture<RequestVoteReplyProto> ask(VoterSeat candidate, long last, boolean preVote) {
         Reply<RequestVoteReplyProto> reply = new Reply<>();
         RaftServerProtocolServiceGrpc.newStub(channel)
                 .requestVote(
@@ -209,7 +209,7 @@ final class FakeLeader implements AutoCloseable {
         replica.close();
     }
 
-    private RaftRpcRequestProto.Builder from(Seat sender) {
+    private RaftRpcRequestProto.Builder from(VoterSeat sender) {
         return RaftRpcRequestProto.newBuilder()
                 .setRequestorId(ByteString.copyFromUtf8(sender.id()))
                 .setReplyId(ByteString.copyFromUtf8(seat.id()))

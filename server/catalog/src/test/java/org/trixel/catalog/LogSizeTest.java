@@ -13,9 +13,9 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.raft.Retention;
+import org.trixel.catalog.raft.LogRetention;
+import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.RecentEntries;
-import org.trixel.catalog.state.Replica;
 
 class LogSizeTest {
     private static final int ENTRIES_KEPT = 256;
@@ -27,7 +27,7 @@ class LogSizeTest {
 
     @Test
     void largeEntriesArePurgedByTheirBytesAndAVoterThatMissedThemCatchesUp(@TempDir Path root) throws Exception {
-        try (TestFederation nodes = new TestFederation(root, 1, 1, 1).keeping(new Retention(ENTRIES_KEPT, 4096))) {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1).keeping(new LogRetention(ENTRIES_KEPT, 4096))) {
             nodes.found();
             nodes.stop("c1");
             Random random = new Random(1);
@@ -57,7 +57,7 @@ class LogSizeTest {
         }
     }
 
-    private static long recentBytes(Replica replica) {
+    private static long recentBytes(CatalogReplica replica) {
         return LongStream.range(-1, replica.index())
                 .mapToObj(replica::entriesAfter)
                 .filter(entries -> !entries.isEmpty())

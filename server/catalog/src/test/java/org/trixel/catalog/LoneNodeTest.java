@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.trixel.catalog.raft.Retention;
+import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.store.StoreFailure;
 import org.trixel.model.time.TimeRange;
 
@@ -82,7 +82,7 @@ class LoneNodeTest {
 
     @Test
     void aLostStateAndAPurgedLogStopTheNode() throws Exception {
-        try (TestFederation nodes = new TestFederation(root, 1).keeping(new Retention(10, 1024))) {
+        try (TestFederation nodes = new TestFederation(root, 1).keeping(new LogRetention(10, 1024))) {
             fill(nodes);
             Harm.STATE_LOST.strike(nodes.folder("a1").resolve("state"));
             assertThat(nodes.start("a1").awaitFatal()).hasMessageContainingAll("state", "backup");

@@ -20,12 +20,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.trixel.catalog.placement.Seat;
-import org.trixel.catalog.raft.Configured;
+import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.raft.RaftSettings;
-import org.trixel.catalog.raft.Retention;
-import org.trixel.catalog.raft.Voter;
-import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.raft.RaftVoter;
+import org.trixel.catalog.raft.SeedMembers;
+import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Founding;
 import org.trixel.catalog.v1.Registration;
@@ -192,21 +192,21 @@ class LostDisksTest {
     @Test
     void aNewDiskDoesNotAnswerForItsOldSeat() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 3);
-                Replica empty = new Replica(root.resolve("new"), nodes.federation, 100, () -> {})) {
+                CatalogReplica empty = new CatalogReplica(root.resolve("new"), nodes.federation, 100, () -> {})) {
             nodes.found();
             Founding founding = nodes.describe("a1").getFounding();
             each(nodes.names(), nodes::stop);
             RaftSettings settings = new RaftSettings(
-                    Configured.of(nodes.federation),
+                    SeedMembers.of(nodes.federation),
                     nodes.federation.member("a3"),
                     TestNode.credentials(root),
                     TestNode.LOOPBACK,
-                    Retention.DEFAULT,
+                    LogRetention.DEFAULT,
                     RaftSettings.LONGEST_SILENCE,
                     new LocalHealth());
 
-            try (Voter _ =
-                    Voter.start(settings, founding, new Seat("a3", "new"), root.resolve("new/raft"), empty, -1)) {
+            try (RaftVoter _ = RaftVoter.start(
+                    settings, founding, new VoterSeat("a3", "new"), root.resolve("new/raft"), empty, -1)) {
                 each(nodes.allBut("a3"), nodes::start);
                 nodes.awaitReady(nodes.allBut("a3"));
                 String leader = nodes.leaderKnownTo("a1");
@@ -221,7 +221,7 @@ class LostDisksTest {
 
     @Test
     void nodesBehindThePurgedLogCopyTheState() throws Exception {
-        try (TestFederation nodes = new TestFederation(root, 1, 1, 1, 1).keeping(new Retention(30, 4096))) {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1, 1).keeping(new LogRetention(30, 4096))) {
             nodes.found();
             each(List.of("c1", "d1"), nodes::stop);
             for (int hour = 0; hour < 100; hour++) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.placement.VoterSeat;
 
 /** What a healed network delivers to a voter: the messages of old and new streams, all at once. */
 class RacingAppendsTest {
@@ -28,7 +28,7 @@ class RacingAppendsTest {
     @TempDir
     Path root;
 
-    private final Seat seat = new Seat("a1", UUID.randomUUID().toString());
+    private final VoterSeat seat = new VoterSeat("a1", UUID.randomUUID().toString());
 
     @Test
     void overlappingAppendsOnManyStreamsAllSucceed() throws Exception {

@@ -6,7 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.util.CodeInjectionForTesting;
-import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.placement.VoterSeat;
 
 /** Runs code inside one seat's Ratis, at a point that Ratis offers to tests, until it is closed. */
 final class RatisHook implements AutoCloseable {
@@ -37,7 +37,7 @@ final class RatisHook implements AutoCloseable {
 
     private final String key;
 
-    RatisHook(String point, Seat seat, Consumer<Object[]> code) {
+    RatisHook(String point, VoterSeat seat, Consumer<Object[]> code) {
         this.key = point + seat.id();
         HOOKS.put(key, code);
     }

@@ -9,14 +9,14 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.placement.VoterSeat;
 
 /** A leader tells a voter to install a snapshot, although that voter's log reaches further than its replica. */
 class SnapshotNoticeTest {
     @TempDir
     Path root;
 
-    private final Seat seat = new Seat("a1", UUID.randomUUID().toString());
+    private final VoterSeat seat = new VoterSeat("a1", UUID.randomUUID().toString());
 
     @Test
     void aLogThatNeedsNoSnapshotGoesOn() throws Exception {
@@ -70,7 +70,7 @@ class SnapshotNoticeTest {
             nodes.awaitSeated("a1");
             String leader = nodes.leaderKnownTo("a1");
             String victim = nodes.allBut(leader).getFirst();
-            Seat victimsSeat = new Seat(victim, nodes.catalog(victim).disk());
+            VoterSeat victimsSeat = new VoterSeat(victim, nodes.catalog(victim).disk());
             AtomicBoolean restarted = new AtomicBoolean();
             try (RatisHook _ = new RatisHook(RatisHook.STARTED, victimsSeat, _ -> restarted.set(true))) {
                 nodes.failAppender(leader, victim);

@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.Stopwatch;
 
@@ -40,7 +40,7 @@ class StarvedVotersTest {
     @Test
     void aStarvedVoterStaysLongerWithASilentLeader() throws Exception {
         try (FakeLeader leader =
-                new FakeLeader(root, new Seat("a1", UUID.randomUUID().toString()))) {
+                new FakeLeader(root, new VoterSeat("a1", UUID.randomUUID().toString()))) {
             starve(leader.health, Duration.ofSeconds(1));
             // Until it has heard of a leader, its timeout is a shorter one.
             leader.append(0, 0, TERM).join();
@@ -57,7 +57,7 @@ class StarvedVotersTest {
             nodes.found();
             nodes.names().forEach(name -> starve(nodes.node(name).health, Duration.ofSeconds(1)));
             String leader = nodes.leaderKnownTo("a1");
-            Seat slow = seatOf(nodes, nodes.allBut(leader).getFirst());
+            VoterSeat slow = seatOf(nodes, nodes.allBut(leader).getFirst());
             nodes.catalog(slow.node()).sync(PATIENCE);
             CompletableFuture<Void> answers = new CompletableFuture<>();
             AtomicInteger appends = new AtomicInteger();
@@ -175,7 +175,7 @@ class StarvedVotersTest {
         }
     }
 
-    private static RatisHook countAppends(Seat leader, Seat voter, AtomicInteger count) {
+    private static RatisHook countAppends(VoterSeat leader, VoterSeat voter, AtomicInteger count) {
         return new RatisHook(RatisHook.SENDING, leader, arguments -> {
             var request = (AppendEntriesRequestProto) arguments[0];
             if (request.getEntriesCount() > 0
@@ -185,8 +185,8 @@ class StarvedVotersTest {
         });
     }
 
-    private static Seat seatOf(TestFederation nodes, String name) {
-        return new Seat(name, nodes.catalog(name).disk());
+    private static VoterSeat seatOf(TestFederation nodes, String name) {
+        return new VoterSeat(name, nodes.catalog(name).disk());
     }
 
     private static void starve(LocalHealth health, Duration lateness) {

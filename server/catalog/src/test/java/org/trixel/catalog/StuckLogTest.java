@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.placement.VoterSeat;
 
 /** A voter that hears its leader's heartbeats, but fails at every append. */
 class StuckLogTest {
@@ -23,7 +23,7 @@ class StuckLogTest {
             nodes.found();
             String leader = nodes.leaderKnownTo("a1");
             String victim = nodes.allBut(leader).getFirst();
-            Seat seat = new Seat(victim, nodes.catalog(victim).disk());
+            VoterSeat seat = new VoterSeat(victim, nodes.catalog(victim).disk());
             try (RatisHook _ = failAppends(seat);
                     RatisHook _ = new RatisHook(RatisHook.STARTED, seat, _ -> stuck.set(false))) {
                 nodes.ingest(leader, 0);
@@ -45,7 +45,7 @@ class StuckLogTest {
             String leader = nodes.leaderKnownTo("a1");
             String victim = nodes.allBut(leader).getFirst();
             try (RatisHook _ =
-                    failAppends(new Seat(victim, nodes.catalog(victim).disk()))) {
+                    failAppends(new VoterSeat(victim, nodes.catalog(victim).disk()))) {
                 nodes.ingest(leader, 0);
                 for (String name : nodes.names()) {
                     await(name + " knows of the lag", () -> !nodes.catalog(name).votersHealthy());
@@ -57,7 +57,7 @@ class StuckLogTest {
         }
     }
 
-    private RatisHook failAppends(Seat seat) {
+    private RatisHook failAppends(VoterSeat seat) {
         return new RatisHook(RatisHook.APPENDING, seat, arguments -> {
             if (stuck.get() && ((AppendEntriesRequestProto) arguments[1]).getEntriesCount() > 0) {
                 throw new IllegalStateException("The log is stuck");

@@ -33,17 +33,17 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.trixel.catalog.membership.FoundingPermit;
-import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.membership.BootstrapPermit;
+import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.raft.RaftSettings;
-import org.trixel.catalog.raft.Retention;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribeRequest;
 import org.trixel.catalog.v1.Description;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.Dialer;
-import org.trixel.protocol.security.Authority;
+import org.trixel.protocol.security.CertificateAuthority;
 
 /** Catalogs on real sockets and disks, and the faults that can befall them. */
 final class TestFederation implements AutoCloseable {
@@ -57,13 +57,13 @@ final class TestFederation implements AutoCloseable {
     final Federation federation;
 
     /** Its key takes a second to make. */
-    private static final Authority AUTHORITY = new Authority();
+    private static final CertificateAuthority AUTHORITY = new CertificateAuthority();
 
     private final Path root;
     private final int[] sizes;
     private final Map<String, TestNode> nodes = new ConcurrentHashMap<>();
     private final Map<String, Process> processes = new ConcurrentHashMap<>();
-    private Retention retention = Retention.DEFAULT;
+    private LogRetention retention = LogRetention.DEFAULT;
     private Duration longestSilence = RaftSettings.LONGEST_SILENCE;
 
     interface Act {
@@ -79,7 +79,7 @@ final class TestFederation implements AutoCloseable {
         permit(names().getFirst()).issue();
     }
 
-    FoundingPermit permit(String name) {
+    BootstrapPermit permit(String name) {
         return TestNode.permit(root, name);
     }
 
@@ -108,7 +108,7 @@ final class TestFederation implements AutoCloseable {
         }
     }
 
-    TestFederation keeping(Retention retention) {
+    TestFederation keeping(LogRetention retention) {
         this.retention = retention;
         return this;
     }
@@ -238,10 +238,10 @@ final class TestFederation implements AutoCloseable {
 
     /** Fails the thread with which a leader serves one voter. Ratis starts another, which takes it for a newcomer. */
     void failAppender(String leader, String voter) throws InterruptedException {
-        String addressee = new Seat(voter, catalog(voter).disk()).id();
+        String addressee = new VoterSeat(voter, catalog(voter).disk()).id();
         AtomicBoolean takenForNewcomer = new AtomicBoolean();
         try (RatisHook _ = new RatisHook(
-                RatisHook.SENDING, new Seat(leader, catalog(leader).disk()), arguments -> {
+                RatisHook.SENDING, new VoterSeat(leader, catalog(leader).disk()), arguments -> {
                     var request = (AppendEntriesRequestProto) arguments[0];
                     if (request.getServerRequest().getReplyId().toStringUtf8().equals(addressee)) {
                         checkState(request.getInitializing(), "The connection is closed");

@@ -21,10 +21,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.trixel.catalog.membership.FoundingPermit;
-import org.trixel.catalog.raft.Configured;
+import org.trixel.catalog.membership.BootstrapPermit;
+import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.raft.RaftSettings;
-import org.trixel.catalog.raft.Retention;
+import org.trixel.catalog.raft.SeedMembers;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -32,8 +32,8 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.LocalHealth;
-import org.trixel.protocol.security.Credentials;
-import org.trixel.protocol.security.Tls;
+import org.trixel.protocol.security.NodeCredentials;
+import org.trixel.protocol.security.TlsContexts;
 
 /** A catalog and the server for its service, on loopback. It runs in the test's process or in one of its own. */
 final class TestNode implements AutoCloseable {
@@ -52,14 +52,14 @@ final class TestNode implements AutoCloseable {
     private final Server server;
     private volatile Optional<Consumer<ServerCall<?, ?>>> diversion = Optional.empty();
 
-    TestNode(Federation federation, Member self, Path root, Retention retention, Duration longestSilence)
+    TestNode(Federation federation, Member self, Path root, LogRetention retention, Duration longestSilence)
             throws IOException {
-        Credentials credentials = credentials(root);
+        NodeCredentials credentials = credentials(root);
         for (Member member : federation.members()) {
             channels.put(member, connect(member, credentials));
         }
         RaftSettings settings = new RaftSettings(
-                Configured.of(federation), self, credentials, LOOPBACK, retention, longestSilence, health);
+                SeedMembers.of(federation), self, credentials, LOOPBACK, retention, longestSilence, health);
         try {
             catalog = new RatisCatalog(
                     settings,
@@ -72,7 +72,8 @@ final class TestNode implements AutoCloseable {
             channels.values().forEach(Dialer.Line::close);
             throw e;
         }
-        server = NettyServerBuilder.forAddress(new InetSocketAddress(LOOPBACK, self.port()), Tls.forServer(credentials))
+        server = NettyServerBuilder.forAddress(
+                        new InetSocketAddress(LOOPBACK, self.port()), TlsContexts.forServer(credentials))
                 .maxInboundMessageSize(64 << 20)
                 .addService(catalog.service())
                 .intercept(this::intercept)
@@ -106,7 +107,7 @@ final class TestNode implements AutoCloseable {
                 federation,
                 federation.member(arguments[1]),
                 Path.of(arguments[0]),
-                Retention.DEFAULT,
+                LogRetention.DEFAULT,
                 RaftSettings.LONGEST_SILENCE);
         System.in.transferTo(OutputStream.nullOutputStream());
         Runtime.getRuntime().halt(0);
@@ -121,8 +122,8 @@ final class TestNode implements AutoCloseable {
         return new Federation(members, Tiling.DEFAULT);
     }
 
-    static FoundingPermit permit(Path root, String name) {
-        return FoundingPermit.beside(root.resolve(name + ".yaml"));
+    static BootstrapPermit permit(Path root, String name) {
+        return BootstrapPermit.beside(root.resolve(name + ".yaml"));
     }
 
     /** Why it stopped, which it must do without ever having been ready. */
@@ -132,16 +133,16 @@ final class TestNode implements AutoCloseable {
         return fatal.join();
     }
 
-    static Credentials credentials(Path root) {
-        return new Credentials(
+    static NodeCredentials credentials(Path root) {
+        return new NodeCredentials(
                 root.resolve("authority.pem"),
                 root.resolve("node.pem"),
                 root.resolve("node.key"),
                 root.resolve("seal.key"));
     }
 
-    static Dialer.Line connect(Member member, Credentials credentials) throws IOException {
-        return Dialer.with(Tls.forPeer(credentials)).dial(member.host(), member.port());
+    static Dialer.Line connect(Member member, NodeCredentials credentials) throws IOException {
+        return Dialer.with(TlsContexts.forPeer(credentials)).dial(member.host(), member.port());
     }
 
     @Override

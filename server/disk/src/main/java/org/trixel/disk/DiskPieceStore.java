@@ -30,12 +30,12 @@ public final class DiskPieceStore implements PieceStore {
 
     private final Path folder;
     private final Closer resources;
-    private final Room room;
-    private final Segments segments;
-    private final Inventory inventory;
-    private final Appender appender;
+    private final FreeSpace freeSpace;
+    private final SegmentFiles segments;
+    private final SegmentInventory inventory;
+    private final PieceAppender appender;
     private final PutQueue queue;
-    private final Rewriter rewriter;
+    private final SegmentRewriter rewriter;
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
     /** Of the puts under way, which the disk's free space may not show yet. */
@@ -44,19 +44,19 @@ public final class DiskPieceStore implements PieceStore {
     /** Creates the folder if need be, and finds every piece that was synced there. */
     public static DiskPieceStore open(Path folder) {
         try {
-            Folders.create(folder);
+            FolderSync.create(folder);
         } catch (IOException e) {
             throw failure("open", folder, e);
         }
-        Room room = Room.of(folder);
-        return open(folder, SegmentWriter.Disk.REAL, room, room.segmentBytes(), MAX_OPEN_SEGMENTS);
+        FreeSpace freeSpace = FreeSpace.of(folder);
+        return open(folder, SegmentWriter.Disk.REAL, freeSpace, freeSpace.segmentBytes(), MAX_OPEN_SEGMENTS);
     }
 
     static DiskPieceStore open(
-            Path folder, SegmentWriter.Disk disk, Room room, long segmentBytes, int maxOpenSegments) {
+            Path folder, SegmentWriter.Disk disk, FreeSpace freeSpace, long segmentBytes, int maxOpenSegments) {
         Closer resources = Closer.create();
         try {
-            return new DiskPieceStore(folder, disk, room, segmentBytes, maxOpenSegments, resources);
+            return new DiskPieceStore(folder, disk, freeSpace, segmentBytes, maxOpenSegments, resources);
         } catch (IOException | RuntimeException e) {
             try {
                 resources.close();
@@ -68,22 +68,27 @@ public final class DiskPieceStore implements PieceStore {
     }
 
     private DiskPieceStore(
-            Path folder, SegmentWriter.Disk disk, Room room, long segmentBytes, int maxOpenSegments, Closer resources)
+            Path folder,
+            SegmentWriter.Disk disk,
+            FreeSpace freeSpace,
+            long segmentBytes,
+            int maxOpenSegments,
+            Closer resources)
             throws IOException {
         this.folder = folder;
         this.resources = resources;
-        this.room = room;
+        this.freeSpace = freeSpace;
         lock(folder.resolve("lock"));
-        this.segments = new Segments(folder.resolve("segments"), maxOpenSegments);
+        this.segments = new SegmentFiles(folder.resolve("segments"), maxOpenSegments);
         resources.register(segments::close);
-        this.inventory = new Inventory(folder.resolve("index"), segments, room);
+        this.inventory = new SegmentInventory(folder.resolve("index"), segments, freeSpace);
         resources.register(inventory::close);
         SegmentWriter writer = new SegmentWriter(segments, disk, inventory.load());
         resources.register(writer::closeSegment);
-        this.appender = new Appender(writer, inventory, segmentBytes);
+        this.appender = new PieceAppender(writer, inventory, segmentBytes);
         this.queue = new PutQueue(this::write);
         resources.register(queue::close);
-        this.rewriter = new Rewriter(segments, inventory, room, queue, appender, this::announceRebuilt);
+        this.rewriter = new SegmentRewriter(segments, inventory, freeSpace, queue, appender, this::announceRebuilt);
     }
 
     @Override
@@ -95,13 +100,13 @@ public final class DiskPieceStore implements PieceStore {
                 .mapToLong(piece -> RecordHeader.BYTES + piece.length)
                 .sum();
         try {
-            if (!room.fitsPieces(promisedBytes.addAndGet(bytes))) {
+            if (!freeSpace.fitsPieces(promisedBytes.addAndGet(bytes))) {
                 throw full();
             }
             inventory.checkWritable();
             queue.put(pieces);
         } catch (IOException e) {
-            throw room.fitsPieces(bytes) ? failure("write to", folder, e) : full().causedBy(e);
+            throw freeSpace.fitsPieces(bytes) ? failure("write to", folder, e) : full().causedBy(e);
         } finally {
             promisedBytes.addAndGet(-bytes);
         }
@@ -109,17 +114,17 @@ public final class DiskPieceStore implements PieceStore {
 
     @Override
     public boolean hasRoom() {
-        return room.fitsPieces(0);
+        return freeSpace.fitsPieces(0);
     }
 
     @Override
     public boolean has(PieceKey key) {
-        return inventory.find(Keys.encode(key)).isPresent();
+        return inventory.find(PieceKeyCodec.encode(key)).isPresent();
     }
 
     @Override
     public Optional<PieceBytes> open(PieceKey key) {
-        return StoredBytes.open(segments, inventory, Keys.encode(key));
+        return StoredBytes.open(segments, inventory, PieceKeyCodec.encode(key));
     }
 
     @Override
@@ -127,7 +132,7 @@ public final class DiskPieceStore implements PieceStore {
         return Stream.iterate(
                         inventory.keysFrom(new byte[0], 1, _ -> true),
                         first -> !first.isEmpty(),
-                        first -> inventory.keysFrom(Keys.after(ingestOf(first.getFirst())), 1, _ -> true))
+                        first -> inventory.keysFrom(PieceKeyCodec.after(ingestOf(first.getFirst())), 1, _ -> true))
                 .map(first -> ingestOf(first.getFirst()));
     }
 
@@ -135,21 +140,21 @@ public final class DiskPieceStore implements PieceStore {
     public Stream<PieceKey> keysOf(UUID ingest) {
         Predicate<PieceKey> isIts = key -> ingestOf(key).equals(ingest);
         return Stream.iterate(
-                        inventory.keysFrom(Keys.before(ingest), KEYS_A_PAGE, isIts),
+                        inventory.keysFrom(PieceKeyCodec.before(ingest), KEYS_A_PAGE, isIts),
                         page -> !page.isEmpty(),
-                        page -> inventory.keysFrom(Keys.after(page.getLast()), KEYS_A_PAGE, isIts))
+                        page -> inventory.keysFrom(PieceKeyCodec.after(page.getLast()), KEYS_A_PAGE, isIts))
                 .flatMap(List::stream);
     }
 
     @Override
     public void discard(PieceKey key) {
-        change(() -> inventory.remove(Keys.encode(key)));
+        change(() -> inventory.remove(PieceKeyCodec.encode(key)));
     }
 
     @Override
     public void remove(Collection<PieceKey> keys) {
         if (!keys.isEmpty()) {
-            List<byte[]> names = keys.stream().map(Keys::encode).toList();
+            List<byte[]> names = keys.stream().map(PieceKeyCodec::encode).toList();
             change(() -> names.forEach(inventory::remove));
             inventory.save();
         }
@@ -248,8 +253,8 @@ public final class DiskPieceStore implements PieceStore {
                 ErrorCode.DISK_FULL,
                 "The disk of %s is full: it has %,d bytes free, and keeps %,d in reserve.",
                 folder,
-                room.freeBytes().getAsLong(),
-                room.reserve());
+                freeSpace.freeBytes().getAsLong(),
+                freeSpace.reserve());
     }
 
     static TrixelException failure(String verb, Path folder, Exception cause) {

@@ -74,11 +74,11 @@ final class PieceIndex implements AutoCloseable {
         }
     }
 
-    Optional<Location> find(byte[] key) {
+    Optional<RecordLocation> find(byte[] key) {
         return Optional.ofNullable(call(() -> database.get(key))).map(PieceIndex::decode);
     }
 
-    Optional<Location> lastIndexed() {
+    Optional<RecordLocation> lastIndexed() {
         return find(LAST_INDEXED);
     }
 
@@ -104,7 +104,7 @@ final class PieceIndex implements AutoCloseable {
     }
 
     /** Visits the pieces in the order of their keys, from a bound on, until the visitor returns false. */
-    void scan(byte[] bound, BiPredicate<byte[], Location> visitor) {
+    void scan(byte[] bound, BiPredicate<byte[], RecordLocation> visitor) {
         call(() -> {
             try (RocksIterator rows = database.newIterator()) {
                 rows.seek(bound);
@@ -194,7 +194,7 @@ final class PieceIndex implements AutoCloseable {
         cache.close();
     }
 
-    private static byte[] encode(Location location) {
+    private static byte[] encode(RecordLocation location) {
         return ByteBuffer.allocate(2 * Integer.BYTES + Long.BYTES)
                 .putInt(location.segment())
                 .putLong(location.offset())
@@ -202,8 +202,8 @@ final class PieceIndex implements AutoCloseable {
                 .array();
     }
 
-    private static Location decode(byte[] bytes) {
+    private static RecordLocation decode(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
-        return new Location(in.getInt(), in.getLong(), in.getInt());
+        return new RecordLocation(in.getInt(), in.getLong(), in.getInt());
     }
 }

@@ -2,17 +2,17 @@ package org.trixel.disk;
 
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import org.trixel.piece.codec.Bytes;
+import org.trixel.piece.codec.LittleEndian;
 
 /**
  * What comes before each piece in a segment. Its own checksum also covers its place, so bytes that merely look like a
  * record, inside a piece or left by an earlier file, are never taken for one.
  */
-record RecordHeader(byte[] key, Location location, int pieceChecksum) {
+record RecordHeader(byte[] key, RecordLocation location, int pieceChecksum) {
     /** "TXR1": the last character is the version. */
     static final int MAGIC = 0x54585231;
 
-    static final int BYTES = Keys.BYTES + 4 * Integer.BYTES;
+    static final int BYTES = PieceKeyCodec.BYTES + 4 * Integer.BYTES;
 
     private static final int CHECKED_BYTES = BYTES - Integer.BYTES;
 
@@ -29,14 +29,15 @@ record RecordHeader(byte[] key, Location location, int pieceChecksum) {
         if (in.getInt() != MAGIC || in.getInt(CHECKED_BYTES) != checksum(bytes, segment, offset)) {
             return Optional.empty();
         }
-        byte[] key = new byte[Keys.BYTES];
-        Location location = new Location(segment, offset, in.get(key).getInt());
+        byte[] key = new byte[PieceKeyCodec.BYTES];
+        RecordLocation location =
+                new RecordLocation(segment, offset, in.get(key).getInt());
         return location.length() < 0 ? Optional.empty() : Optional.of(new RecordHeader(key, location, in.getInt()));
     }
 
     private static int checksum(byte[] header, int segment, long offset) {
         ByteBuffer checked = ByteBuffer.allocate(CHECKED_BYTES + Integer.BYTES + Long.BYTES);
         checked.put(header, 0, CHECKED_BYTES).putInt(segment).putLong(offset);
-        return Bytes.checksum(checked.array(), 0, checked.capacity());
+        return LittleEndian.checksum(checked.array(), 0, checked.capacity());
     }
 }

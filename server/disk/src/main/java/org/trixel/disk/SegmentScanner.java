@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.trixel.piece.codec.Bytes;
+import org.trixel.piece.codec.LittleEndian;
 
 /** Finds the sound records of a segment, passing over a torn tail and over damage in the middle. */
-record SegmentScanner(Segments segments, int segment, long length) {
+record SegmentScanner(SegmentFiles segments, int segment, long length) {
     private static final int WINDOW_BYTES = 64 << 10;
 
     interface Visitor {
@@ -32,9 +32,9 @@ record SegmentScanner(Segments segments, int segment, long length) {
     }
 
     private void visitIfSound(RecordHeader header, Visitor visitor) throws IOException {
-        Location location = header.location();
+        RecordLocation location = header.location();
         byte[] piece = segments.read(segment, location.pieceOffset(), location.length());
-        if (Bytes.checksum(piece, 0, piece.length) == header.pieceChecksum()) {
+        if (LittleEndian.checksum(piece, 0, piece.length) == header.pieceChecksum()) {
             visitor.visit(header, piece);
         }
     }

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.tile.PieceKey;
-import org.trixel.piece.codec.Bytes;
+import org.trixel.piece.codec.LittleEndian;
 
 /**
  * Appends records, on one thread that is never interrupted. It writes only to segments that it created itself, and
@@ -25,7 +25,7 @@ final class SegmentWriter {
         FileChannel create(Path file) throws IOException;
     }
 
-    private final Segments segments;
+    private final SegmentFiles segments;
     private final Disk disk;
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 20);
 
@@ -33,7 +33,7 @@ final class SegmentWriter {
     private int segment;
     private long syncedLength;
 
-    SegmentWriter(Segments segments, Disk disk, int lastUsedSegment) {
+    SegmentWriter(SegmentFiles segments, Disk disk, int lastUsedSegment) {
         this.segments = segments;
         this.disk = disk;
         this.segment = lastUsedSegment;
@@ -81,7 +81,7 @@ final class SegmentWriter {
         }
         if (channel == null) {
             channel = disk.create(segments.path(++segment));
-            Folders.sync(segments.folder());
+            FolderSync.sync(segments.folder());
         }
         return channel;
     }
@@ -92,9 +92,9 @@ final class SegmentWriter {
         buffer.clear();
         for (Map.Entry<PieceKey, byte[]> entry : pieces) {
             byte[] piece = entry.getValue();
-            Location location = new Location(segment, offset, piece.length);
-            headers.add(
-                    new RecordHeader(Keys.encode(entry.getKey()), location, Bytes.checksum(piece, 0, piece.length)));
+            RecordLocation location = new RecordLocation(segment, offset, piece.length);
+            headers.add(new RecordHeader(
+                    PieceKeyCodec.encode(entry.getKey()), location, LittleEndian.checksum(piece, 0, piece.length)));
             buffer(file, headers.getLast().encode());
             buffer(file, piece);
             offset = location.end();

@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.piece.PieceBytes;
-import org.trixel.piece.codec.Damage;
+import org.trixel.piece.codec.Corruption;
 
 /**
  * The bytes of a piece in a segment. The piece's own checksums guard what is read. If a rewrite moves the piece, reads
  * follow it.
  *
  * <p>A scan reads many small blocks, and a system call for each would cost more than its bytes. So after the first few
- * reads, whole parts of the piece are brought into the page cache, and copied from a {@link Mapping}.
+ * reads, whole parts of the piece are brought into the page cache, and copied from a {@link SegmentMapping}.
  */
 final class StoredBytes implements PieceBytes {
     private static final int READS_BEFORE_MAPPING = 4;
@@ -29,13 +29,13 @@ final class StoredBytes implements PieceBytes {
 
     /** Which parts of the piece, at one place in a segment, were asked about, and which of them were in memory. */
     private record Parts(
-            Location location,
+            RecordLocation location,
             long asked,
             long inMemory,
-            @Nullable Mapping mapping) {}
+            @Nullable SegmentMapping mapping) {}
 
-    private final Segments segments;
-    private final Inventory inventory;
+    private final SegmentFiles segments;
+    private final SegmentInventory inventory;
     /** Shared by all that were reopened from one, so that only the first of them has to follow a move. */
     private final AtomicReference<RecordHeader> latest;
 
@@ -45,14 +45,14 @@ final class StoredBytes implements PieceBytes {
 
     private volatile long askedAt = System.nanoTime();
 
-    private StoredBytes(Segments segments, Inventory inventory, AtomicReference<RecordHeader> latest) {
+    private StoredBytes(SegmentFiles segments, SegmentInventory inventory, AtomicReference<RecordHeader> latest) {
         this.segments = segments;
         this.inventory = inventory;
         this.latest = latest;
         this.parts = new Parts(latest.get().location(), 0, 0, null);
     }
 
-    static Optional<PieceBytes> open(Segments segments, Inventory inventory, byte[] key) {
+    static Optional<PieceBytes> open(SegmentFiles segments, SegmentInventory inventory, byte[] key) {
         return locate(segments, inventory, key)
                 .map(record -> new StoredBytes(segments, inventory, new AtomicReference<>(record)));
     }
@@ -70,7 +70,7 @@ final class StoredBytes implements PieceBytes {
         }
         while (true) {
             RecordHeader record = latest.get();
-            Location location = record.location();
+            RecordLocation location = record.location();
             if (readUnlessMoved(segments, location, RecordHeader.BYTES + offset, length, into)) {
                 return;
             }
@@ -109,11 +109,11 @@ final class StoredBytes implements PieceBytes {
     }
 
     private Parts ask(Parts known, long wanted, int partBits) {
-        Location location = known.location();
+        RecordLocation location = known.location();
         long fresh = wanted & ~known.asked();
         long start = (long) Long.numberOfTrailingZeros(fresh) << partBits;
         long end = Math.min(location.length(), (long) (Long.SIZE - Long.numberOfLeadingZeros(fresh)) << partBits);
-        Mapping mapping = segments.fetch(location.segment(), location.pieceOffset() + start, end - start);
+        SegmentMapping mapping = segments.fetch(location.segment(), location.pieceOffset() + start, end - start);
         if (mapping == null) {
             return new Parts(location, known.asked() | fresh, known.inMemory(), known.mapping());
         }
@@ -123,9 +123,9 @@ final class StoredBytes implements PieceBytes {
     }
 
     /** Checks that the record there is the one meant: another piece's checksums would be just as good. */
-    private static Optional<RecordHeader> locate(Segments segments, Inventory inventory, byte[] key) {
-        for (Optional<Location> found = inventory.find(key); found.isPresent(); found = inventory.find(key)) {
-            Location location = found.get();
+    private static Optional<RecordHeader> locate(SegmentFiles segments, SegmentInventory inventory, byte[] key) {
+        for (Optional<RecordLocation> found = inventory.find(key); found.isPresent(); found = inventory.find(key)) {
+            RecordLocation location = found.get();
             byte[] header = new byte[RecordHeader.BYTES];
             if (readUnlessMoved(segments, location, 0, header.length, header)) {
                 return Optional.of(RecordHeader.decode(header, location.segment(), location.offset())
@@ -138,7 +138,8 @@ final class StoredBytes implements PieceBytes {
     }
 
     /** A segment that the store itself has deleted is no damage: to say so would get the moved piece discarded. */
-    private static boolean readUnlessMoved(Segments segments, Location location, long offset, int length, byte[] into) {
+    private static boolean readUnlessMoved(
+            SegmentFiles segments, RecordLocation location, long offset, int length, byte[] into) {
         try {
             segments.read(location.segment(), location.offset() + offset, length, into);
             return true;
@@ -154,8 +155,8 @@ final class StoredBytes implements PieceBytes {
         }
     }
 
-    private static TrixelException damage(Segments segments, Location location, String why) {
-        return Damage.found(
+    private static TrixelException damage(SegmentFiles segments, RecordLocation location, String why) {
+        return Corruption.found(
                 "it cannot be read at byte %d of %s (%s)", location.offset(), segments.path(location.segment()), why);
     }
 }

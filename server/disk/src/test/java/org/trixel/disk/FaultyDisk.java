@@ -35,7 +35,7 @@ final class FaultyDisk implements SegmentWriter.Disk {
         return DiskPieceStore.open(
                 folder,
                 this,
-                new Room(reportedFreeBytes::get, RESERVE, CHEAP_REWRITE_BYTES),
+                new FreeSpace(reportedFreeBytes::get, RESERVE, CHEAP_REWRITE_BYTES),
                 segmentBytes,
                 maxOpenSegments);
     }

@@ -92,8 +92,8 @@ class ReclaimTest {
     /** As when a rewrite has put a few pieces of a refused ingest behind the live ones, just before they are swept. */
     @Test
     void aSmallSegmentLosesEveryDeadByteOnASmallDiskToo() {
-        Room room = Room.of(disk.reportedFreeBytes::get, 96 << 20);
-        try (PieceStore store = DiskPieceStore.open(folder, disk, room, room.segmentBytes(), 4)) {
+        FreeSpace freeSpace = FreeSpace.of(disk.reportedFreeBytes::get, 96 << 20);
+        try (PieceStore store = DiskPieceStore.open(folder, disk, freeSpace, freeSpace.segmentBytes(), 4)) {
             put(store, 0, 1400);
             store.remove(keys(1200, 1400));
             store.tidy();
@@ -104,8 +104,8 @@ class ReclaimTest {
 
     @Test
     void aLightPassLeavesALittleDeadSpaceButNotMuch() {
-        Room room = Room.of(disk.reportedFreeBytes::get, 96 << 20);
-        try (PieceStore store = DiskPieceStore.open(folder, disk, room, room.segmentBytes(), 4)) {
+        FreeSpace freeSpace = FreeSpace.of(disk.reportedFreeBytes::get, 96 << 20);
+        try (PieceStore store = DiskPieceStore.open(folder, disk, freeSpace, freeSpace.segmentBytes(), 4)) {
             put(store, 0, 100);
             store.remove(keys(99, 100));
             store.tidyIfWasteful();

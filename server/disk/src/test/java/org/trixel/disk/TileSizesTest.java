@@ -15,12 +15,12 @@ import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
-import org.trixel.testing.Search;
+import org.trixel.testing.RandomSearch;
 
 class TileSizesTest {
     @Test
     void agreesWithAPlainMap() {
-        RandomGenerator random = Search.random();
+        RandomGenerator random = RandomSearch.random();
         TileSizes sizes = new TileSizes();
         Map<Tile, Long> plain = new HashMap<>();
         for (int step = 0; step < 5000; step++) {

@@ -18,9 +18,9 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.node.crash.ActiveJobTable;
 import org.trixel.node.crash.CrashGuard;
-import org.trixel.protocol.rpc.Connection;
 import org.trixel.protocol.rpc.Dialer;
-import org.trixel.protocol.security.Tls;
+import org.trixel.protocol.rpc.NodeConnection;
+import org.trixel.protocol.security.TlsContexts;
 import org.trixel.protocol.v1.Crash;
 import org.trixel.protocol.v1.Crashes;
 import org.trixel.protocol.v1.PeersGrpc;
@@ -94,7 +94,7 @@ public final class CrashReporter {
                 .sorted(Comparator.comparing(node -> node.site().equals(self.site())))
                 .toList();
         List<List<Member>> rounds = Lists.partition(peers, PEERS_AT_ONCE);
-        Dialer dialer = Dialer.with(Tls.forPeer(config.credentials()));
+        Dialer dialer = Dialer.with(TlsContexts.forPeer(config.credentials()));
         CountDownLatch told = new CountDownLatch(1);
         for (int round = 0; round < MAX_ROUNDS && !rounds.isEmpty(); round++) {
             // Spread over the list, since a site's nodes lie together in it and may all be down.
@@ -109,7 +109,7 @@ public final class CrashReporter {
     }
 
     private static void tell(Member peer, Dialer dialer, Crashes news, CountDownLatch told) {
-        try (Connection connection = new Connection(peer.name(), peer.host(), peer.port(), dialer, () -> {})) {
+        try (NodeConnection connection = new NodeConnection(peer.name(), peer.host(), peer.port(), dialer, () -> {})) {
             connection.stream(PeersGrpc.getShareCrashesMethod(), news, _ -> told.countDown());
         } catch (TrixelException e) {
             LOG.info("Node {} has not been told of the crash: {}", peer, e.getMessage());

@@ -16,16 +16,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
-import org.trixel.node.rpc.Gate;
-import org.trixel.node.rpc.Routes;
+import org.trixel.node.rpc.AuthInterceptor;
+import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.rpc.admission.AdmissionControl;
 import org.trixel.node.rpc.admission.InboundConnections;
 import org.trixel.node.rpc.admission.RequestLimits;
 import org.trixel.node.scheduler.memory.ParentBudget;
-import org.trixel.node.wan.Links;
-import org.trixel.protocol.rpc.Connection;
-import org.trixel.protocol.security.Credentials;
-import org.trixel.protocol.security.Tls;
+import org.trixel.node.wan.WanScheduler;
+import org.trixel.protocol.rpc.NodeConnection;
+import org.trixel.protocol.security.NodeCredentials;
+import org.trixel.protocol.security.TlsContexts;
 import org.trixel.protocol.security.TokenHashes;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.LinksGrpc;
@@ -46,10 +46,10 @@ public final class GrpcServer implements AutoCloseable {
             String address,
             Member self,
             Supplier<Federation> members,
-            Credentials credentials,
+            NodeCredentials credentials,
             TokenHashes tokens,
-            Routes routes,
-            Links links,
+            RpcRoutes routes,
+            WanScheduler wanScheduler,
             ParentBudget heap,
             BindableService catalog)
             throws IOException {
@@ -57,16 +57,16 @@ public final class GrpcServer implements AutoCloseable {
         RequestLimits limits = new RequestLimits(heapBytes, heap);
         connections = new InboundConnections(
                 heapBytes,
-                Gate::nameOf,
+                AuthInterceptor::nameOf,
                 name -> members.get()
                         .find(name)
                         .filter(peer -> !peer.site().equals(self.site()))
                         .isPresent());
         server = connections
                 .install(NettyServerBuilder.forAddress(
-                        new InetSocketAddress(address, self.port()), Tls.forServer(credentials)))
+                        new InetSocketAddress(address, self.port()), TlsContexts.forServer(credentials)))
                 .executor(Executors.newVirtualThreadPerTaskExecutor())
-                .maxInboundMessageSize(Connection.LARGEST_MESSAGE_BYTES)
+                .maxInboundMessageSize(NodeConnection.LARGEST_MESSAGE_BYTES)
                 // A compressed request could be of any size.
                 .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
                 .maxConnectionIdle(MAX_IDLE_MINUTES, TimeUnit.MINUTES)
@@ -81,27 +81,27 @@ public final class GrpcServer implements AutoCloseable {
                 .addService(ServerServiceDefinition.builder(LinksGrpc.getServiceDescriptor())
                         .addMethod(
                                 LinksGrpc.getHaulMethod(),
-                                (call, _) -> links.serve(call, Gate.CALLER.get(), routes, limits))
+                                (call, _) -> wanScheduler.serve(call, AuthInterceptor.CALLER.get(), routes, limits))
                         .build())
                 .addService(catalog)
                 .intercept(new AdmissionControl(limits))
                 // The last is the first to see a call.
-                .intercept(new Gate(members, self, tokens))
+                .intercept(new AuthInterceptor(members, self, tokens))
                 .build()
                 .start();
     }
 
-    private static ServerServiceDefinition define(ServiceDescriptor service, Routes routes) {
+    private static ServerServiceDefinition define(ServiceDescriptor service, RpcRoutes routes) {
         ServerServiceDefinition.Builder definition = ServerServiceDefinition.builder(service);
         service.getMethods().forEach(method -> route(definition, method, routes));
         return definition.build();
     }
 
     private static <Q, R> void route(
-            ServerServiceDefinition.Builder definition, MethodDescriptor<Q, R> method, Routes routes) {
+            ServerServiceDefinition.Builder definition, MethodDescriptor<Q, R> method, RpcRoutes routes) {
         definition.addMethod(method, (call, _) -> {
             call.setOnReadyThreshold(BUFFERED_BYTES);
-            return routes.serve(call, Gate.CALLER.get());
+            return routes.serve(call, AuthInterceptor.CALLER.get());
         });
     }
 

@@ -10,26 +10,26 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.RatisCatalog;
-import org.trixel.catalog.membership.FoundingPermit;
+import org.trixel.catalog.membership.BootstrapPermit;
 import org.trixel.disk.DiskPieceStore;
 import org.trixel.disk.PieceStore;
 import org.trixel.model.federation.Member;
 import org.trixel.node.crash.ActiveJobTable;
 import org.trixel.node.crash.CrashGossip;
 import org.trixel.node.crash.CrashGuard;
-import org.trixel.node.maintenance.gc.Ballast;
-import org.trixel.node.maintenance.gc.FirstRetention;
-import org.trixel.node.query.merge.KeptChunks;
+import org.trixel.node.maintenance.gc.BallastFiles;
+import org.trixel.node.maintenance.gc.InitialRetention;
+import org.trixel.node.query.merge.ChunkResultCache;
 import org.trixel.node.rpc.GrpcNetwork;
-import org.trixel.node.rpc.Routes;
-import org.trixel.node.scheduler.Carriers;
+import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.scheduler.CarrierThreads;
 import org.trixel.node.scheduler.memory.ParentBudget;
-import org.trixel.node.wan.Links;
+import org.trixel.node.wan.WanScheduler;
 import org.trixel.protocol.rpc.Dialer;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.security.PrivateFolders;
 import org.trixel.protocol.security.SealKey;
-import org.trixel.protocol.security.Tls;
+import org.trixel.protocol.security.TlsContexts;
 import org.trixel.protocol.v1.PeersGrpc;
 
 /** One running node: its port, its disk and its part in the catalog. Every node is the same. */
@@ -48,10 +48,10 @@ public final class Node implements AutoCloseable {
     public static Node start(Path configFile) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
         NodeConfig.checkSize(config.members().founders(), config.allowSmall());
-        Carriers.reserve();
+        CarrierThreads.reserve();
         Node node = new Node();
         try {
-            node.assemble(config, FoundingPermit.beside(configFile));
+            node.assemble(config, BootstrapPermit.beside(configFile));
             return node;
         } catch (IOException | RuntimeException e) {
             node.close();
@@ -59,15 +59,15 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    private synchronized void assemble(NodeConfig config, FoundingPermit permit) throws IOException {
+    private synchronized void assemble(NodeConfig config, BootstrapPermit permit) throws IOException {
         Member self = config.self();
-        own(new Carriers(Duration.ofSeconds(1)));
+        own(new CarrierThreads(Duration.ofSeconds(1)));
         Path dir = PrivateFolders.create(config.dir());
-        Ballast ballast = own(new Ballast(dir));
-        Routes routes = new Routes();
+        BallastFiles ballast = own(new BallastFiles(dir));
+        RpcRoutes routes = new RpcRoutes();
 
         PieceStore store = own(DiskPieceStore.open(dir.resolve("pieces")));
-        Dialer dialer = Dialer.with(Tls.forPeer(config.credentials()));
+        Dialer dialer = Dialer.with(TlsContexts.forPeer(config.credentials()));
         GrpcNetwork network = own(new GrpcNetwork(
                 config.members().founders(), self, dialer, routes, config.repairMbit() * 1e6 / Byte.SIZE));
         Catalog catalog = own(RatisCatalog.start(
@@ -81,26 +81,26 @@ public final class Node implements AutoCloseable {
                 ballast::makeRoom,
                 stopped::completeExceptionally));
         network.follow(catalog.view());
-        Links links = own(new Links(catalog.view()::federation, self, dialer));
-        network.use(links);
+        WanScheduler wanScheduler = own(new WanScheduler(catalog.view()::federation, self, dialer));
+        network.use(wanScheduler);
         CrashGuard guard = new CrashGuard(ActiveJobTable.inFolder(dir));
         CrashGossip gossip =
                 new CrashGossip(network, () -> catalog.view().federation().members(), guard);
         routes.unary(PeersGrpc.getShareCrashesMethod(), gossip::share);
         ParentBudget heap = ParentBudget.ofThisHeap(catalog.view()::heapBytes);
-        own(new Services(
+        own(new NodeServices(
                 network,
                 config.limits(),
                 config.sweepAfter(),
                 catalog,
                 store,
-                new KeptChunks(dir.resolve("results"), store::hasRoom),
+                new ChunkResultCache(dir.resolve("results"), store::hasRoom),
                 SealKey.read(config.credentials().sealKey()),
                 guard,
                 heap,
                 routes));
         gossip.announce(CrashReporter.recorded(dir));
-        own(new FirstRetention(catalog, config.firstRetention()));
+        own(new InitialRetention(catalog, config.firstRetention()));
         own(new GrpcServer(
                 config.listen(),
                 self,
@@ -108,7 +108,7 @@ public final class Node implements AutoCloseable {
                 config.credentials(),
                 config.tokens(),
                 routes,
-                links,
+                wanScheduler,
                 heap,
                 catalog.service()));
         LOG.info("Node {} of {} listens on {}:{}", self, self.site(), config.listen(), self.port());
@@ -121,7 +121,7 @@ public final class Node implements AutoCloseable {
 
     /** Blocks until the node is closed, or throws the reason why it cannot go on. */
     public void awaitStop() {
-        Waits.join(stopped);
+        InterruptibleWaits.join(stopped);
     }
 
     /** Needed only to free ports and files: a node may be killed at any moment. */

@@ -14,18 +14,18 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.placement.CopyRule;
-import org.trixel.catalog.raft.Configured;
+import org.trixel.catalog.raft.SeedMembers;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
-import org.trixel.model.federation.Standing;
+import org.trixel.model.federation.MemberSettings;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Durations;
 import org.trixel.model.time.RetentionPolicy;
-import org.trixel.node.maintenance.gc.Sweeping;
-import org.trixel.node.query.coordinator.Limits;
-import org.trixel.protocol.security.Credentials;
+import org.trixel.node.maintenance.gc.SweepService;
+import org.trixel.node.query.coordinator.JobLimits;
+import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.security.TokenHashes;
 
 /**
@@ -42,10 +42,10 @@ public record NodeConfig(
         String name,
         Path dir,
         String listen,
-        Configured members,
-        Credentials credentials,
+        SeedMembers members,
+        NodeCredentials credentials,
         TokenHashes tokens,
-        Limits limits,
+        JobLimits limits,
         double repairMbit,
         Duration sweepAfter,
         RetentionPolicy firstRetention,
@@ -102,7 +102,7 @@ public record NodeConfig(
         if (!(repairMbit > 0)) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "'repair_mbit' must be above 0, not %s.", repairMbit);
         }
-        Sweeping.checkPatience(sweepAfter);
+        SweepService.checkPatience(sweepAfter);
         find(members, name);
     }
 
@@ -120,23 +120,23 @@ public record NodeConfig(
         return find(members, name);
     }
 
-    private static Member find(Configured members, String name) {
+    private static Member find(SeedMembers members, String name) {
         return new Federation(members.all(), members.founders().tiling()).member(name);
     }
 
     /** The same, but for what it says of later nodes. */
     public NodeConfig withJoined(List<Member> joined) {
-        return copy(name, dir, new Configured(members.founders(), joined, members.weight()), credentials);
+        return copy(name, dir, new SeedMembers(members.founders(), joined, members.weight()), credentials);
     }
 
     /** For a new node of the same federation, with the same settings. */
-    public NodeConfig forNewcomer(Member newcomer, double weight, Path itsDir, Credentials itsCredentials) {
+    public NodeConfig forNewcomer(Member newcomer, double weight, Path itsDir, NodeCredentials itsCredentials) {
         List<Member> joined =
                 Stream.concat(members.joined().stream(), Stream.of(newcomer)).toList();
-        return copy(newcomer.name(), itsDir, new Configured(members.founders(), joined, weight), itsCredentials);
+        return copy(newcomer.name(), itsDir, new SeedMembers(members.founders(), joined, weight), itsCredentials);
     }
 
-    private NodeConfig copy(String itsName, Path itsDir, Configured itsMembers, Credentials itsCredentials) {
+    private NodeConfig copy(String itsName, Path itsDir, SeedMembers itsMembers, NodeCredentials itsCredentials) {
         return new NodeConfig(
                 itsName,
                 itsDir,
@@ -167,11 +167,11 @@ public record NodeConfig(
                 required("name", file.name()),
                 folder.resolve(required("dir", file.dir())),
                 Objects.requireNonNullElse(file.listen(), "127.0.0.1"),
-                new Configured(
+                new SeedMembers(
                         new Federation(List.copyOf(required("nodes", file.nodes())), tiling),
                         Objects.requireNonNullElse(file.joined(), List.of()),
-                        Objects.requireNonNullElse(file.weight(), Standing.DEFAULT.weight())),
-                new Credentials(
+                        Objects.requireNonNullElse(file.weight(), MemberSettings.DEFAULT.weight())),
+                new NodeCredentials(
                         folder.resolve(required("authority", file.authority())),
                         folder.resolve(required("certificate", file.certificate())),
                         folder.resolve(required("key", file.key())),
@@ -179,11 +179,11 @@ public record NodeConfig(
                 new TokenHashes(
                         required("token_sha256", file.tokenSha256()),
                         required("loader_token_sha256", file.loaderTokenSha256())),
-                new Limits(
-                        Objects.requireNonNullElse(file.maxResultBytes(), Limits.DEFAULT.resultBytes()),
-                        Objects.requireNonNullElse(file.maxCrossSiteBytes(), Limits.DEFAULT.crossSiteBytes())),
+                new JobLimits(
+                        Objects.requireNonNullElse(file.maxResultBytes(), JobLimits.DEFAULT.resultBytes()),
+                        Objects.requireNonNullElse(file.maxCrossSiteBytes(), JobLimits.DEFAULT.crossSiteBytes())),
                 Objects.requireNonNullElse(file.repairMbit(), DEFAULT_REPAIR_MBIT),
-                file.sweepAfter() == null ? Sweeping.DEFAULT_PATIENCE : Durations.parse(file.sweepAfter()),
+                file.sweepAfter() == null ? SweepService.DEFAULT_PATIENCE : Durations.parse(file.sweepAfter()),
                 RetentionPolicy.DEFAULT.with(
                         Optional.ofNullable(file.keepVersions()).map(Durations::parse),
                         Optional.ofNullable(file.keepJobs()).map(Durations::parse)),

@@ -8,7 +8,7 @@ import net.jqwik.api.lifecycle.PropertyExecutionResult;
 import net.jqwik.api.lifecycle.PropertyExecutor;
 import net.jqwik.api.lifecycle.PropertyLifecycleContext;
 
-/** Makes every jqwik property follow {@link Search}; jqwik has no setting for a default seed. It finds this itself. */
+/** Makes every jqwik property follow {@link RandomSearch}; jqwik has no setting for a default seed. It finds this itself. */
 public final class SeededProperties implements AroundPropertyHook {
     private static final int JQWIK_DEFAULT_TRIES = 1000;
 
@@ -19,8 +19,8 @@ public final class SeededProperties implements AroundPropertyHook {
             return property.execute();
         }
         PropertyAttributes attributes = context.attributes();
-        attributes.setSeed(attributes.seed().orElse(String.valueOf(Search.SEED)));
-        attributes.setTries(Search.tries(attributes.tries().orElse(JQWIK_DEFAULT_TRIES)));
+        attributes.setSeed(attributes.seed().orElse(String.valueOf(RandomSearch.SEED)));
+        attributes.setTries(RandomSearch.tries(attributes.tries().orElse(JQWIK_DEFAULT_TRIES)));
         // By default a run would start with the sample that failed in the run before.
         attributes.setAfterFailure(AfterFailureMode.PREVIOUS_SEED);
         return property.execute();

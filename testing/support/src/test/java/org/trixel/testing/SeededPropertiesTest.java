@@ -27,6 +27,6 @@ class SeededPropertiesTest {
 
     @AfterContainer
     static void bothDrewTheSame() {
-        assertThat(FIRST).hasSize(Search.tries(7)).doesNotHaveDuplicates().isEqualTo(SECOND);
+        assertThat(FIRST).hasSize(RandomSearch.tries(7)).doesNotHaveDuplicates().isEqualTo(SECOND);
     }
 }

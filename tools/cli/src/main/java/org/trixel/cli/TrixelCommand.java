@@ -9,7 +9,7 @@ import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 import org.trixel.cli.bench.BenchCommand;
 import org.trixel.cli.bench.DemoCommand;
-import org.trixel.cli.command.Context;
+import org.trixel.cli.command.CommandContext;
 import org.trixel.cli.dataset.DatasetCommand;
 import org.trixel.cli.dataset.DeleteCommand;
 import org.trixel.cli.dataset.IngestCommand;
@@ -61,7 +61,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "Exit status: 0 done; 2 bad input or refused; 3 needed data or the catalog",
             "unreachable within the timeout; 1 anything else."
         })
-final class TrixelCommand implements Context {
+final class TrixelCommand implements CommandContext {
     /** In the order of the help. */
     private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,

@@ -13,8 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.client.TrixelClient;
+import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.security.ClientTokens;
-import org.trixel.protocol.security.Token;
 
 /** What commands do before, or without, reaching a federation. */
 class TrixelCommandTest {
@@ -96,7 +96,7 @@ class TrixelCommandTest {
                 .filter(word -> !word.isEmpty())
                 .map(word -> word.replace("DIR", dir.toString()))
                 .toArray(String[]::new);
-        var token = ClientTokens.of(new Token("0".repeat(64), "0".repeat(64)));
+        var token = ClientTokens.of(new AccessToken("0".repeat(64), "0".repeat(64)));
         return Outcome.of(timeout -> new TrixelClient(List.of("https://127.0.0.1:1"), token, timeout), arguments);
     }
 }

@@ -9,14 +9,14 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
-import org.trixel.catalog.membership.FoundingPermit;
-import org.trixel.catalog.placement.Voters;
-import org.trixel.cluster.process.Daemon;
+import org.trixel.catalog.membership.BootstrapPermit;
+import org.trixel.catalog.placement.InitialVoters;
+import org.trixel.cluster.process.DaemonProcess;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
+import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.security.ClientTokens;
-import org.trixel.protocol.security.Token;
 
 /**
  * The files of a local cluster.
@@ -72,8 +72,8 @@ record ClusterFolder(Path root) {
         return root.resolve("config/" + node + ".yaml");
     }
 
-    FoundingPermit permit(Federation federation) {
-        return FoundingPermit.beside(config(Voters.first(federation).name()));
+    BootstrapPermit permit(Federation federation) {
+        return BootstrapPermit.beside(config(InitialVoters.first(federation).name()));
     }
 
     Path hosts(String site) {
@@ -100,12 +100,12 @@ record ClusterFolder(Path root) {
         return root.resolve("nodes/" + node);
     }
 
-    Daemon daemon(String node) {
-        return new Daemon(config(node), logs().resolve(node + ".log"));
+    DaemonProcess daemon(String node) {
+        return new DaemonProcess(config(node), logs().resolve(node + ".log"));
     }
 
-    Daemon emulator() {
-        return new Daemon(trafficFile(), logs().resolve("links.log"));
+    DaemonProcess emulator() {
+        return new DaemonProcess(trafficFile(), logs().resolve("links.log"));
     }
 
     /** The roster is written last, so a set-up that was cut short counts for nothing. */
@@ -113,17 +113,17 @@ record ClusterFolder(Path root) {
         return Files.exists(rosterFile());
     }
 
-    Roster roster() {
-        return read(rosterFile(), Roster.class);
+    ClusterState roster() {
+        return read(rosterFile(), ClusterState.class);
     }
 
     ClientTokens tokens() {
         return new ClientTokens(readToken(tokenFile()), Optional.of(readToken(loaderTokenFile())));
     }
 
-    private static Token readToken(Path file) {
+    private static AccessToken readToken(Path file) {
         try {
-            return Token.parse(Files.readString(file));
+            return AccessToken.parse(Files.readString(file));
         } catch (IOException e) {
             throw new TrixelException(ErrorCode.BAD_TOKEN, "Cannot read the cluster's token: %s", e);
         }

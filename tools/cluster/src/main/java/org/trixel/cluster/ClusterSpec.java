@@ -5,16 +5,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import org.trixel.cluster.link.Routes;
-import org.trixel.cluster.link.Wan;
-import org.trixel.cluster.process.Ports;
+import org.trixel.cluster.link.EmulatorRoutes;
+import org.trixel.cluster.link.WanSpec;
+import org.trixel.cluster.process.PortAllocator;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
-import org.trixel.node.maintenance.gc.Sweeping;
-import org.trixel.node.query.coordinator.Limits;
+import org.trixel.node.maintenance.gc.SweepService;
+import org.trixel.node.query.coordinator.JobLimits;
 
 /**
  * The shape in which a federation on one machine is founded.
@@ -26,8 +26,8 @@ public record ClusterSpec(
         int sites,
         int nodesPerSite,
         Tiling tiling,
-        Wan wan,
-        Limits limits,
+        WanSpec wan,
+        JobLimits limits,
         String heap,
         long sweepAfterMillis,
         int processors) {
@@ -54,7 +54,7 @@ public record ClusterSpec(
         if (processors < 0) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "A node cannot have %d processors.", processors);
         }
-        Sweeping.checkPatience(Duration.ofMillis(sweepAfterMillis));
+        SweepService.checkPatience(Duration.ofMillis(sweepAfterMillis));
         wan.checkFits(sites);
     }
 
@@ -63,10 +63,10 @@ public record ClusterSpec(
                 sites,
                 nodesPerSite,
                 Tiling.DEFAULT,
-                Wan.NONE,
-                Limits.DEFAULT,
+                WanSpec.NONE,
+                JobLimits.DEFAULT,
                 "1g",
-                Sweeping.DEFAULT_PATIENCE.toMillis(),
+                SweepService.DEFAULT_PATIENCE.toMillis(),
                 0);
     }
 
@@ -74,7 +74,7 @@ public record ClusterSpec(
         return new ClusterSpec(sites, nodesPerSite, other, wan, limits, heap, sweepAfterMillis, processors);
     }
 
-    public ClusterSpec withWan(Wan other) {
+    public ClusterSpec withWan(WanSpec other) {
         return new ClusterSpec(sites, nodesPerSite, tiling, other, limits, heap, sweepAfterMillis, processors);
     }
 
@@ -88,7 +88,7 @@ public record ClusterSpec(
 
     /** Names the nodes, and takes two ports for each. */
     Federation newFederation() throws IOException {
-        Iterator<Integer> ports = Ports.take(2 * sites * nodesPerSite).iterator();
+        Iterator<Integer> ports = PortAllocator.take(2 * sites * nodesPerSite).iterator();
         List<Member> members = new ArrayList<>();
         for (int index = 0; index < sites; index++) {
             String site = index < SITE_NAMES.size() ? SITE_NAMES.get(index) : "site" + (index + 1);
@@ -105,11 +105,11 @@ public record ClusterSpec(
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT, "A cluster on one machine has at most %d nodes.", MOST_NODES);
         }
-        List<Integer> ports = Ports.take(2);
+        List<Integer> ports = PortAllocator.take(2);
         return new Member(name, site, hostOf(site), ports.getFirst(), ports.getLast());
     }
 
     private String hostOf(String site) {
-        return wan.needsEmulator() ? Routes.hostOf(site) : Routes.LOOPBACK;
+        return wan.needsEmulator() ? EmulatorRoutes.hostOf(site) : EmulatorRoutes.LOOPBACK;
     }
 }

@@ -11,22 +11,22 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Collectors;
-import org.trixel.catalog.membership.FoundingPermit;
-import org.trixel.catalog.placement.Voters;
-import org.trixel.catalog.raft.Configured;
+import org.trixel.catalog.membership.BootstrapPermit;
+import org.trixel.catalog.placement.InitialVoters;
+import org.trixel.catalog.raft.SeedMembers;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
-import org.trixel.model.federation.Standing;
+import org.trixel.model.federation.MemberSettings;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.node.NodeConfig;
-import org.trixel.node.maintenance.gc.Sweeping;
-import org.trixel.node.query.coordinator.Limits;
-import org.trixel.protocol.security.Authority;
+import org.trixel.node.maintenance.gc.SweepService;
+import org.trixel.node.query.coordinator.JobLimits;
+import org.trixel.protocol.security.AccessToken;
+import org.trixel.protocol.security.CertificateAuthority;
 import org.trixel.protocol.security.ClientTokens;
-import org.trixel.protocol.security.Credentials;
-import org.trixel.protocol.security.Token;
+import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.security.TokenHashes;
 
 /**
@@ -85,15 +85,16 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
         try {
             Files.createDirectories(
                     folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            Authority authority = new Authority();
+            CertificateAuthority authority = new CertificateAuthority();
             authority.saveTo(folder);
-            Token token = authority.newToken();
-            Token loaderToken = authority.newToken();
+            AccessToken token = authority.newToken();
+            AccessToken loaderToken = authority.newToken();
             for (Member member : federation.members()) {
                 writeNode(member, authority, TokenHashes.of(token, loaderToken), folder.resolve(member.name()));
             }
-            FoundingPermit.beside(
-                            folder.resolve(Voters.first(federation).name()).resolve(CONFIG))
+            BootstrapPermit.beside(
+                            folder.resolve(InitialVoters.first(federation).name())
+                                    .resolve(CONFIG))
                     .issue();
             writeEnvironments(folder, federation.members(), token);
             Files.writeString(
@@ -113,28 +114,28 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT, "Give the new node a host's name or address, and a port from 1 to 65534.");
         }
-        Standing standing = new Standing(weight, false);
+        MemberSettings memberSettings = new MemberSettings(weight, false);
         try {
-            Authority authority = Authority.loadFrom(folder);
+            CertificateAuthority authority = CertificateAuthority.loadFrom(folder);
             List<Path> configs = MoreFiles.listFiles(folder).stream()
                     .map(node -> node.resolve(CONFIG))
                     .filter(Files::exists)
                     .toList();
             NodeConfig model = configs.stream()
-                    .map(Newcomers::read)
+                    .map(NewNodes::read)
                     .max(Comparator.comparing((NodeConfig config) ->
                                     config.members().joined().size())
                             .thenComparing(config -> config.self().site().equals(site))
                             .thenComparing(config -> config.members().all().indexOf(config.self())))
                     .orElseThrow(() -> new IOException("it has no node's folder"));
-            Token token = readToken(folder.resolve(model.self().site() + ".env"));
+            AccessToken token = readToken(folder.resolve(model.self().site() + ".env"));
             int first = port.orElse(model.self().port());
-            Member newcomer = new Member(Newcomers.nameAt(site, model.members().all()), site, host, first, first + 1);
+            Member newcomer = new Member(NewNodes.nameAt(site, model.members().all()), site, host, first, first + 1);
             Path own = folder.resolve(newcomer.name());
             NodeConfig config =
-                    model.forNewcomer(newcomer, standing.weight(), model.dir(), issue(newcomer, authority, own));
+                    model.forNewcomer(newcomer, memberSettings.weight(), model.dir(), issue(newcomer, authority, own));
             config.write(own.resolve(CONFIG));
-            Newcomers.tell(configs, config.members().joined());
+            NewNodes.tell(configs, config.members().joined());
             writeEnvironments(folder, config.members().all(), token);
             return newcomer;
         } catch (IOException e) {
@@ -147,43 +148,45 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
         }
     }
 
-    private static Credentials issue(Member member, Authority authority, Path folder) throws IOException {
-        Credentials issued = authority.issue(member.name(), List.of(member.host()), folder);
-        return new Credentials(
+    private static NodeCredentials issue(Member member, CertificateAuthority authority, Path folder)
+            throws IOException {
+        NodeCredentials issued = authority.issue(member.name(), List.of(member.host()), folder);
+        return new NodeCredentials(
                 issued.authority().getFileName(),
                 issued.certificate().getFileName(),
                 issued.key().getFileName(),
                 issued.sealKey().getFileName());
     }
 
-    private static Token readToken(Path environment) throws IOException {
-        return Token.parse(Files.readString(environment).replaceFirst("(?s).*TRIXEL_TOKEN=(\\S*).*", "$1"));
+    private static AccessToken readToken(Path environment) throws IOException {
+        return AccessToken.parse(Files.readString(environment).replaceFirst("(?s).*TRIXEL_TOKEN=(\\S*).*", "$1"));
     }
 
-    private static void writeEnvironments(Path folder, List<Member> members, Token token) throws IOException {
+    private static void writeEnvironments(Path folder, List<Member> members, AccessToken token) throws IOException {
         for (String site : members.stream().map(Member::site).distinct().toList()) {
             Files.writeString(folder.resolve(site + ".env"), environment(members, site, token));
         }
     }
 
-    private void writeNode(Member member, Authority authority, TokenHashes tokens, Path folder) throws IOException {
+    private void writeNode(Member member, CertificateAuthority authority, TokenHashes tokens, Path folder)
+            throws IOException {
         new NodeConfig(
                         member.name(),
                         data,
                         "0.0.0.0",
-                        Configured.of(federation),
+                        SeedMembers.of(federation),
                         issue(member, authority, folder),
                         tokens,
-                        Limits.DEFAULT,
+                        JobLimits.DEFAULT,
                         NodeConfig.DEFAULT_REPAIR_MBIT,
-                        Sweeping.DEFAULT_PATIENCE,
+                        SweepService.DEFAULT_PATIENCE,
                         retention,
                         allowSmall)
                 .write(folder.resolve(CONFIG));
     }
 
     /** Lists a site's own nodes first. The others are for when it is lost. */
-    private static String environment(List<Member> members, String site, Token token) {
+    private static String environment(List<Member> members, String site, AccessToken token) {
         String urls = members.stream()
                 .sorted(Comparator.comparing(member -> !member.site().equals(site)))
                 .map(member -> "https://" + HostAndPort.fromParts(member.host(), member.port()))

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
-import org.trixel.cluster.link.Cut;
+import org.trixel.cluster.link.LinkCut;
 import org.trixel.cluster.link.LinkEmulator;
-import org.trixel.cluster.link.Traffic;
+import org.trixel.cluster.link.LinkTraffic;
 import org.trixel.cluster.process.Await;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -22,9 +22,9 @@ final class EmulatorProcess {
     private static final List<String> JVM_OPTIONS =
             List.of("-Xms64m", "-Xmx1g", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=4");
 
-    record Report(List<Traffic> links, Set<Cut> cuts) {}
+    record Report(List<LinkTraffic> links, Set<LinkCut> cuts) {}
 
-    record Cuts(Set<Cut> cuts) {}
+    record Cuts(Set<LinkCut> cuts) {}
 
     private EmulatorProcess() {}
 
@@ -46,12 +46,12 @@ final class EmulatorProcess {
     }
 
     /** Changes which links are cut, and returns when the emulator has followed. The folder must be locked. */
-    static Set<Cut> changeCuts(ClusterFolder folder, UnaryOperator<Set<Cut>> change) throws IOException {
+    static Set<LinkCut> changeCuts(ClusterFolder folder, UnaryOperator<Set<LinkCut>> change) throws IOException {
         if (!Files.exists(folder.trafficFile())) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT, "This cluster's links are not emulated. Start one with --round-trip-ms.");
         }
-        Set<Cut> cuts =
+        Set<LinkCut> cuts =
                 change.apply(ClusterFolder.read(folder.cutsFile(), Cuts.class).cuts());
         ClusterFolder.replace(folder.cutsFile(), new Cuts(cuts));
         BooleanSupplier followed = () ->
@@ -70,7 +70,7 @@ final class EmulatorProcess {
         try (var emulator = new LinkEmulator(
                 settings.federation(), settings.spec().wan(), settings.spec().sites())) {
             while (true) {
-                Set<Cut> cuts =
+                Set<LinkCut> cuts =
                         ClusterFolder.read(folder.cutsFile(), Cuts.class).cuts();
                 emulator.cover(folder.settings().federation());
                 emulator.apply(cuts);

@@ -14,12 +14,12 @@ import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.trixel.client.TrixelClient;
-import org.trixel.cluster.link.Cut;
-import org.trixel.cluster.link.Traffic;
+import org.trixel.cluster.link.LinkCut;
+import org.trixel.cluster.link.LinkTraffic;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
-import org.trixel.model.federation.Standing;
+import org.trixel.model.federation.MemberSettings;
 
 /**
  * A federation on this machine: one process a node, each with its own folder and sockets. All that is known of it is
@@ -38,11 +38,11 @@ public final class LocalCluster {
     private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(30);
 
     private final ClusterFolder folder;
-    private final Processes processes;
+    private final ClusterProcesses processes;
 
     private LocalCluster(ClusterFolder folder) {
         this.folder = folder;
-        this.processes = new Processes(folder);
+        this.processes = new ClusterProcesses(folder);
     }
 
     /** {@link #prepare}, then {@link #start}. */
@@ -57,7 +57,7 @@ public final class LocalCluster {
         ClusterFolder folder = ClusterFolder.create(dir);
         return folder.locked(() -> {
             if (!folder.holdsCluster()) {
-                Setup.write(folder, spec);
+                ClusterSetup.write(folder, spec);
             }
             ClusterFolder.Settings saved = folder.settings();
             if (!saved.spec().withHeap(spec.heap()).equals(spec)) {
@@ -96,7 +96,7 @@ public final class LocalCluster {
     public void start(LongConsumer readyCount) {
         Map<String, Process> started = processes.start(names());
         try {
-            new Startup(this, folder, started).awaitAllReady(nodes(), readyCount);
+            new StartupMonitor(this, folder, started).awaitAllReady(nodes(), readyCount);
         } catch (RuntimeException e) {
             // Cancellation must not cancel the cleaning up.
             Thread.interrupted();
@@ -111,7 +111,7 @@ public final class LocalCluster {
                 processes.start(List.of(folder.roster().node(name).name()));
         LocalNode node = folder.roster().node(name);
         try {
-            return new Startup(this, folder, started).awaitReadyIfPossible(node);
+            return new StartupMonitor(this, folder, started).awaitReadyIfPossible(node);
         } catch (TrixelException e) {
             // It seemed to be running, but had been signalled and was on its way out.
             if (started.isEmpty() && !isRunning(node)) {
@@ -127,7 +127,7 @@ public final class LocalCluster {
      * @param sites one for each node: a site's name or number, or a new name
      */
     public List<LocalNode> addNodes(List<String> sites, double weight) {
-        Standing standing = new Standing(weight, false);
+        MemberSettings memberSettings = new MemberSettings(weight, false);
         List<String> named = sites.stream()
                 .map(site -> site.matches("\\d+") ? nodesAt(site).getFirst().site() : site)
                 .toList();
@@ -135,13 +135,13 @@ public final class LocalCluster {
         List<String> names = folder.locked(() -> {
             List<String> added = new ArrayList<>();
             for (String site : named) {
-                added.add(Setup.add(folder, site, standing));
+                added.add(ClusterSetup.add(folder, site, memberSettings));
             }
             return added;
         });
         Map<String, Process> started = processes.start(names);
         List<LocalNode> added = names.stream().map(folder.roster()::node).toList();
-        new Startup(this, folder, started).awaitAllReady(added, _ -> {});
+        new StartupMonitor(this, folder, started).awaitAllReady(added, _ -> {});
         return added;
     }
 
@@ -166,8 +166,8 @@ public final class LocalCluster {
     }
 
     /** Silently drops what one site sends to another, until {@link #heal}. Returns all the links that are cut. */
-    public Set<Cut> cut(String fromSite, String toSite) {
-        Cut cut = new Cut(
+    public Set<LinkCut> cut(String fromSite, String toSite) {
+        LinkCut cut = new LinkCut(
                 nodesAt(fromSite).getFirst().site(), nodesAt(toSite).getFirst().site());
         if (cut.from().equals(cut.to())) {
             throw new TrixelException(
@@ -238,7 +238,7 @@ public final class LocalCluster {
     }
 
     /** What has passed between sites, up to a tenth of a second ago. Empty unless links are emulated. */
-    public List<Traffic> traffic() {
+    public List<LinkTraffic> traffic() {
         return Files.exists(folder.trafficFile())
                 ? ClusterFolder.read(folder.trafficFile(), EmulatorProcess.Report.class)
                         .links()

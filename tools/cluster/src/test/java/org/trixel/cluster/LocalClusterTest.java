@@ -12,7 +12,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.client.TrixelClient;
-import org.trixel.cluster.link.Wan;
+import org.trixel.cluster.link.WanSpec;
 import org.trixel.cluster.process.Await;
 import org.trixel.cluster.process.Concurrently;
 
@@ -47,7 +47,7 @@ class LocalClusterTest {
     @Test
     @EnabledOnOs(value = OS.LINUX, disabledReason = "elsewhere, loopback aliases have to be set up first")
     void noTrafficBetweenSitesGetsRoundTheEmulator() {
-        LocalCluster cluster = LocalCluster.up(dir, ClusterSpec.of(3, 1).withWan(new Wan(List.of(10.0), 100)));
+        LocalCluster cluster = LocalCluster.up(dir, ClusterSpec.of(3, 1).withWan(new WanSpec(List.of(10.0), 100)));
         try (TrixelClient client = cluster.client(cluster.nodesAt("1"), TIMEOUT)) {
             assertThat(client.status().getCatalogAvailable()).isTrue();
             assertThat(cluster.traffic()).hasSize(6).anyMatch(link -> link.bytes() > 0);

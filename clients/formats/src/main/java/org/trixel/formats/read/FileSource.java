@@ -8,25 +8,27 @@ import java.util.Objects;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.cf.CfFile;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 
 /** An open file. */
-record FileSource(Guard guard, ArrayFile arrays, CfFile cells) implements CellSource {
+record FileSource(ReadErrorTranslator readErrorTranslator, ArrayFile arrays, CfFile cells) implements CellSource {
 
     static FileSource open(Path path, ReadOptions options, List<String> variables, long cacheBytes) {
-        var guard = new Guard(path);
-        return guard.run(() -> {
-            ArrayFile arrays = Formats.open(path, options);
+        var readErrorTranslator = new ReadErrorTranslator(path);
+        return readErrorTranslator.run(() -> {
+            ArrayFile arrays = FormatDetector.open(path, options);
             try {
                 var cache = new ChunkCache(cacheBytes);
                 return new FileSource(
-                        guard, arrays, new CfFile(arrays, baseName(path), options.hints(), variables, cache));
+                        readErrorTranslator,
+                        arrays,
+                        new CfFile(arrays, baseName(path), options.hints(), variables, cache));
             } catch (Throwable e) {
                 arrays.close();
                 throw e;
@@ -36,7 +38,7 @@ record FileSource(Guard guard, ArrayFile arrays, CfFile cells) implements CellSo
 
     @Override
     public String name() {
-        return guard.file().toString();
+        return readErrorTranslator.file().toString();
     }
 
     @Override
@@ -45,7 +47,7 @@ record FileSource(Guard guard, ArrayFile arrays, CfFile cells) implements CellSo
     }
 
     @Override
-    public List<Unit> units() {
+    public List<IngestUnit> units() {
         return cells.units();
     }
 
@@ -65,14 +67,14 @@ record FileSource(Guard guard, ArrayFile arrays, CfFile cells) implements CellSo
     }
 
     @Override
-    public Values read(int unit, int layer, int firstRow, int rowCount) {
+    public LayerValues read(int unit, int layer, int firstRow, int rowCount) {
         Objects.checkIndex(unit, units().size());
         Objects.checkFromIndexSize(firstRow, rowCount, rows());
-        return guard.run(() -> cells.read(unit, layer, firstRow, rowCount));
+        return readErrorTranslator.run(() -> cells.read(unit, layer, firstRow, rowCount));
     }
 
     @Override
-    public void recycle(Values values) {
+    public void recycle(LayerValues values) {
         cells.recycle(values);
     }
 
@@ -82,15 +84,15 @@ record FileSource(Guard guard, ArrayFile arrays, CfFile cells) implements CellSo
     }
 
     @Override
-    public Positions positions(int firstRow, int rowCount) {
+    public CellPositions positions(int firstRow, int rowCount) {
         checkState(!(schema().geometry() instanceof RectilinearGrid), "A rectilinear grid's positions are its axes");
         Objects.checkFromIndexSize(firstRow, rowCount, rows());
-        return guard.run(() -> cells.positions(firstRow, rowCount));
+        return readErrorTranslator.run(() -> cells.positions(firstRow, rowCount));
     }
 
     @Override
     public void close() {
-        guard.run(() -> {
+        readErrorTranslator.run(() -> {
             arrays.close();
             return this;
         });

@@ -5,22 +5,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import org.trixel.formats.read.cf.Hints;
+import org.trixel.formats.read.cf.CoordinateHints;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.Durations;
 
-/** The options of {@link Readers}, checked. */
-record ReadOptions(Hints hints, Optional<Duration> accumulation) {
+/** The options of {@link FileReaders}, checked. */
+record ReadOptions(CoordinateHints hints, Optional<Duration> accumulation) {
 
     static ReadOptions of(Map<String, String> options) {
         for (String key : options.keySet()) {
-            if (!Readers.OPTIONS.contains(key)) {
+            if (!FileReaders.OPTIONS.contains(key)) {
                 throw new TrixelException(
                         ErrorCode.BAD_ARGUMENT,
                         "There is no reader option '%s'. Use one of %s.",
                         key,
-                        String.join(", ", Readers.OPTIONS));
+                        String.join(", ", FileReaders.OPTIONS));
             }
         }
         Function<String, Optional<String>> option =
@@ -37,7 +37,7 @@ record ReadOptions(Hints hints, Optional<Duration> accumulation) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Options 'swath' and 'timeless' contradict. Give one.");
         }
         return new ReadOptions(
-                new Hints(
+                new CoordinateHints(
                         option.apply("latitude"),
                         option.apply("longitude"),
                         time,

@@ -29,13 +29,13 @@ final class CsvWriter implements TableWriter {
     private final List<IntFunction<String>> labels = new ArrayList<>();
     private long written;
 
-    private CsvWriter(OutputStream file, Table table) {
+    private CsvWriter(OutputStream file, ResultTable table) {
         this.file = file;
         this.entries = table.entries();
         this.shape = table.shape();
     }
 
-    static CsvWriter open(Path path, Table table) throws IOException {
+    static CsvWriter open(Path path, ResultTable table) throws IOException {
         CsvWriter writer = new CsvWriter(new BufferedOutputStream(Files.newOutputStream(path), 1 << 16), table);
         writer.start(table);
         return writer;
@@ -70,9 +70,9 @@ final class CsvWriter implements TableWriter {
         file.close();
     }
 
-    private void start(Table table) throws IOException {
+    private void start(ResultTable table) throws IOException {
         List<String> header = new ArrayList<>();
-        for (Dimension dimension : table.dimensions()) {
+        for (ResultDimension dimension : table.dimensions()) {
             header.add(dimension.name());
             labels.add(
                     dimension.length() > LONGEST_CACHED_AXIS
@@ -82,7 +82,7 @@ final class CsvWriter implements TableWriter {
                                     .toList()::get);
         }
         table.regionNames().ifPresent(names -> {
-            header.add(Dimension.REGION_NAME);
+            header.add(ResultDimension.REGION_NAME);
             labels.set(labels.size() - 1, region -> region + "," + quoted(names.get(region)));
         });
         entries.forEach(entry -> header.add(entry.name()));

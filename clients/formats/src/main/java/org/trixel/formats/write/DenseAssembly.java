@@ -17,7 +17,7 @@ import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 
 /** Writes a block at once if it is next in order. A block that comes early waits in a file of its own. */
-final class DenseAssembly implements Assembly {
+final class DenseAssembly implements ResultAssembly {
     private final Path scratch;
     private final int entries;
     private final long groupCount;
@@ -28,10 +28,11 @@ final class DenseAssembly implements Assembly {
     private long written;
 
     DenseAssembly(ResultLayout layout, Path scratch, Opener opener) throws IOException {
-        List<Dimension> dimensions = layout.axes().stream().map(Dimension::of).toList();
+        List<ResultDimension> dimensions =
+                layout.axes().stream().map(ResultDimension::of).toList();
         this.scratch = scratch;
         this.entries = layout.entries().size();
-        this.groupCount = Table.groupCount(dimensions);
+        this.groupCount = ResultTable.groupCount(dimensions);
         this.writer = opener.open(dimensions);
     }
 

@@ -13,7 +13,7 @@ import org.trixel.model.error.TrixelException;
 
 /**
  * Writes NetCDF-3 with 64-bit offsets, the one kind that needs no C library. The library copies values a byte at a
- * time, so it writes only the {@link NetcdfFrame}, and the entries' values are put into the room that it leaves.
+ * time, so it writes only the {@link NetcdfSkeleton}, and the entries' values are put into the room that it leaves.
  *
  * <p>That room is the end of the file, with one entry after another. But a variable may not pass 4 GiB, so a large
  * result is stored as records: for each index along the first dimension, its coordinate and then its part of each entry.
@@ -34,11 +34,11 @@ final class NetcdfWriter implements TableWriter {
     private final long firstValueAt;
     private long written;
 
-    private NetcdfWriter(Path path, Table table, boolean hasRecords) throws IOException {
+    private NetcdfWriter(Path path, ResultTable table, boolean hasRecords) throws IOException {
         int records = hasRecords ? table.dimensions().getFirst().length() : 1;
         int coordinateBytes =
-                hasRecords ? NetcdfFrame.bytesOf(table.dimensions().getFirst()) : 0;
-        this.groupsPerRecord = Table.groupCount(table.dimensions()) / records;
+                hasRecords ? NetcdfSkeleton.bytesOf(table.dimensions().getFirst()) : 0;
+        this.groupsPerRecord = ResultTable.groupCount(table.dimensions()) / records;
         this.recordBytes = coordinateBytes
                 + groupsPerRecord * Double.BYTES * table.entries().size();
         this.firstValueAt = Files.size(path) - records * recordBytes + coordinateBytes;
@@ -46,14 +46,14 @@ final class NetcdfWriter implements TableWriter {
         this.file = FileChannel.open(path, StandardOpenOption.WRITE);
     }
 
-    static NetcdfWriter open(Path path, Table table) throws IOException {
+    static NetcdfWriter open(Path path, ResultTable table) throws IOException {
         return open(path, table, LARGEST_FIXED_BYTES);
     }
 
-    static NetcdfWriter open(Path path, Table table, long largestFixedBytes) throws IOException {
+    static NetcdfWriter open(Path path, ResultTable table, long largestFixedBytes) throws IOException {
         checkFits(path, table);
-        boolean hasRecords = Table.groupCount(table.dimensions()) > largestFixedBytes / Double.BYTES;
-        NetcdfFrame.write(path, table, hasRecords);
+        boolean hasRecords = ResultTable.groupCount(table.dimensions()) > largestFixedBytes / Double.BYTES;
+        NetcdfSkeleton.write(path, table, hasRecords);
         return new NetcdfWriter(path, table, hasRecords);
     }
 
@@ -89,10 +89,10 @@ final class NetcdfWriter implements TableWriter {
         }
     }
 
-    private static void checkFits(Path path, Table table) throws IOException {
+    private static void checkFits(Path path, ResultTable table) throws IOException {
         double groupsPerRecord =
-                Table.groupCount(table.dimensions().stream().skip(1).toList());
-        double bytes = (double) Table.groupCount(table.dimensions())
+                ResultTable.groupCount(table.dimensions().stream().skip(1).toList());
+        double bytes = (double) ResultTable.groupCount(table.dimensions())
                 * Double.BYTES
                 * table.entries().size();
         long free = path.getParent().toFile().getUsableSpace();

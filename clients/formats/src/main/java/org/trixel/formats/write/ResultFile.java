@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.result.Axis;
+import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultSink;
@@ -19,11 +19,11 @@ import org.trixel.model.result.ResultSink;
  */
 public final class ResultFile implements ResultSink, AutoCloseable {
     private final Path path;
-    private final Format format;
-    private final Staging staging;
-    private @Nullable Assembly assembly;
+    private final ResultFormat format;
+    private final StagingFolder staging;
+    private @Nullable ResultAssembly assembly;
 
-    private ResultFile(Path path, Format format, Staging staging) {
+    private ResultFile(Path path, ResultFormat format, StagingFolder staging) {
         this.path = path;
         this.format = format;
         this.staging = staging;
@@ -31,15 +31,15 @@ public final class ResultFile implements ResultSink, AutoCloseable {
 
     /** The path's ending chooses the format. A path that cannot be written is refused now, before any work is done. */
     public static ResultFile create(Path path) {
-        Format format = Format.of(path);
-        return new ResultFile(path, format, Staging.beside(path, format));
+        ResultFormat format = ResultFormat.of(path);
+        return new ResultFile(path, format, StagingFolder.beside(path, format));
     }
 
     @Override
     public void begin(ResultLayout layout) {
         checkState(assembly == null, "The result has already begun");
-        Assembly.Opener opener = dimensions -> format.open(staging.output(), new Table(layout, dimensions));
-        attempt(() -> assembly = layout.axes().stream().anyMatch(Axis.Trixels.class::isInstance)
+        ResultAssembly.Opener opener = dimensions -> format.open(staging.output(), new ResultTable(layout, dimensions));
+        attempt(() -> assembly = layout.axes().stream().anyMatch(ResultAxis.Trixels.class::isInstance)
                 ? new SparseAssembly(layout, staging.scratch(), opener)
                 : new DenseAssembly(layout, staging.scratch(), opener));
     }
@@ -61,13 +61,13 @@ public final class ResultFile implements ResultSink, AutoCloseable {
     public void close() {
         attempt(() -> {
             try (staging;
-                    Assembly _ = assembly) {
+                    ResultAssembly _ = assembly) {
                 assembly = null;
             }
         });
     }
 
-    private Assembly begun() {
+    private ResultAssembly begun() {
         checkState(assembly != null, "The result has not begun, or is closed");
         return assembly;
     }

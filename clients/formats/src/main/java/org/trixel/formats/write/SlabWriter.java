@@ -47,7 +47,7 @@ final class SlabWriter {
     }
 
     /** Gives the coordinate values of a dimension to a target, in slabs. */
-    static void writeCoordinate(Dimension dimension, Target target) throws IOException {
+    static void writeCoordinate(ResultDimension dimension, Target target) throws IOException {
         SlabWriter slabs = new SlabWriter(new int[] {dimension.length()}, 1, target);
         for (long first = 0; first < dimension.length(); first += LARGEST_SLAB) {
             int end = (int) Math.min(first + LARGEST_SLAB, dimension.length());

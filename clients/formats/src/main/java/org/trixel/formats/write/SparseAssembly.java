@@ -16,7 +16,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.trixel.model.result.Axis;
+import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 
@@ -24,7 +24,7 @@ import org.trixel.model.result.ResultLayout;
  * Assembles a result by trixel, whose axis is known only when all blocks have come. Until then they lie on disk as
  * <i>runs</i>: groups of one period, ascending by id, each an id and then its values. Merging the runs gives the axis.
  */
-final class SparseAssembly implements Assembly {
+final class SparseAssembly implements ResultAssembly {
     private static final int VALUES_AT_ONCE = 1 << 20;
 
     private final ResultLayout layout;
@@ -82,13 +82,13 @@ final class SparseAssembly implements Assembly {
 
     @Override
     public void finish() throws IOException {
-        int level = ((Axis.Trixels) layout.axes().getLast()).level();
+        int level = ((ResultAxis.Trixels) layout.axes().getLast()).level();
         groups.seal();
         mergeIds(level);
-        List<Dimension> dimensions = new ArrayList<>();
-        layout.axes().subList(0, layout.axes().size() - 1).forEach(axis -> dimensions.add(Dimension.of(axis)));
-        long periods = Table.groupCount(dimensions);
-        dimensions.add(Dimension.trixels(level, Math.toIntExact(ids.size()), i -> (double) ids.get(i)));
+        List<ResultDimension> dimensions = new ArrayList<>();
+        layout.axes().subList(0, layout.axes().size() - 1).forEach(axis -> dimensions.add(ResultDimension.of(axis)));
+        long periods = ResultTable.groupCount(dimensions);
+        dimensions.add(ResultDimension.trixels(level, Math.toIntExact(ids.size()), i -> (double) ids.get(i)));
 
         try (TableWriter writer = opener.open(dimensions)) {
             for (int period = 0; period < periods; period++) {

@@ -40,13 +40,13 @@ final class ZarrWriter implements TableWriter {
     private final SlabWriter slabs;
     private final Queue<CompletableFuture<Void>> underWay = new ArrayDeque<>();
 
-    private ZarrWriter(Path path, Table table) throws IOException, ZarrException {
+    private ZarrWriter(Path path, ResultTable table) throws IOException, ZarrException {
         this.group = Group.create(path, new GroupMetadata(attributes(table.attributes())));
         this.slabs =
                 new SlabWriter(table.shape(), table.entries().size(), (origin, _, values) -> writeSlab(origin, values));
     }
 
-    static ZarrWriter open(Path path, Table table) throws IOException {
+    static ZarrWriter open(Path path, ResultTable table) throws IOException {
         try {
             ZarrWriter writer = new ZarrWriter(path, table);
             writer.start(table);
@@ -73,13 +73,13 @@ final class ZarrWriter implements TableWriter {
         underWay.forEach(chunk -> chunk.exceptionally(_ -> null).join());
     }
 
-    private void start(Table table) throws IOException, ZarrException {
-        for (Dimension dimension : table.dimensions()) {
+    private void start(ResultTable table) throws IOException, ZarrException {
+        for (ResultDimension dimension : table.dimensions()) {
             Map<String, Object> attributes = new LinkedHashMap<>(dimension.attributes());
-            if (dimension.name().equals(Dimension.REGION)) {
+            if (dimension.name().equals(ResultDimension.REGION)) {
                 table.regionNames().ifPresent(names -> attributes.put("names", names));
             }
-            DataType type = dimension.type() == Dimension.Type.DOUBLE ? DataType.FLOAT64 : DataType.INT64;
+            DataType type = dimension.type() == ResultDimension.Type.DOUBLE ? DataType.FLOAT64 : DataType.INT64;
             Array array = define(dimension.name(), type, List.of(dimension), 1, attributes);
             SlabWriter.writeCoordinate(dimension, (origin, _, values) -> write(array, origin, values[0]));
         }
@@ -89,21 +89,25 @@ final class ZarrWriter implements TableWriter {
                     DataType.FLOAT64,
                     table.dimensions(),
                     table.entries().size(),
-                    Table.attributes(entry)));
+                    ResultTable.attributes(entry)));
         }
     }
 
     private Array define(
-            String name, DataType type, List<Dimension> dimensions, int arraysInSlab, Map<String, Object> attributes)
+            String name,
+            DataType type,
+            List<ResultDimension> dimensions,
+            int arraysInSlab,
+            Map<String, Object> attributes)
             throws IOException, ZarrException {
-        int[] shape = dimensions.stream().mapToInt(Dimension::length).toArray();
+        int[] shape = dimensions.stream().mapToInt(ResultDimension::length).toArray();
         return group.createArray(
                 name,
                 Array.metadataBuilder()
                         .withShape(Arrays.stream(shape).asLongStream().toArray())
                         .withChunkShape(SlabWriter.slabShape(shape, arraysInSlab))
                         .withDimensionNames(
-                                dimensions.stream().map(Dimension::name).toArray(String[]::new))
+                                dimensions.stream().map(ResultDimension::name).toArray(String[]::new))
                         .withDataType(type)
                         .withFillValue(type == DataType.FLOAT64 ? "NaN" : 0)
                         .withCodecs(codecs -> codecs.withZstd(ZSTD_LEVEL))

@@ -39,8 +39,8 @@ class AgreementTest {
 
     private static void check(Path folder, Fixtures.Case expected, int... bands) {
         Path file = folder.resolve(expected.file());
-        assertThat(Readers.inspect(file, expected.options()).geometry()).isEqualTo(expected.geometry());
-        try (CellSource source = Readers.open(file, expected.options(), expected.variables())) {
+        assertThat(FileReaders.inspect(file, expected.options()).geometry()).isEqualTo(expected.geometry());
+        try (CellSource source = FileReaders.open(file, expected.options(), expected.variables())) {
             for (int bandRows : bands) {
                 assertThat(Fixtures.digests(source, bandRows)).isEqualTo(new TreeMap<>(expected.digests()));
             }

@@ -10,10 +10,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Variable;
 
@@ -45,7 +45,7 @@ final class Fixtures {
     }
 
     static CellSource open(String file, String... variables) {
-        return Readers.open(FILES.resolve(file), Map.of(), List.of(variables));
+        return FileReaders.open(FILES.resolve(file), Map.of(), List.of(variables));
     }
 
     /** Reads everything, in bands of so many rows, and gives each variable's digest as {@code oracle.py} defines it. */
@@ -75,15 +75,15 @@ final class Fixtures {
     }
 
     private static long digest(CellSource source, Variable variable, int unit, int firstRow, int rows) {
-        Positions positions = positions(source, firstRow, rows);
+        CellPositions positions = positions(source, firstRow, rows);
         long sum = 0;
         for (int layer = 0; layer < variable.layerCount(); layer++) {
-            Values values = source.read(unit, source.schema().firstLayer(variable) + layer, firstRow, rows);
+            LayerValues values = source.read(unit, source.schema().firstLayer(variable) + layer, firstRow, rows);
             for (int cell = 0; cell < values.length(); cell++) {
-                if (positions.latitudes()[cell] != Positions.DROPPED) {
-                    Unit.Step step = source.units().get(unit) instanceof Unit.Step own
+                if (positions.latitudes()[cell] != CellPositions.DROPPED) {
+                    IngestUnit.Step step = source.units().get(unit) instanceof IngestUnit.Step own
                             ? own
-                            : Unit.Step.at(positions.times()[cell]);
+                            : IngestUnit.Step.at(positions.times()[cell]);
                     double value = values.value(cell) + 0.0;
                     sum += mix(
                             positions.latitudes()[cell],
@@ -99,12 +99,12 @@ final class Fixtures {
         return sum;
     }
 
-    private static Positions positions(CellSource source, int firstRow, int rows) {
+    private static CellPositions positions(CellSource source, int firstRow, int rows) {
         if (!(source.schema().geometry() instanceof RectilinearGrid grid)) {
             return source.positions(firstRow, rows);
         }
         int cells = rows * grid.columns();
-        return new Positions(
+        return new CellPositions(
                 IntStream.range(0, cells)
                         .map(cell -> grid.latitude(firstRow + cell / grid.columns()))
                         .toArray(),

@@ -21,7 +21,7 @@ final class ReadSpeed {
     static void main(String[] files) {
         for (String file : files) {
             long start = THREADS.getCurrentThreadCpuTime();
-            try (CellSource source = Readers.open(Path.of(file), Map.of(), List.of())) {
+            try (CellSource source = FileReaders.open(Path.of(file), Map.of(), List.of())) {
                 long opened = THREADS.getCurrentThreadCpuTime();
                 long values = readAll(source);
                 double seconds = (THREADS.getCurrentThreadCpuTime() - opened) / 1e9;

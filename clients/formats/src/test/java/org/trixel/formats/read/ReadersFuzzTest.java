@@ -23,7 +23,7 @@ import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.testing.Search;
+import org.trixel.testing.RandomSearch;
 
 /**
  * Whatever the bytes, a file is read or refused. The suite replays the seeds and some random damage to them; with
@@ -94,9 +94,9 @@ class ReadersFuzzTest {
     @Test
     @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void randomDamageIsSurvived() throws IOException {
-        var random = Search.random();
+        var random = RandomSearch.random();
         List<byte[]> files = files();
-        for (int trial = 0; trial < Search.tries(1000); trial++) {
+        for (int trial = 0; trial < RandomSearch.tries(1000); trial++) {
             aFileIsReadOrRefused(damaged(files.get(trial % files.size()), random));
             byte[] edit = new byte[4];
             random.nextBytes(edit);
@@ -114,7 +114,7 @@ class ReadersFuzzTest {
 
     /** A small file may rightly stand for a vast array of fill values, so only its two ends are read. */
     private static void readOrRefuse(Path file) {
-        try (CellSource source = Readers.open(file, Map.of("accumulation", "3h"), List.of())) {
+        try (CellSource source = FileReaders.open(file, Map.of("accumulation", "3h"), List.of())) {
             int rows = Math.clamp(BAND_CELLS / source.columns(), 1, source.rows());
             for (int layer = 0; layer < Math.min(20, source.schema().layerCount()); layer++) {
                 assertThat(source.read(0, layer, 0, rows).length()).isEqualTo(rows * source.columns());

@@ -63,7 +63,8 @@ class RefusalTest {
         for (int length = whole.length - 4; length >= 0; length -= 1 + whole.length / 1500) {
             if (!text.startsWith("7777GRIB", length - 4)) {
                 Path cut = Files.write(folder.resolve(name), Arrays.copyOf(whole, length));
-                assertThatThrownBy(() -> Readers.open(cut, Map.of(), List.of()).close(), "cut to %d bytes", length)
+                assertThatThrownBy(
+                                () -> FileReaders.open(cut, Map.of(), List.of()).close(), "cut to %d bytes", length)
                         .isInstanceOfSatisfying(
                                 TrixelException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.BAD_FILE));
             }
@@ -119,7 +120,7 @@ class RefusalTest {
     @Test
     void optionsMustBeKnownAndNameWhatIsThere() {
         Path file = Fixtures.FILES.resolve("rain.grib2");
-        assertThatThrownBy(() -> Readers.inspect(file, Map.of("lat", "y")))
+        assertThatThrownBy(() -> FileReaders.inspect(file, Map.of("lat", "y")))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_ARGUMENT)
                 .hasMessageContaining("latitude, longitude, time, accumulation");
         assertRefused(file, Map.of("accumulation", "1h")).hasMessageContaining("3h, 6h");
@@ -136,7 +137,7 @@ class RefusalTest {
 
     private static AbstractThrowableAssert<?, ?> assertRefused(Path file, Map<String, String> options) {
         return assertThatThrownBy(() -> {
-                    try (CellSource source = Readers.open(file, options, List.of())) {
+                    try (CellSource source = FileReaders.open(file, options, List.of())) {
                         Fixtures.digests(source, 1000);
                     }
                 })

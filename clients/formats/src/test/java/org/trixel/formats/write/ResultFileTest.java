@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.model.error.ErrorCode;
-import org.trixel.model.result.Axis;
+import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.time.Calendar;
@@ -28,8 +28,8 @@ class ResultFileTest {
     private static final List<ResultLayout.Entry> ENTRIES = List.of(
             new ResultLayout.Entry("mean", "mean(x.y)", "K", false, Double.NaN),
             new ResultLayout.Entry("n", "count(x.y)", "", true, 0));
-    private static final Axis DAYS =
-            new Axis.Time(Calendar.DAY_360, new long[] {-Calendar.DAY_MILLIS, 0, 59 * Calendar.DAY_MILLIS});
+    private static final ResultAxis DAYS =
+            new ResultAxis.Time(Calendar.DAY_360, new long[] {-Calendar.DAY_MILLIS, 0, 59 * Calendar.DAY_MILLIS});
 
     @TempDir
     Path folder;
@@ -50,7 +50,9 @@ class ResultFileTest {
         Collections.shuffle(blocks, random);
 
         Path path = write(
-                name, List.of(DAYS, new Axis.Latitude(new double[701]), new Axis.Longitude(new double[800])), blocks);
+                name,
+                List.of(DAYS, new ResultAxis.Latitude(new double[701]), new ResultAxis.Longitude(new double[800])),
+                blocks);
 
         assertThat(Arrays.mismatch(read(path, "mean"), values[0])).isEqualTo(-1);
         assertThat(Arrays.mismatch(read(path, "n"), values[1])).isEqualTo(-1);
@@ -74,7 +76,7 @@ class ResultFileTest {
                 new int[] {2, 0, 2}, new long[] {high, high, low}, new double[][] {{1, 2, 3}, {4, 5, 6}});
         ResultBlock repeat = new ResultBlock.Sparse(new int[] {2}, new long[] {low}, new double[][] {{3}, {6}});
 
-        Path path = write(name, List.of(DAYS, new Axis.Trixels(20)), List.of(repeat, first));
+        Path path = write(name, List.of(DAYS, new ResultAxis.Trixels(20)), List.of(repeat, first));
 
         assertThat(read(path, "n")).containsExactly(0, 5, 0, 0, 6, 4);
         assertThat(read(path, "mean")).containsExactly(Double.NaN, 2, Double.NaN, Double.NaN, 3, 1);
@@ -84,7 +86,7 @@ class ResultFileTest {
     @ParameterizedTest
     @ValueSource(strings = {"out.nc", "out.zarr", "out.csv"})
     void aResultByTrixelMayBeEmpty(String name) throws Exception {
-        assertThat(read(write(name, List.of(new Axis.Trixels(3)), List.of()), "n"))
+        assertThat(read(write(name, List.of(new ResultAxis.Trixels(3)), List.of()), "n"))
                 .containsExactly(0);
     }
 
@@ -106,11 +108,11 @@ class ResultFileTest {
 
     @Test
     void aLargeNetcdfIsStoredAsRecords() throws Exception {
-        for (Axis first : List.of(DAYS, new Axis.Latitude(new double[] {-24, 0, 1416}))) {
-            List<Axis> axes = List.of(first, new Axis.Regions(List.of("Zürich", "", "x")));
-            Table table = new Table(
+        for (ResultAxis first : List.of(DAYS, new ResultAxis.Latitude(new double[] {-24, 0, 1416}))) {
+            List<ResultAxis> axes = List.of(first, new ResultAxis.Regions(List.of("Zürich", "", "x")));
+            ResultTable table = new ResultTable(
                     new ResultLayout(axes, ENTRIES, "", 1),
-                    axes.stream().map(Dimension::of).toList());
+                    axes.stream().map(ResultDimension::of).toList());
             double[][] values = randomValues(9);
             Path path = folder.resolve("records.nc");
             try (NetcdfWriter writer = NetcdfWriter.open(path, table, 8)) {
@@ -142,7 +144,7 @@ class ResultFileTest {
     void csvSpellsOutTimesAndRegions() throws Exception {
         Path path = write(
                 "out.csv",
-                List.of(DAYS, new Axis.Regions(List.of("a, \"b\""))),
+                List.of(DAYS, new ResultAxis.Regions(List.of("a, \"b\""))),
                 List.of(new ResultBlock.Dense(0, new double[][] {{0.5, Double.NaN, 1e-7}, {2, 0, 1}})));
         assertThat(path).hasContent("""
                 time,region,region_name,mean,n
@@ -165,7 +167,7 @@ class ResultFileTest {
         assertThat(folder.resolve("photos.zarr/cat.jpg")).hasContent("precious");
     }
 
-    private Path write(String name, List<Axis> axes, List<ResultBlock> blocks) {
+    private Path write(String name, List<ResultAxis> axes, List<ResultBlock> blocks) {
         Path path = folder.resolve(name);
         try (ResultFile file = ResultFile.create(path)) {
             file.begin(new ResultLayout(axes, ENTRIES, "from: x # é", 17));
@@ -195,7 +197,7 @@ class ResultFileTest {
     }
 
     private static double[] read(Path path, String variable) throws Exception {
-        return switch (Format.of(path)) {
+        return switch (ResultFormat.of(path)) {
             case NETCDF -> {
                 NetcdfFile file = NetcdfFile.open(path.toString());
                 double[] values = (double[])

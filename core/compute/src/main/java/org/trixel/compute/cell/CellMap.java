@@ -1,6 +1,6 @@
 package org.trixel.compute.cell;
 
-import org.trixel.compute.scan.Centres;
+import org.trixel.compute.scan.CellCentres;
 import org.trixel.job.join.Join;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -19,7 +19,7 @@ final class CellMap {
     CellMap(Join join, Patch driver) {
         RectilinearGrid grid = PartnerGrid.gridOf(join);
         GridExtents extents = GridExtents.of(grid);
-        Centres centres = Centres.of(driver);
+        CellCentres centres = CellCentres.of(driver);
         int blocksPerRow = PartnerGrid.blockOf(grid, GridPatch.ROWS, 0);
         int[] rows = extents.rowsOf(centres.latitudes());
         int[] columns = extents.columnsOf(centres.longitudes());

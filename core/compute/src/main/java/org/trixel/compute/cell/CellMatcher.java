@@ -1,16 +1,16 @@
 package org.trixel.compute.cell;
 
-import org.trixel.compute.match.Matcher;
+import org.trixel.compute.match.JoinMatcher;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
-import org.trixel.job.join.Eligibility;
 import org.trixel.job.join.Join;
+import org.trixel.job.join.TimeEligibility;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointPatch;
 
 /** The {@code cell} match: the partner cell whose extent holds the driving centre, at the closest eligible step. */
-public final class CellMatcher implements Matcher {
+public final class CellMatcher implements JoinMatcher {
     private final Join join;
     private final int[] layers;
     private final PartnerGrid partner;
@@ -43,7 +43,7 @@ public final class CellMatcher implements Matcher {
     /** The first of a swath's cells that is matched with another step than the one at {@code from}. */
     private int endOfRun(PointPatch swath, int partnerStep, int[] cells, int from, int count) {
         // Only with bounds, or where there is no step, can the times of one choice have a gap.
-        if (join.eligibility() instanceof Eligibility.Within
+        if (join.eligibility() instanceof TimeEligibility.Within
                 && partnerStep != PartnerGrid.NO_STEP
                 && partner.stepAt(swath.times().start()) == partnerStep
                 && partner.stepAt(swath.times().end() - 1) == partnerStep) {

@@ -3,12 +3,12 @@ package org.trixel.compute.cell;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.trixel.piece.GridPatch;
-import org.trixel.piece.simd.Kernels;
+import org.trixel.piece.simd.VectorKernels;
 
 /** Carries a partner's bitmap over to the driver's cells. This is the plain way, and {@link VectorLinkLoops} is its twin. */
 class LinkLoops {
-    static final Kernels<LinkLoops> KERNELS =
-            new Kernels<>(new LinkLoops(), () -> new VectorLinkLoops(), LinkLoops::rehearsal);
+    static final VectorKernels<LinkLoops> KERNELS =
+            new VectorKernels<>(new LinkLoops(), () -> new VectorLinkLoops(), LinkLoops::rehearsal);
 
     /**
      * Gives each of a link's cells its partner's bit, at each step from one on.
@@ -16,8 +16,8 @@ class LinkLoops {
      * @param partners for each step, a row bitmap of the link's block
      * @param bitmaps a row bitmap of the driver for each step, one after the other
      */
-    void carry(Link link, long[][] partners, int from, long[] bitmaps) {
-        Segment segment = link.segment();
+    void carry(CellLink link, long[][] partners, int from, long[] bitmaps) {
+        ColumnSegment segment = link.segment();
         for (int row = link.firstRow(); row < link.endRow(); row++) {
             int source = link.rows().inBlock(row);
             for (int step = from; step < partners.length; step++) {
@@ -30,7 +30,7 @@ class LinkLoops {
     private static Runnable rehearsal(LinkLoops loops) {
         long[][] partners = new long[GridPatch.MAX_STEPS][GridPatch.ROWS];
         long[] bitmaps = new long[GridPatch.MAX_STEPS * GridPatch.ROWS];
-        Link[] links = IntStream.of(1, 4, 5, 20)
+        CellLink[] links = IntStream.of(1, 4, 5, 20)
                 .mapToObj(fifths -> {
                     int[] columns = IntStream.range(0, GridPatch.COLUMNS)
                             .map(column -> Math.min(GridPatch.COLUMNS - 1, column * fifths / 5))
@@ -38,17 +38,17 @@ class LinkLoops {
                     long[] rows = LongStream.range(0, GridPatch.ROWS)
                             .map(row -> Math.min(GridPatch.ROWS - 1, row * fifths / 5 + 3))
                             .toArray();
-                    Segment segment = Segment.of(0, columns, 2, 50);
-                    return Link.of(
+                    ColumnSegment segment = ColumnSegment.of(0, columns, 2, 50);
+                    return CellLink.of(
                             segment,
                             new PartnerRows(new int[0], rows, new int[0]),
                             0,
                             fifths,
                             GridPatch.ROWS - 9 / fifths);
                 })
-                .toArray(Link[]::new);
+                .toArray(CellLink[]::new);
         return () -> {
-            for (Link link : links) {
+            for (CellLink link : links) {
                 loops.carry(link, partners, link.firstRow(), bitmaps);
             }
         };

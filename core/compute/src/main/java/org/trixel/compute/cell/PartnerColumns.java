@@ -10,7 +10,7 @@ import org.trixel.piece.GridPatch;
 /** For each column of a driving rectangle, the partner's column that it lies in. */
 public final class PartnerColumns {
     private final int[] inBlock = new int[GridPatch.COLUMNS];
-    private final List<Segment> segments = new ArrayList<>();
+    private final List<ColumnSegment> segments = new ArrayList<>();
 
     public PartnerColumns(Join join, int[] longitudes) {
         RectilinearGrid grid = PartnerGrid.gridOf(join);
@@ -23,7 +23,7 @@ public final class PartnerColumns {
         }
         for (int first = 0, end = 1; end <= GridPatch.COLUMNS; end++) {
             if (end == GridPatch.COLUMNS || blocks[end] != blocks[first] || inBlock[end] < inBlock[end - 1]) {
-                segments.add(Segment.of(blocks[first], inBlock, first, end));
+                segments.add(ColumnSegment.of(blocks[first], inBlock, first, end));
                 first = end;
             }
         }
@@ -33,7 +33,7 @@ public final class PartnerColumns {
         return inBlock;
     }
 
-    List<Segment> segments() {
+    List<ColumnSegment> segments() {
         return segments;
     }
 }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.trixel.compute.eval.LayerTest;
+import org.trixel.compute.eval.LayerCondition;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.state.LongIndex;
 import org.trixel.compute.task.RecentValues;
@@ -71,12 +71,12 @@ public final class PartnerGrid {
 
     private record BlockKey(int block, int step, int layer) {}
 
-    private record TestKey(int block, LayerTest test) {}
+    private record TestKey(int block, LayerCondition test) {}
 
     /** The outcome of a test in one block. Each step is tested when it is first asked for. */
     final class TestedBlock {
         private final int block;
-        private final LayerTest test;
+        private final LayerCondition test;
         private final @Nullable Part[] parts;
         private final long[] @Nullable [] passed = new long[steps.count()][];
 
@@ -259,7 +259,7 @@ public final class PartnerGrid {
         return value;
     }
 
-    TestedBlock tested(int block, LayerTest test) {
+    TestedBlock tested(int block, LayerCondition test) {
         int place = block + test.hashCode() & nearbyTests.length - 1;
         TestedBlock found = nearbyTests[place];
         if (found == null || found.block != block || found.test != test) {

@@ -7,8 +7,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.trixel.compute.state.LongIndex;
-import org.trixel.job.join.Eligibility;
-import org.trixel.model.cells.Unit;
+import org.trixel.job.join.TimeEligibility;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
@@ -17,28 +17,28 @@ import org.trixel.piece.Patch;
 public final class PartnerSteps {
     public static final int NONE = -1;
 
-    private final Eligibility eligibility;
+    private final TimeEligibility eligibility;
     private final long[] times;
     private final TimeRange[] bounds;
     private int lastFound;
 
-    public PartnerSteps(Eligibility eligibility, List<Patch> patches) {
+    public PartnerSteps(TimeEligibility eligibility, List<Patch> patches) {
         this.eligibility = eligibility;
         LongIndex seen = new LongIndex();
-        List<Unit.Step> steps = new ArrayList<>();
+        List<IngestUnit.Step> steps = new ArrayList<>();
         Set<long[]> lists = Sets.newIdentityHashSet();
         for (Patch patch : patches) {
             boolean isNew = !(patch instanceof GridPatch grid) || lists.add(grid.stepTimes());
             for (int step = 0; isNew && step < patch.stepCount(); step++) {
-                Unit.Step unit = (Unit.Step) patch.unit(step);
+                IngestUnit.Step unit = (IngestUnit.Step) patch.unit(step);
                 if (seen.add(unit.time()) == steps.size()) {
                     steps.add(unit);
                 }
             }
         }
-        steps.sort(Comparator.comparingLong(Unit.Step::time));
-        times = steps.stream().mapToLong(Unit.Step::time).toArray();
-        bounds = steps.stream().map(Unit.Step::bounds).toArray(TimeRange[]::new);
+        steps.sort(Comparator.comparingLong(IngestUnit.Step::time));
+        times = steps.stream().mapToLong(IngestUnit.Step::time).toArray();
+        bounds = steps.stream().map(IngestUnit.Step::bounds).toArray(TimeRange[]::new);
     }
 
     public long timeOf(int step) {
@@ -82,7 +82,7 @@ public final class PartnerSteps {
                 return step;
             }
             // Only bounds can admit a step that lies beyond one that they refuse.
-            if (!(eligibility instanceof Eligibility.Bounds)) {
+            if (!(eligibility instanceof TimeEligibility.Bounds)) {
                 break;
             }
         }

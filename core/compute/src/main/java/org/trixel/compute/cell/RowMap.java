@@ -4,18 +4,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.DoubleStream;
-import org.trixel.compute.eval.LayerTest;
+import org.trixel.compute.eval.LayerCondition;
 import org.trixel.piece.GridPatch;
-import org.trixel.piece.codec.bitmap.Cells;
+import org.trixel.piece.codec.bitmap.CellMask;
 
 /**
  * The {@code cell} match from a rectangle of one grid to another grid, a row at a time. Rows map to rows and columns to
- * columns, so a row bitmap of the partner becomes one of the driver in a few instructions for each {@link Link}.
+ * columns, so a row bitmap of the partner becomes one of the driver in a few instructions for each {@link CellLink}.
  */
 public final class RowMap {
     static final int OUTSIDE = -1;
 
-    private static final long[] ALL_CELLS = Cells.first(Cells.MOST).words();
+    private static final long[] ALL_CELLS = CellMask.first(CellMask.MOST).words();
     private static final long[] NO_CELLS = new long[GridPatch.ROWS];
     private static final double[] UNMATCHED =
             DoubleStream.generate(() -> Double.NaN).limit(GridPatch.MAX_CELLS).toArray();
@@ -23,21 +23,21 @@ public final class RowMap {
     private final PartnerRows rows;
     private final PartnerColumns columns;
     private final long[] driving;
-    private final Link[] links;
+    private final CellLink[] links;
 
     /** @param driving the row bitmap of all the cells that it will be asked about */
     public RowMap(PartnerRows rows, PartnerColumns columns, long[] driving) {
         this.rows = rows;
         this.columns = columns;
         this.driving = driving;
-        List<Link> found = new ArrayList<>();
-        for (Segment segment : columns.segments()) {
+        List<CellLink> found = new ArrayList<>();
+        for (ColumnSegment segment : columns.segments()) {
             link(segment, found);
         }
-        links = found.toArray(new Link[0]);
+        links = found.toArray(new CellLink[0]);
     }
 
-    private void link(Segment segment, List<Link> found) {
+    private void link(ColumnSegment segment, List<CellLink> found) {
         int[] firstBlocks = rows.firstBlocks();
         for (int first = 0; first < GridPatch.ROWS; first++) {
             if ((driving[first] & segment.columns()) != 0) {
@@ -47,7 +47,7 @@ public final class RowMap {
                 }
                 boolean isOutside = firstBlocks[first] == OUTSIDE || segment.blockColumn() == OUTSIDE;
                 int block = isOutside ? OUTSIDE : firstBlocks[first] + segment.blockColumn();
-                found.add(Link.of(segment, rows, block, first, last + 1));
+                found.add(CellLink.of(segment, rows, block, first, last + 1));
                 first = last;
             }
         }
@@ -65,7 +65,7 @@ public final class RowMap {
     /** How many cells of a row bitmap lie outside the partner's grid. */
     public int countOutside(long[] cells) {
         int count = 0;
-        for (Link link : links) {
+        for (CellLink link : links) {
             count += link.isOutside() ? link.count(cells) : 0;
         }
         return count;
@@ -77,10 +77,11 @@ public final class RowMap {
      *
      * @param steps the partner's, for each driving step
      */
-    public void findPassing(PartnerGrid partner, int[] steps, int from, LayerTest test, long[] asked, long[] bitmaps) {
+    public void findPassing(
+            PartnerGrid partner, int[] steps, int from, LayerCondition test, long[] asked, long[] bitmaps) {
         long[][] passed = new long[steps.length][];
         long[] unmatched = test.holdsForMissing() ? ALL_CELLS : NO_CELLS;
-        for (Link link : links) {
+        for (CellLink link : links) {
             if (link.hasAny(asked)) {
                 Arrays.fill(passed, unmatched);
                 if (!link.isOutside()) {
@@ -92,7 +93,7 @@ public final class RowMap {
     }
 
     private void test(
-            Link link, PartnerGrid partner, PartnerGrid.TestedBlock block, int[] steps, int from, long[][] passed) {
+            CellLink link, PartnerGrid partner, PartnerGrid.TestedBlock block, int[] steps, int from, long[][] passed) {
         long[] enough = null;
         for (int i = from; i < steps.length; i++) {
             if (steps[i] != PartnerGrid.NO_STEP) {
@@ -104,7 +105,7 @@ public final class RowMap {
         }
     }
 
-    private long[] checkCovered(Link link, long[] present, PartnerGrid partner) {
+    private long[] checkCovered(CellLink link, long[] present, PartnerGrid partner) {
         for (int row = link.firstRow(); row < link.endRow(); row++) {
             if ((link.segment().expand(~present[rows.inBlock(row)]) & driving[row]) != 0) {
                 throw partner.haloIsIncomplete();
@@ -115,7 +116,7 @@ public final class RowMap {
 
     /** Writes the partners' values for the cells of a row bitmap, in order and from index {@code at} on. */
     public void gather(PartnerGrid partner, int step, int layer, long[] cells, double[] values, int at) {
-        for (Link link : links) {
+        for (CellLink link : links) {
             if (link.hasAny(cells)) {
                 boolean isMatched = !link.isOutside() && step != PartnerGrid.NO_STEP;
                 double[] block =
@@ -126,23 +127,23 @@ public final class RowMap {
     }
 
     /** As {@link #gather}, on vectors. Returns false unless the partner has floats, in columns that are no narrower. */
-    public boolean stretch(PartnerGrid partner, int step, int layer, long[] cells, Stretcher stretcher) {
-        for (Link link : links) {
+    public boolean stretch(PartnerGrid partner, int step, int layer, long[] cells, PartnerUpsampler partnerUpsampler) {
+        for (CellLink link : links) {
             if (link.segment().moves() == null) {
                 return false;
             }
         }
-        stretcher.begin(rows, columns, cells);
-        for (Link link : links) {
-            if (!stretcher.add(link, partner, step, layer)) {
+        partnerUpsampler.begin(rows, columns, cells);
+        for (CellLink link : links) {
+            if (!partnerUpsampler.add(link, partner, step, layer)) {
                 return false;
             }
         }
-        stretcher.end(rows);
+        partnerUpsampler.end(rows);
         return true;
     }
 
-    private void gather(Link link, double[] block, long[] cells, double[] values, int rowStart) {
+    private void gather(CellLink link, double[] block, long[] cells, double[] values, int rowStart) {
         long linked = link.segment().columns();
         long before = Long.lowestOneBit(linked) - 1;
         for (int row = 0; row < link.firstRow(); row++) {

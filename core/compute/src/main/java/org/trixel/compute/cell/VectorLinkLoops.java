@@ -2,18 +2,18 @@ package org.trixel.compute.cell;
 
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.ROL;
-import static org.trixel.piece.simd.Species.LONGS;
+import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import org.trixel.piece.GridPatch;
 
-/** Takes a vector of driving rows at a time: one shuffle finds their partners' rows, and {@link Segment#moves} widen those. */
+/** Takes a vector of driving rows at a time: one shuffle finds their partners' rows, and {@link ColumnSegment#moves} widen those. */
 final class VectorLinkLoops extends LinkLoops {
     private static final int LANES = LONGS.length();
 
     @Override
-    void carry(Link link, long[][] partners, int from, long[] bitmaps) {
+    void carry(CellLink link, long[][] partners, int from, long[] bitmaps) {
         if (!link.isStretch()) {
             super.carry(link, partners, from, bitmaps);
             return;
@@ -24,8 +24,8 @@ final class VectorLinkLoops extends LinkLoops {
     }
 
     /** Takes the link's rows from the first up to the end of its vector. */
-    private static void stretch(Link link, int first, long[][] partners, int from, long[] bitmaps) {
-        Segment segment = link.segment();
+    private static void stretch(CellLink link, int first, long[][] partners, int from, long[] bitmaps) {
+        ColumnSegment segment = link.segment();
         long[] moves = segment.moves();
         int row = first & -LANES;
         int top = Math.min(link.rows().inBlock(first), GridPatch.ROWS - LANES);

@@ -1,7 +1,7 @@
 package org.trixel.compute.dense;
 
 import java.util.Arrays;
-import org.trixel.compute.scan.Router;
+import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.state.Moments;
 
 /** The parts of {@link NarrowTotals} by bin, and their way to the groups. Sums are unsigned. */
@@ -19,23 +19,23 @@ final class NarrowBins {
     private static final int LOW_HALF = 40;
 
     private final Moments state;
-    private final Router router;
-    private final Bands bands;
+    private final GroupRouter router;
+    private final RowBands bands;
     private final int[][] parts;
-    private final int[] counts = new int[Bands.MOST_BINS];
+    private final int[] counts = new int[RowBands.MOST_BINS];
     /** No bin has more. */
     private int terms;
 
-    private final int[] runs = new int[Bands.MOST_BINS];
-    private final int[] places = new int[Bands.MOST_BINS];
-    private final long[] runCounts = new long[Bands.MOST_BINS];
-    private final double[] runSums = new double[Bands.MOST_BINS];
+    private final int[] runs = new int[RowBands.MOST_BINS];
+    private final int[] places = new int[RowBands.MOST_BINS];
+    private final long[] runCounts = new long[RowBands.MOST_BINS];
+    private final double[] runSums = new double[RowBands.MOST_BINS];
 
-    NarrowBins(Moments state, Router router, Bands bands) {
+    NarrowBins(Moments state, GroupRouter router, RowBands bands) {
         this.state = state;
         this.router = router;
         this.bands = bands;
-        parts = partsFor(state, Bands.MOST_BINS);
+        parts = partsFor(state, RowBands.MOST_BINS);
     }
 
     /** Those that the state does not need are empty. */
@@ -58,9 +58,9 @@ final class NarrowBins {
     }
 
     /** Adds totals by rank among some cells. */
-    void add(Window window, int[][] totals, long[] cells, int steps) {
+    void add(MantissaRange mantissaRange, int[][] totals, long[] cells, int steps) {
         if (terms + steps * bands.tallest > mostTerms()) {
-            drain(window);
+            drain(mantissaRange);
         }
         terms += steps * bands.tallest;
         RankLoops loops = RankLoops.KERNELS.best();
@@ -73,12 +73,12 @@ final class NarrowBins {
         }
     }
 
-    void drain(Window window) {
+    void drain(MantissaRange mantissaRange) {
         if (terms == 0) {
             return;
         }
-        int found = listRuns(window);
-        router.withSlots(places, found, slots -> addRuns(window, slots, found));
+        int found = listRuns(mantissaRange);
+        router.withSlots(places, found, slots -> addRuns(mantissaRange, slots, found));
         for (int[] part : parts) {
             Arrays.fill(part, 0, Math.min(part.length, bands.bins()), 0);
         }
@@ -87,7 +87,7 @@ final class NarrowBins {
     }
 
     /** Those that have any cells. Up to 2^15 values of under 2^31 quanta add up exactly. */
-    private int listRuns(Window window) {
+    private int listRuns(MantissaRange mantissaRange) {
         int[] sums = parts[SUM];
         int found = 0;
         for (int run = 0; run < bands.runs; run++) {
@@ -100,42 +100,43 @@ final class NarrowBins {
             runs[found] = run;
             places[found] = bands.runPlaces[run];
             runCounts[found] = count;
-            runSums[found] = (double) (sum + count * window.first()) * window.quantum();
+            runSums[found] = (double) (sum + count * mantissaRange.first()) * mantissaRange.quantum();
             found += -count >>> 31;
         }
         return found;
     }
 
-    private void addRuns(Window window, int[] slots, int found) {
+    private void addRuns(MantissaRange mantissaRange, int[] slots, int found) {
         state.addCounts(slots, runCounts, found);
         if (state.needsSums()) {
             state.addSums(slots, runSums, found);
         }
         if (state.needsSquares()) {
-            addSquares(window, slots, found);
+            addSquares(mantissaRange, slots, found);
         }
         for (int i = 0; state.needsExtremes() && i < found; i++) {
             if (slots[i] != Moments.NO_SLOT) {
                 state.addExtremes(
                         slots[i],
-                        window.valueOf(greatest(COMPLEMENT, runs[i]) ^ NarrowStep.MANTISSA),
-                        window.valueOf(greatest(GREATEST, runs[i])));
+                        mantissaRange.valueOf(greatest(COMPLEMENT, runs[i]) ^ NarrowStep.MANTISSA),
+                        mantissaRange.valueOf(greatest(GREATEST, runs[i])));
             }
         }
     }
 
     /** The sum of {@code (first + m)^2} has up to 76 bits, and is given as two doubles. */
-    private void addSquares(Window window, int[] slots, int found) {
+    private void addSquares(MantissaRange mantissaRange, int[] slots, int found) {
         double[] highs = new double[found];
         double[] lows = new double[found];
-        double unit = window.quantum() * window.quantum();
+        double unit = mantissaRange.quantum() * mantissaRange.quantum();
         for (int i = 0; i < found; i++) {
             long squares = (sum(HIGHS, runs[i]) << 2 * NarrowStep.LOW_BITS)
                     + (sum(MIXED, runs[i]) << NarrowStep.LOW_BITS + 1)
                     + sum(LOWS, runs[i]);
-            long factor = 2 * sum(SUM, runs[i]) + runCounts[i] * window.first();
-            long product = window.first() * factor;
-            long productTop = Math.multiplyHigh(window.first(), factor) << Long.SIZE - LOW_HALF | product >>> LOW_HALF;
+            long factor = 2 * sum(SUM, runs[i]) + runCounts[i] * mantissaRange.first();
+            long product = mantissaRange.first() * factor;
+            long productTop =
+                    Math.multiplyHigh(mantissaRange.first(), factor) << Long.SIZE - LOW_HALF | product >>> LOW_HALF;
             long lowBits = (1L << LOW_HALF) - 1;
             highs[i] = Math.scalb((double) (productTop + (squares >> LOW_HALF)), LOW_HALF) * unit;
             lows[i] = (double) ((product & lowBits) + (squares & lowBits)) * unit;

@@ -1,13 +1,13 @@
 package org.trixel.compute.dense;
 
-import org.trixel.piece.codec.bitmap.Bits;
+import org.trixel.piece.codec.bitmap.BitStreams;
 
 /** The step that {@link NarrowTotals} has in hand, by rank. The JIT compiles these loops to vector instructions. */
 final class NarrowStep {
     static final int MANTISSA = (1 << 23) - 1;
     static final int LOW_BITS = 12;
 
-    final long[] kept = new long[Bits.WORDS + 1];
+    final long[] kept = new long[BitStreams.WORDS + 1];
     final float[] numbers = new float[RankLoops.LENGTH];
     /** The bits of {@code number * scale + addend}, which are positive, for a kept cell; and 0 for any other. */
     final int[] terms = new int[RankLoops.LENGTH];

@@ -2,15 +2,15 @@ package org.trixel.compute.dense;
 
 import java.util.Arrays;
 import java.util.Optional;
-import org.trixel.compute.scan.Router;
+import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.state.Moments;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
-import org.trixel.piece.codec.bitmap.Bits;
+import org.trixel.piece.codec.bitmap.BitStreams;
 
 /**
  * The {@link Moments} of float32 values that lie close together, as temperatures and pressures do, in 32-bit integers. A
- * step is taken only if its bounds show that its values are in a {@link Window}, and then their mantissas stand for them.
+ * step is taken only if its bounds show that its values are in a {@link MantissaRange}, and then their mantissas stand for them.
  *
  * <p>Totals are first kept by rank, for up to 16 steps that have the same non-zero cells. The window's floats are added as
  * bits, straight from the stored codes: the low 27 are then the mantissas' sum, and the top five tell their number.
@@ -26,11 +26,11 @@ public final class NarrowTotals {
     /** As {@link NarrowBins} numbers its parts. */
     private final int[][] totals;
 
-    private Window window = Window.NONE;
+    private MantissaRange mantissaRange = MantissaRange.NONE;
     private int steps;
     private int mostSteps;
 
-    public NarrowTotals(Moments state, Router router, Bands bands) {
+    public NarrowTotals(Moments state, GroupRouter router, RowBands bands) {
         this.state = state;
         bins = new NarrowBins(state, router, bands);
         totals = NarrowBins.partsFor(state, RankLoops.LENGTH);
@@ -40,14 +40,14 @@ public final class NarrowTotals {
     public boolean add(Layer layer, int at, long[] kept) {
         double divisor = layer.floatQuantum(at);
         layer.bound(at, bounds);
-        if (!window.holds(bounds[0], bounds[1], divisor) && !move(divisor)) {
+        if (!mantissaRange.holds(bounds[0], bounds[1], divisor) && !move(divisor)) {
             return false;
         }
         long[] nonZero = layer.nonZero(at);
         if (steps == mostSteps || !Arrays.equals(nonZero, cells)) {
             fold();
             System.arraycopy(nonZero, 0, cells, 0, cells.length);
-            step.count = Bits.count(cells);
+            step.count = BitStreams.count(cells);
         }
         if (steps++ == 0) {
             mostSteps = Math.min(MOST_STEPS, bins.mostSteps());
@@ -55,7 +55,7 @@ public final class NarrowTotals {
         if (step.count == GridPatch.MAX_CELLS) {
             System.arraycopy(kept, 0, step.kept, 0, kept.length);
         } else {
-            Bits.extract(kept, cells, step.kept);
+            BitStreams.extract(kept, cells, step.kept);
         }
         boolean needsTerms = state.needsSquares() || state.needsExtremes();
         if (needsTerms || !layer.addBits(at, step.kept, step.scale, step.addend, totals[NarrowBins.SUM])) {
@@ -76,19 +76,19 @@ public final class NarrowTotals {
     }
 
     private boolean move(double divisor) {
-        Optional<Window> moved = Window.around(bounds[0], bounds[1], divisor);
+        Optional<MantissaRange> moved = MantissaRange.around(bounds[0], bounds[1], divisor);
         if (moved.isPresent()) {
             drain();
-            window = moved.get();
-            step.scale = window.scale();
-            step.addend = window.addend();
+            mantissaRange = moved.get();
+            step.scale = mantissaRange.scale();
+            step.addend = mantissaRange.addend();
         }
         return moved.isPresent();
     }
 
     private void fold() {
         if (steps > 0) {
-            bins.add(window, totals, cells, steps);
+            bins.add(mantissaRange, totals, cells, steps);
             for (int[] part : totals) {
                 Arrays.fill(part, 0, Math.min(part.length, step.count), 0);
             }
@@ -99,6 +99,6 @@ public final class NarrowTotals {
     /** To be called before the bands or the router's groups change. */
     public void drain() {
         fold();
-        bins.drain(window);
+        bins.drain(mantissaRange);
     }
 }

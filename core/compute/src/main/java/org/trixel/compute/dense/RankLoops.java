@@ -2,15 +2,15 @@ package org.trixel.compute.dense;
 
 import java.util.Arrays;
 import org.trixel.piece.GridPatch;
-import org.trixel.piece.simd.Kernels;
+import org.trixel.piece.simd.VectorKernels;
 
 /**
  * Loops over arrays with an element for each non-zero cell of a step, by its <i>rank</i> among them, and 64 to spare. This
  * is the plain way, and {@link VectorRankLoops} is its twin.
  */
 class RankLoops {
-    static final Kernels<RankLoops> KERNELS =
-            new Kernels<>(new RankLoops(), () -> new VectorRankLoops(), RankLoops::rehearsal);
+    static final VectorKernels<RankLoops> KERNELS =
+            new VectorKernels<>(new RankLoops(), () -> new VectorRankLoops(), RankLoops::rehearsal);
 
     static final int LENGTH = GridPatch.MAX_CELLS + Long.SIZE;
     static final int SUM_BITS = 27;
@@ -43,8 +43,8 @@ class RankLoops {
         }
     }
 
-    /** Adds each cell's total of a {@link Window}'s bits to its bin, as a sum of mantissas and a count. */
-    void foldCounted(int[] totals, long[] cells, Bands bands, int[] sums, int[] counts) {
+    /** Adds each cell's total of a {@link MantissaRange}'s bits to its bin, as a sum of mantissas and a count. */
+    void foldCounted(int[] totals, long[] cells, RowBands bands, int[] sums, int[] counts) {
         for (int row = 0, rank = 0; row < GridPatch.ROWS; row++) {
             for (long bits = cells[row]; bits != 0; bits &= bits - 1, rank++) {
                 int bin = bands.firstBins[row] + Long.numberOfTrailingZeros(bits);
@@ -54,7 +54,7 @@ class RankLoops {
         }
     }
 
-    void foldSums(int[] totals, long[] cells, Bands bands, int[] bins) {
+    void foldSums(int[] totals, long[] cells, RowBands bands, int[] bins) {
         for (int row = 0, rank = 0; row < GridPatch.ROWS; row++) {
             for (long bits = cells[row]; bits != 0; bits &= bits - 1, rank++) {
                 bins[bands.firstBins[row] + Long.numberOfTrailingZeros(bits)] += totals[rank];
@@ -62,7 +62,7 @@ class RankLoops {
         }
     }
 
-    void foldGreatest(int[] greatest, long[] cells, Bands bands, int[] bins) {
+    void foldGreatest(int[] greatest, long[] cells, RowBands bands, int[] bins) {
         for (int row = 0, rank = 0; row < GridPatch.ROWS; row++) {
             for (long bits = cells[row]; bits != 0; bits &= bits - 1, rank++) {
                 int bin = bands.firstBins[row] + Long.numberOfTrailingZeros(bits);
@@ -76,7 +76,7 @@ class RankLoops {
         Arrays.fill(step.kept, 2, 7, -2);
         step.count = 500;
         float[] numbers = new float[2 * LENGTH];
-        Bands bands = new Bands();
+        RowBands bands = new RowBands();
         int[] ints = new int[LENGTH];
         return () -> {
             loops.spread(numbers, 0, step.kept, LENGTH);

@@ -12,7 +12,7 @@ record SplitBins(double[] high, double[] low) {
     static final double SPLITTER = 0x1.8p15;
 
     static SplitBins of(boolean isNeeded) {
-        int bins = isNeeded ? Bands.MOST_BINS : 0;
+        int bins = isNeeded ? RowBands.MOST_BINS : 0;
         return new SplitBins(new double[bins], new double[bins]);
     }
 }

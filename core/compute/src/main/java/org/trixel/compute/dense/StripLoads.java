@@ -2,11 +2,11 @@ package org.trixel.compute.dense;
 
 import static jdk.incubator.vector.VectorOperators.F2D;
 import static jdk.incubator.vector.VectorOperators.NE;
-import static org.trixel.piece.simd.Species.DOUBLES;
-import static org.trixel.piece.simd.Species.FLOATS;
-import static org.trixel.piece.simd.Species.HALF_FLOATS;
-import static org.trixel.piece.simd.Species.INTS;
-import static org.trixel.piece.simd.Species.LONGS;
+import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
+import static org.trixel.piece.simd.PreferredSpecies.FLOATS;
+import static org.trixel.piece.simd.PreferredSpecies.HALF_FLOATS;
+import static org.trixel.piece.simd.PreferredSpecies.INTS;
+import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
@@ -15,7 +15,7 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import org.trixel.model.cells.Packing;
 
-/** The loops that fill an array of values for some {@link Strips}. */
+/** The loops that fill an array of values for some {@link CellStrips}. */
 final class StripLoads {
     private static final int LANES = DOUBLES.length();
 
@@ -24,18 +24,19 @@ final class StripLoads {
     /** A bit for each strip of some rows, which says whether it has any of a bitmap's cells. */
     static long inUse(long[] cells, int firstRow) {
         long strips = 0;
-        for (int row = 0; row < Strips.ROWS_IN_A_WORD; row += LANES) {
+        for (int row = 0; row < CellStrips.ROWS_IN_A_WORD; row += LANES) {
             strips |= LongVector.fromArray(LONGS, cells, firstRow + row)
                             .reinterpretAsShorts()
                             .compare(NE, (short) 0)
                             .toLong()
-                    << row * (Long.SIZE / Strips.WIDTH);
+                    << row * (Long.SIZE / CellStrips.WIDTH);
         }
         return strips;
     }
 
     /** Cells without a number get zero. */
-    static void widen(Strips strips, float[] numbers, int[] rowStarts, long[] cells, Packing packing, double[] values) {
+    static void widen(
+            CellStrips strips, float[] numbers, int[] rowStarts, long[] cells, Packing packing, double[] values) {
         DoubleVector scales =
                 LongVector.broadcast(LONGS, StripSums.bitsOf(packing.scale())).reinterpretAsDoubles();
         DoubleVector offsets =
@@ -45,26 +46,26 @@ final class StripLoads {
             int place = strips.places[strip];
             int start = rowStarts[place >> 6] + (place & 63);
             long bits = cells[place >> 6] >>> place;
-            for (int lane = 0; lane < Strips.WIDTH; lane += LANES) {
+            for (int lane = 0; lane < CellStrips.WIDTH; lane += LANES) {
                 DoubleVector stored = (DoubleVector) FloatVector.fromArray(HALF_FLOATS, numbers, start + lane)
                         .convertShape(F2D, DOUBLES, 0);
                 zeros.blend(stored.mul(scales).add(offsets), VectorMask.fromLong(DOUBLES, bits >>> lane))
-                        .intoArray(values, strip * Strips.WIDTH + lane);
+                        .intoArray(values, strip * CellStrips.WIDTH + lane);
             }
         }
     }
 
-    static void markMissing(Strips strips, long[] missing, double[] values) {
+    static void markMissing(CellStrips strips, long[] missing, double[] values) {
         for (int strip = 0; strip < strips.count; strip++) {
             int place = strips.places[strip];
             long bits = missing[place >> 6] >>> place & strips.masks[strip];
             if (bits == 0) {
                 continue;
             }
-            for (int lane = 0; lane < Strips.WIDTH; lane += LANES) {
-                DoubleVector.fromArray(DOUBLES, values, strip * Strips.WIDTH + lane)
+            for (int lane = 0; lane < CellStrips.WIDTH; lane += LANES) {
+                DoubleVector.fromArray(DOUBLES, values, strip * CellStrips.WIDTH + lane)
                         .blend(Double.NaN, VectorMask.fromLong(DOUBLES, bits >>> lane))
-                        .intoArray(values, strip * Strips.WIDTH + lane);
+                        .intoArray(values, strip * CellStrips.WIDTH + lane);
             }
         }
     }
@@ -91,22 +92,23 @@ final class StripLoads {
         }
     }
 
-    static void copy(Strips strips, double[] byPlace, double[] values) {
+    static void copy(CellStrips strips, double[] byPlace, double[] values) {
         for (int strip = 0; strip < strips.count; strip++) {
             int place = strips.places[strip];
-            for (int lane = 0; lane < Strips.WIDTH; lane += LANES) {
-                DoubleVector.fromArray(DOUBLES, byPlace, place + lane).intoArray(values, strip * Strips.WIDTH + lane);
+            for (int lane = 0; lane < CellStrips.WIDTH; lane += LANES) {
+                DoubleVector.fromArray(DOUBLES, byPlace, place + lane)
+                        .intoArray(values, strip * CellStrips.WIDTH + lane);
             }
         }
     }
 
-    static void spread(Strips strips, double[] ofKept, double[] values) {
+    static void spread(CellStrips strips, double[] ofKept, double[] values) {
         for (int strip = 0, rank = 0; strip < strips.count; strip++) {
-            for (int lane = 0; lane < Strips.WIDTH; lane += LANES) {
+            for (int lane = 0; lane < CellStrips.WIDTH; lane += LANES) {
                 int bits = strips.masks[strip] >>> lane & (1 << LANES) - 1;
                 DoubleVector.fromArray(DOUBLES, ofKept, rank)
                         .expand(VectorMask.fromLong(DOUBLES, bits))
-                        .intoArray(values, strip * Strips.WIDTH + lane);
+                        .intoArray(values, strip * CellStrips.WIDTH + lane);
                 rank += Integer.bitCount(bits);
             }
         }

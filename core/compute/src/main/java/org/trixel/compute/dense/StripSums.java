@@ -3,25 +3,25 @@ package org.trixel.compute.dense;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.LT;
 import static jdk.incubator.vector.VectorOperators.UGE;
-import static org.trixel.piece.simd.Species.DOUBLES;
-import static org.trixel.piece.simd.Species.LONGS;
+import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
+import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 
-/** The loops that add an array of values for some {@link Strips} to bins. Each strip has a mask of the cells taken. */
+/** The loops that add an array of values for some {@link CellStrips} to bins. Each strip has a mask of the cells taken. */
 final class StripSums {
     private static final int LANES = DOUBLES.length();
 
     /** What a square's rounding loses is under this share of the ceiling's square. */
     private static final double SQUARE_ERROR = 0x1p-53;
 
-    private final Strips strips;
-    private final Bands bands;
-    final int[] taken = new int[Strips.MOST];
+    private final CellStrips strips;
+    private final RowBands bands;
+    final int[] taken = new int[CellStrips.MOST];
 
-    StripSums(Strips strips, Bands bands) {
+    StripSums(CellStrips strips, RowBands bands) {
         this.strips = strips;
         this.bands = bands;
     }
@@ -43,8 +43,8 @@ final class StripSums {
             int bin = binOf(strip);
             int kept = strips.masks[strip];
             int found = 0;
-            for (int lane = 0; lane < Strips.WIDTH; lane += LANES) {
-                DoubleVector value = DoubleVector.fromArray(DOUBLES, values, strip * Strips.WIDTH + lane);
+            for (int lane = 0; lane < CellStrips.WIDTH; lane += LANES) {
+                DoubleVector value = DoubleVector.fromArray(DOUBLES, values, strip * CellStrips.WIDTH + lane);
                 LongVector size = value.reinterpretAsLongs().and(Long.MAX_VALUE);
                 // Zero less one is the largest number of all.
                 VectorMask<Double> mask = size.compare(LT, ceilings)
@@ -74,8 +74,8 @@ final class StripSums {
         for (int strip = 0; strip < strips.count; strip++) {
             int bin = binOf(strip);
             int found = 0;
-            for (int lane = 0; lane < Strips.WIDTH; lane += LANES) {
-                DoubleVector value = DoubleVector.fromArray(DOUBLES, values, strip * Strips.WIDTH + lane);
+            for (int lane = 0; lane < CellStrips.WIDTH; lane += LANES) {
+                DoubleVector value = DoubleVector.fromArray(DOUBLES, values, strip * CellStrips.WIDTH + lane);
                 VectorMask<Double> mask =
                         value.eq(value).and(VectorMask.fromLong(DOUBLES, strips.masks[strip] >>> lane));
                 DoubleVector.fromArray(DOUBLES, counts, bin + lane).add(1, mask).intoArray(counts, bin + lane);
@@ -93,8 +93,8 @@ final class StripSums {
                 .reinterpretAsDoubles();
         for (int strip = 0; strip < strips.count; strip++) {
             int bin = binOf(strip);
-            for (int lane = 0; lane < Strips.WIDTH; lane += LANES) {
-                DoubleVector value = DoubleVector.fromArray(DOUBLES, values, strip * Strips.WIDTH + lane);
+            for (int lane = 0; lane < CellStrips.WIDTH; lane += LANES) {
+                DoubleVector value = DoubleVector.fromArray(DOUBLES, values, strip * CellStrips.WIDTH + lane);
                 VectorMask<Double> mask = VectorMask.fromLong(DOUBLES, taken[strip] >>> lane);
                 DoubleVector square = value.mul(value);
                 DoubleVector high = square.add(splitter).sub(splitter);
@@ -117,8 +117,8 @@ final class StripSums {
                 .reinterpretAsDoubles();
         for (int strip = 0; strip < strips.count; strip++) {
             int bin = binOf(strip);
-            for (int lane = 0; lane < Strips.WIDTH; lane += LANES) {
-                DoubleVector value = DoubleVector.fromArray(DOUBLES, values, strip * Strips.WIDTH + lane);
+            for (int lane = 0; lane < CellStrips.WIDTH; lane += LANES) {
+                DoubleVector value = DoubleVector.fromArray(DOUBLES, values, strip * CellStrips.WIDTH + lane);
                 VectorMask<Double> mask = VectorMask.fromLong(DOUBLES, taken[strip] >>> lane);
                 DoubleVector error = value.fma(value, value.mul(value).neg());
                 DoubleVector high = error.add(splitter).sub(splitter);
@@ -136,8 +136,8 @@ final class StripSums {
     void addExtremes(double[] values, double[] minima, double[] maxima) {
         for (int strip = 0; strip < strips.count; strip++) {
             int bin = binOf(strip);
-            for (int lane = 0; lane < Strips.WIDTH; lane += LANES) {
-                DoubleVector value = DoubleVector.fromArray(DOUBLES, values, strip * Strips.WIDTH + lane);
+            for (int lane = 0; lane < CellStrips.WIDTH; lane += LANES) {
+                DoubleVector value = DoubleVector.fromArray(DOUBLES, values, strip * CellStrips.WIDTH + lane);
                 VectorMask<Double> mask = VectorMask.fromLong(DOUBLES, taken[strip] >>> lane);
                 DoubleVector least = DoubleVector.fromArray(DOUBLES, minima, bin + lane);
                 DoubleVector greatest = DoubleVector.fromArray(DOUBLES, maxima, bin + lane);

@@ -2,13 +2,13 @@ package org.trixel.compute.dense;
 
 import java.util.Arrays;
 import java.util.List;
-import org.trixel.compute.scan.Router;
+import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.state.Moments;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 
 /**
- * The {@link Moments} of any float64 values of {@link Strips}, in {@link SplitBins}. Those that are too large or too
+ * The {@link Moments} of any float64 values of {@link CellStrips}, in {@link SplitBins}. Those that are too large or too
  * small for the bins go to their groups one by one. If they are many, the ceiling moves.
  */
 public final class StripTotals {
@@ -23,14 +23,14 @@ public final class StripTotals {
     private static final int TOLERATED_SHARE = 16;
 
     private final Moments state;
-    private final Router router;
-    private final Strips strips;
-    private final Bands bands;
+    private final GroupRouter router;
+    private final CellStrips strips;
+    private final RowBands bands;
     private final Scratch scratch;
     private final StripSums loops;
-    private final List<Router.Feed> feeds;
+    private final List<GroupRouter.Feed> feeds;
 
-    private final double[] counts = new double[Bands.MOST_BINS];
+    private final double[] counts = new double[RowBands.MOST_BINS];
     private final SplitBins sums;
     private final SplitBins squares;
     private final SplitBins errors;
@@ -42,26 +42,26 @@ public final class StripTotals {
 
     /** What all the totals of a scan may share. */
     public static final class Scratch {
-        private final int[] places = new int[Bands.MOST_BINS];
-        private final int[] runs = new int[Bands.MOST_BINS];
-        private final long[] counts = new long[Bands.MOST_BINS];
-        private final double[] values = new double[Bands.MOST_BINS];
+        private final int[] places = new int[RowBands.MOST_BINS];
+        private final int[] runs = new int[RowBands.MOST_BINS];
+        private final long[] counts = new long[RowBands.MOST_BINS];
+        private final double[] values = new double[RowBands.MOST_BINS];
     }
 
-    public StripTotals(Moments state, Router router, Strips strips, Bands bands, Scratch scratch) {
+    public StripTotals(Moments state, GroupRouter router, CellStrips strips, RowBands bands, Scratch scratch) {
         int arrays = 1 + (state.needsSums() ? 2 : 0) + (state.needsSquares() ? 4 : 0) + (state.needsExtremes() ? 2 : 0);
-        MemoryAccount.current().add(MemoryUse.FORMULAS, (long) arrays * Double.BYTES * Bands.MOST_BINS);
+        MemoryAccount.current().add(MemoryUse.FORMULAS, (long) arrays * Double.BYTES * RowBands.MOST_BINS);
         this.state = state;
         this.router = router;
         this.strips = strips;
         this.bands = bands;
         this.scratch = scratch;
         loops = new StripSums(strips, bands);
-        feeds = List.of(new Router.Feed(state, scratch.values));
+        feeds = List.of(new GroupRouter.Feed(state, scratch.values));
         sums = SplitBins.of(state.needsSums());
         squares = SplitBins.of(state.needsSquares());
         errors = SplitBins.of(state.needsSquares());
-        minima = new double[state.needsExtremes() ? Bands.MOST_BINS : 0];
+        minima = new double[state.needsExtremes() ? RowBands.MOST_BINS : 0];
         maxima = new double[minima.length];
         Arrays.fill(minima, Double.POSITIVE_INFINITY);
         Arrays.fill(maxima, Double.NEGATIVE_INFINITY);
@@ -69,7 +69,7 @@ public final class StripTotals {
 
     /** @param areFloats whether the values are known to be float32, whose squares are float64 */
     public void add(double[] values, boolean areFloats) {
-        int length = strips.count * Strips.WIDTH;
+        int length = strips.count * CellStrips.WIDTH;
         if (terms + length > SplitBins.MOST_TERMS) {
             drain();
         }
@@ -102,7 +102,7 @@ public final class StripTotals {
         for (int strip = 0; strip < strips.count; strip++) {
             for (int bits = strips.masks[strip] ^ loops.taken[strip]; bits != 0; bits &= bits - 1) {
                 int lane = Integer.numberOfTrailingZeros(bits);
-                double value = values[strip * Strips.WIDTH + lane];
+                double value = values[strip * CellStrips.WIDTH + lane];
                 scratch.places[count] = strips.places[strip] + lane;
                 scratch.values[count] = value;
                 count += Double.isNaN(value) ? 0 : 1;
@@ -117,7 +117,7 @@ public final class StripTotals {
         int largest = -WIDEST_EXPONENT;
         for (int strip = 0; strip < strips.count; strip++) {
             for (int bits = strips.masks[strip]; bits != 0; bits &= bits - 1) {
-                int exponent = Math.getExponent(values[strip * Strips.WIDTH + Integer.numberOfTrailingZeros(bits)]);
+                int exponent = Math.getExponent(values[strip * CellStrips.WIDTH + Integer.numberOfTrailingZeros(bits)]);
                 largest = Math.max(largest, exponent > WIDEST_EXPONENT ? largest : exponent);
             }
         }

@@ -1,8 +1,8 @@
 package org.trixel.compute.dense;
 
 import static jdk.incubator.vector.VectorOperators.LSHR;
-import static org.trixel.piece.simd.Species.FLOATS;
-import static org.trixel.piece.simd.Species.INTS;
+import static org.trixel.piece.simd.PreferredSpecies.FLOATS;
+import static org.trixel.piece.simd.PreferredSpecies.INTS;
 
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
@@ -43,7 +43,7 @@ final class VectorRankLoops extends RankLoops {
     }
 
     @Override
-    void foldCounted(int[] totals, long[] cells, Bands bands, int[] sums, int[] counts) {
+    void foldCounted(int[] totals, long[] cells, RowBands bands, int[] sums, int[] counts) {
         for (int place = 0, rank = 0; place < GridPatch.MAX_CELLS; place += LANES) {
             long bits = cells[place >> 6] >>> place & (1 << LANES) - 1;
             int bin = bands.firstBins[place >> 6] + (place & 63);
@@ -59,7 +59,7 @@ final class VectorRankLoops extends RankLoops {
     }
 
     @Override
-    void foldSums(int[] totals, long[] cells, Bands bands, int[] bins) {
+    void foldSums(int[] totals, long[] cells, RowBands bands, int[] bins) {
         for (int place = 0, rank = 0; place < GridPatch.MAX_CELLS; place += LANES) {
             long bits = cells[place >> 6] >>> place & (1 << LANES) - 1;
             int bin = bands.firstBins[place >> 6] + (place & 63);
@@ -72,7 +72,7 @@ final class VectorRankLoops extends RankLoops {
     }
 
     @Override
-    void foldGreatest(int[] greatest, long[] cells, Bands bands, int[] bins) {
+    void foldGreatest(int[] greatest, long[] cells, RowBands bands, int[] bins) {
         for (int place = 0, rank = 0; place < GridPatch.MAX_CELLS; place += LANES) {
             long bits = cells[place >> 6] >>> place & (1 << LANES) - 1;
             int bin = bands.firstBins[place >> 6] + (place & 63);

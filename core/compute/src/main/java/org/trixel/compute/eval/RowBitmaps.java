@@ -1,7 +1,7 @@
 package org.trixel.compute.eval;
 
 import org.trixel.piece.GridPatch;
-import org.trixel.piece.codec.bitmap.Bits;
+import org.trixel.piece.codec.bitmap.BitStreams;
 
 /**
  * A <i>row bitmap</i> has a word for each row of a patch's rectangle, and a bit for each column. A cell's <i>place</i> is
@@ -24,7 +24,7 @@ public final class RowBitmaps {
     }
 
     public static int count(long[] cells) {
-        return Bits.count(cells);
+        return BitStreams.count(cells);
     }
 
     /** Writes the cells that two bitmaps share, and returns how many there are. */

@@ -1,12 +1,12 @@
 package org.trixel.compute.eval;
 
 import org.trixel.piece.GridPatch;
-import org.trixel.piece.simd.Kernels;
+import org.trixel.piece.simd.VectorKernels;
 
 /** The loops of {@link RowBitmaps} that every frame needs. This is the plain way, and {@link VectorRowLoops} is its twin. */
 class RowLoops {
-    static final Kernels<RowLoops> KERNELS =
-            new Kernels<>(new RowLoops(), () -> new VectorRowLoops(), RowLoops::rehearsal);
+    static final VectorKernels<RowLoops> KERNELS =
+            new VectorKernels<>(new RowLoops(), () -> new VectorRowLoops(), RowLoops::rehearsal);
 
     boolean isEmpty(long[] cells) {
         long any = 0;

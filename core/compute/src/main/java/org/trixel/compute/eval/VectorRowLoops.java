@@ -6,7 +6,7 @@ import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.XOR;
 import static org.trixel.piece.GridPatch.ROWS;
-import static org.trixel.piece.simd.Species.LONGS;
+import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 
 import jdk.incubator.vector.LongVector;
 

@@ -235,13 +235,14 @@ public final class ExactSums {
     }
 
     private static double plainVariance(ExactSums values, ExactSums squares, int index, long count) {
-        Dyadic sum = values.value(index);
-        Dyadic spread = squares.value(index).times(count).plus(sum.times(sum).times(-1));
+        DyadicRational sum = values.value(index);
+        DyadicRational spread =
+                squares.value(index).times(count).plus(sum.times(sum).times(-1));
         return spread.roundDividedBy(BigInteger.valueOf(count).pow(2));
     }
 
-    private Dyadic value(int index) {
-        Dyadic narrow = Dyadic.of(parts[2 * index]).plus(Dyadic.of(parts[2 * index + 1]));
+    private DyadicRational value(int index) {
+        DyadicRational narrow = DyadicRational.of(parts[2 * index]).plus(DyadicRational.of(parts[2 * index + 1]));
         return isWide(index) ? narrow.plus(wide[index].value()) : narrow;
     }
 

@@ -24,13 +24,13 @@ final class WideSum {
     private int additions;
 
     void add(double value) {
-        add(Dyadic.mantissaOf(value), Dyadic.exponentOf(value));
+        add(DyadicRational.mantissaOf(value), DyadicRational.exponentOf(value));
     }
 
     void addProduct(double left, double right) {
-        long a = Dyadic.mantissaOf(left);
-        long b = Dyadic.mantissaOf(right);
-        int exponent = Dyadic.exponentOf(left) + Dyadic.exponentOf(right);
+        long a = DyadicRational.mantissaOf(left);
+        long b = DyadicRational.mantissaOf(right);
+        int exponent = DyadicRational.exponentOf(left) + DyadicRational.exponentOf(right);
         long low = a * b;
         // The low half is added as a signed number, so the high half makes up for its sign.
         add(low, exponent);
@@ -88,12 +88,12 @@ final class WideSum {
         additions = 0;
     }
 
-    Dyadic value() {
+    DyadicRational value() {
         BigInteger sum = BigInteger.ZERO;
         for (int i = digits.length - 1; i >= 0; i--) {
             sum = sum.shiftLeft(DIGIT_BITS).add(BigInteger.valueOf(digits[i]));
         }
-        return new Dyadic(sum, firstDigit * DIGIT_BITS);
+        return new DyadicRational(sum, firstDigit * DIGIT_BITS);
     }
 
     long bytesHeld() {

@@ -2,19 +2,19 @@ package org.trixel.compute.grid;
 
 import java.util.List;
 import org.trixel.compute.eval.RowBitmaps;
-import org.trixel.compute.scan.Router;
+import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.ScanState;
 
 /** Collects any expressions, by evaluating them for each cell that it is given. */
-final class CellCollector implements Collector {
-    private final Router router;
-    private final Batch batch;
-    private final List<Router.Feed> feeds;
+final class CellCollector implements GridCollector {
+    private final GroupRouter router;
+    private final CellBatch batch;
+    private final List<GroupRouter.Feed> feeds;
 
-    CellCollector(List<ScanState.Target> targets, Router router) {
+    CellCollector(List<ScanState.Target> targets, GroupRouter router) {
         this.router = router;
-        batch = new Batch(targets.stream().map(ScanState.Target::argument).toList());
-        feeds = Router.Feed.of(targets, batch.program());
+        batch = new CellBatch(targets.stream().map(ScanState.Target::argument).toList());
+        feeds = GroupRouter.Feed.of(targets, batch.program());
     }
 
     @Override
@@ -37,7 +37,7 @@ final class CellCollector implements Collector {
     }
 
     /** Adds counted cells, whose stored values are all the same. */
-    void addCounted(GridLayout layout, Classes.Grain grain, ClassCounts counts, double value, long[] scratch) {
+    void addCounted(GridLayout layout, CellClasses.Grain grain, ClassCounts counts, double value, long[] scratch) {
         if (!counts.isEmpty()) {
             flush(layout);
             batch.addAlike(counts.drain(layout.classes(grain), batch.places(), scratch), value);

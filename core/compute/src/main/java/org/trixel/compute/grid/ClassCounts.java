@@ -5,7 +5,7 @@ import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.piece.GridPatch;
 
 /**
- * Counts the cells of each of some {@link Classes} in a series of row bitmaps. They are added column by column, 64 at
+ * Counts the cells of each of some {@link CellClasses} in a series of row bitmaps. They are added column by column, 64 at
  * once, into a word for each binary digit: first over the steps, and then over the rows of a band. Only those few words
  * are then counted for each class.
  */
@@ -37,7 +37,7 @@ final class ClassCounts {
     }
 
     /** Lists a place and the count of each class that has any cells, returns how many those are, and starts again. */
-    int drain(Classes classes, int[] places, long[] counts) {
+    int drain(CellClasses classes, int[] places, long[] counts) {
         int levels = Integer.SIZE - Integer.numberOfLeadingZeros(size);
         if (size > 1) {
             int padded = size + 3 & -4;

@@ -2,14 +2,14 @@ package org.trixel.compute.grid;
 
 import java.util.Arrays;
 import org.trixel.compute.eval.RowBitmaps;
-import org.trixel.compute.scan.Router;
+import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.state.Moments;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
 
 /**
  * The count and sum of a bare layer of floats. Cells are counted from bitmaps. Values are added as plain doubles, for each
- * column of a band of {@link Classes}, and groups are looked up only at the end.
+ * column of a band of {@link CellClasses}, and groups are looked up only at the end.
  *
  * <p>Nothing rounds: each frame says what power of two divides its values and how large they can be, and the totals are
  * drained before one could need more bits than a double has.
@@ -21,7 +21,7 @@ final class ColumnTotals {
     private static final long[] NO_CELLS = new long[GridPatch.ROWS];
 
     private final Moments state;
-    private final Router router;
+    private final GroupRouter router;
     private final ClassCounts counts = new ClassCounts();
     private final double[] bounds = new double[2];
     /** By place in the first row of each band. */
@@ -36,7 +36,7 @@ final class ColumnTotals {
     private double reach;
 
     /** @param times scratch space for a count for each cell */
-    ColumnTotals(Moments state, Router router, long[] times) {
+    ColumnTotals(Moments state, GroupRouter router, long[] times) {
         this.state = state;
         this.router = router;
         this.times = times;
@@ -44,7 +44,7 @@ final class ColumnTotals {
 
     /** Takes the cells of a row bitmap, or returns false and leaves them to the caller. */
     boolean add(GridLayout layout, Layer layer, int step, long[] cells) {
-        Classes classes = layout.classes(Classes.Grain.GROUP);
+        CellClasses classes = layout.classes(CellClasses.Grain.GROUP);
         if (state.needsSums() && layer.hasNonZeros(step)) {
             if (!makeRoom(classes, layer, step)) {
                 return false;
@@ -58,7 +58,7 @@ final class ColumnTotals {
         return true;
     }
 
-    private boolean makeRoom(Classes classes, Layer layer, int step) {
+    private boolean makeRoom(CellClasses classes, Layer layer, int step) {
         double finest = layer.floatQuantum(step);
         layer.bound(step, bounds);
         double more = Math.max(-bounds[0], bounds[1]) * classes.tallestBand();
@@ -76,11 +76,11 @@ final class ColumnTotals {
     /** Called before the layout or the period changes. */
     void flush(GridLayout layout) {
         if (!counts.isEmpty()) {
-            drain(layout.classes(Classes.Grain.GROUP));
+            drain(layout.classes(CellClasses.Grain.GROUP));
         }
     }
 
-    private void drain(Classes classes) {
+    private void drain(CellClasses classes) {
         int classCount = counts.drain(classes, places, times);
         router.withSlots(places, classCount, slots -> state.addCounts(slots, times, classCount));
         if (reach > 0) {
@@ -94,7 +94,7 @@ final class ColumnTotals {
     }
 
     /** Only a class that has counted cells can have a sum. */
-    private int addClasses(Classes classes, int count) {
+    private int addClasses(CellClasses classes, int count) {
         for (int i = 0; i < count; i++) {
             double total = 0;
             for (int place = places[i], end = classes.endOfClass(place); place < end; place++) {

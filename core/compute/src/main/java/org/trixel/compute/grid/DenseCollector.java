@@ -2,11 +2,11 @@ package org.trixel.compute.grid;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.trixel.compute.dense.Bands;
+import org.trixel.compute.dense.CellStrips;
 import org.trixel.compute.dense.NarrowTotals;
-import org.trixel.compute.dense.Strips;
+import org.trixel.compute.dense.RowBands;
 import org.trixel.compute.eval.RowBitmaps;
-import org.trixel.compute.scan.Router;
+import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.state.Moments;
 import org.trixel.job.expression.Expression;
@@ -19,7 +19,7 @@ import org.trixel.piece.GridPatch;
  * A bare layer goes to {@link NarrowTotals} if it can, and all else to a {@link StripCollector}. Their memory
  * is taken only when it is needed.
  */
-final class DenseCollector implements Collector {
+final class DenseCollector implements GridCollector {
     /** A layer is sparse if more than one in so many of its kept values is zero. */
     private static final int MOST_ZEROS = 8;
     /** And then it is not asked again for so many steps. */
@@ -31,30 +31,36 @@ final class DenseCollector implements Collector {
     private static final int TOTALS_BYTES = 160 << 10;
 
     private final List<ScanState.Target> targets;
-    private final Router router;
+    private final GroupRouter router;
     private final Expression.@Nullable Value sparse;
-    private final Collector others;
+    private final GridCollector others;
     private final boolean isBare;
     private final boolean suitsStrips;
     private final long[] chosen = new long[GridPatch.ROWS];
     private final long[] zeros = new long[GridPatch.ROWS];
 
-    private @Nullable Bands bands;
+    private @Nullable RowBands bands;
     private @Nullable GridLayout layoutOfBands;
     private @Nullable NarrowTotals narrow;
     private @Nullable StripCollector strips;
     private int stepsToLeave;
 
     /** @param sparse the driver's value whose zeros the other collector need not visit, if any */
-    static Collector before(
-            Collector others, Expression.@Nullable Value sparse, List<ScanState.Target> targets, Router router) {
+    static GridCollector before(
+            GridCollector others,
+            Expression.@Nullable Value sparse,
+            List<ScanState.Target> targets,
+            GroupRouter router) {
         return targets.stream().allMatch(target -> target.state() instanceof Moments)
                 ? new DenseCollector(others, sparse, targets, router)
                 : others;
     }
 
     private DenseCollector(
-            Collector others, Expression.@Nullable Value sparse, List<ScanState.Target> targets, Router router) {
+            GridCollector others,
+            Expression.@Nullable Value sparse,
+            List<ScanState.Target> targets,
+            GroupRouter router) {
         this.others = others;
         this.sparse = sparse;
         this.targets = targets;
@@ -107,7 +113,7 @@ final class DenseCollector implements Collector {
         if (!isBare) {
             return false;
         }
-        Bands bands = bandsOf(at.layout());
+        RowBands bands = bandsOf(at.layout());
         if (narrow == null) {
             MemoryAccount.current().add(MemoryUse.FORMULAS, TOTALS_BYTES);
             narrow = new NarrowTotals((Moments) targets.getFirst().state(), router, bands);
@@ -116,10 +122,10 @@ final class DenseCollector implements Collector {
     }
 
     private boolean addStrips(GridStep at, long[] kept) {
-        if (!suitsStrips || !Strips.areReady()) {
+        if (!suitsStrips || !CellStrips.areReady()) {
             return false;
         }
-        Bands bands = bandsOf(at.layout());
+        RowBands bands = bandsOf(at.layout());
         if (strips == null) {
             MemoryAccount.current().add(MemoryUse.FORMULAS, TOTALS_BYTES);
             strips = new StripCollector(targets, router, bands);
@@ -127,12 +133,12 @@ final class DenseCollector implements Collector {
         return strips.add(at, kept);
     }
 
-    private Bands bandsOf(GridLayout layout) {
+    private RowBands bandsOf(GridLayout layout) {
         if (bands == null) {
-            bands = new Bands();
+            bands = new RowBands();
         }
         if (layout != layoutOfBands) {
-            Classes classes = layout.classes(Classes.Grain.GROUP);
+            CellClasses classes = layout.classes(CellClasses.Grain.GROUP);
             bands.set(classes::endOfBand, classes::startsIn);
             layoutOfBands = layout;
         }

@@ -7,19 +7,19 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToIntFunction;
-import org.trixel.compute.cell.Footprint;
+import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.cell.RowMap;
-import org.trixel.compute.eval.Dependencies;
-import org.trixel.compute.eval.LayerTest;
+import org.trixel.compute.eval.ExpressionInputs;
+import org.trixel.compute.eval.LayerCondition;
 import org.trixel.compute.eval.RowBitmaps;
-import org.trixel.compute.scan.Centres;
-import org.trixel.compute.scan.Members;
+import org.trixel.compute.scan.CellCentres;
+import org.trixel.compute.scan.LocalGroups;
 import org.trixel.compute.scan.PositionalValues;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.group.Chunk;
 import org.trixel.piece.GridPatch;
 
-/** All that depends only on where the cells of a grid patch lie. Patches with the same {@link Footprint} share it. */
+/** All that depends only on where the cells of a grid patch lie. Patches with the same {@link PatchFootprint} share it. */
 final class GridLayout {
     private static final int BLOCKS_ALONG_A_WINDOW = 4;
 
@@ -34,30 +34,31 @@ final class GridLayout {
 
     private final Map<Expression, double[]> positionalValues = new IdentityHashMap<>(2);
     private final Map<Expression, long[]> positionalTruths = new IdentityHashMap<>(2);
-    private final Map<Classes.Grain, Classes> classes = new EnumMap<>(Classes.Grain.class);
+    private final Map<CellClasses.Grain, CellClasses> classes = new EnumMap<>(CellClasses.Grain.class);
 
-    GridLayout(Chunk chunk, Footprint footprint, GridAxes axes, PositionalValues.Programs programs) {
-        GridAxes.Rows rows = axes.rowsFrom(footprint.firstRow());
-        GridAxes.Columns columns = axes.columnsFrom(footprint.firstColumn());
+    GridLayout(Chunk chunk, PatchFootprint footprint, RectangleAxes axes, PositionalValues.Programs programs) {
+        RectangleAxes.Rows rows = axes.rowsFrom(footprint.firstRow());
+        RectangleAxes.Columns columns = axes.columnsFrom(footprint.firstColumn());
         latitudes = rows.latitudes();
         longitudes = columns.longitudes();
         placement = GridPlacement.of(chunk, footprint, axes);
-        byRow = new PositionalValues(programs, () -> new Centres(latitudes, new int[GridPatch.ROWS]));
+        byRow = new PositionalValues(programs, () -> new CellCentres(latitudes, new int[GridPatch.ROWS]));
         byPlace = new PositionalValues(programs, this::centres);
         rowMaps = new RowMap[rows.partners().size()];
         Arrays.setAll(
                 rowMaps,
                 join -> new RowMap(rows.partners().get(join), columns.partners().get(join), placement.inChunk()));
         windows = findWindows();
-        Members members = placement.members();
-        long bytesPerPlace = (long) Integer.BYTES * members.sheets().size() + (long) Double.BYTES * programs.count();
+        LocalGroups localGroups = placement.localGroups();
+        long bytesPerPlace =
+                (long) Integer.BYTES * localGroups.sheets().size() + (long) Double.BYTES * programs.count();
         bytesAllowed = 2048L * (1 + rowMaps.length)
-                + (long) Long.BYTES * (members.groups().length + GridPatch.ROWS * windows.size())
+                + (long) Long.BYTES * (localGroups.groups().length + GridPatch.ROWS * windows.size())
                 + GridPatch.MAX_CELLS * bytesPerPlace;
     }
 
-    private Centres centres() {
-        Centres centres = new Centres(new int[GridPatch.MAX_CELLS], new int[GridPatch.MAX_CELLS]);
+    private CellCentres centres() {
+        CellCentres centres = new CellCentres(new int[GridPatch.MAX_CELLS], new int[GridPatch.MAX_CELLS]);
         Arrays.setAll(centres.latitudes(), place -> latitudes[place / GridPatch.COLUMNS]);
         Arrays.setAll(centres.longitudes(), place -> longitudes[place % GridPatch.COLUMNS]);
         return centres;
@@ -97,8 +98,8 @@ final class GridLayout {
     }
 
     /** By place. */
-    Members members() {
-        return placement.members();
+    LocalGroups members() {
+        return placement.localGroups();
     }
 
     /** By place. */
@@ -107,7 +108,7 @@ final class GridLayout {
     }
 
     private double[] evaluate(Expression positionalExpression) {
-        if (Classes.Grain.of(Dependencies.of(positionalExpression)) == Classes.Grain.CELL) {
+        if (CellClasses.Grain.of(ExpressionInputs.of(positionalExpression)) == CellClasses.Grain.CELL) {
             return byPlace.of(positionalExpression);
         }
         double[] ofRow = byRow.of(positionalExpression);
@@ -124,7 +125,8 @@ final class GridLayout {
             double[] outcomes = valuesOf(condition);
             long[] cells = new long[GridPatch.ROWS];
             Arrays.setAll(
-                    cells, row -> LayerTest.truths(outcomes, row * GridPatch.COLUMNS, (row + 1) * GridPatch.COLUMNS));
+                    cells,
+                    row -> LayerCondition.truths(outcomes, row * GridPatch.COLUMNS, (row + 1) * GridPatch.COLUMNS));
             return cells;
         });
     }
@@ -133,10 +135,10 @@ final class GridLayout {
         return rowMaps[join];
     }
 
-    Classes classes(Classes.Grain grain) {
-        Classes found = classes.get(grain);
+    CellClasses classes(CellClasses.Grain grain) {
+        CellClasses found = classes.get(grain);
         if (found == null) {
-            found = new Classes(placement, grain);
+            found = new CellClasses(placement, grain);
             classes.put(grain, found);
         }
         return found;

@@ -3,11 +3,11 @@ package org.trixel.compute.grid;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.trixel.compute.cell.Footprint;
+import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.eval.RowBitmaps;
-import org.trixel.compute.scan.Centres;
-import org.trixel.compute.scan.Members;
-import org.trixel.compute.scan.Placement;
+import org.trixel.compute.scan.CellCentres;
+import org.trixel.compute.scan.LocalGroups;
+import org.trixel.compute.scan.PatchPlacement;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.piece.GridPatch;
@@ -16,15 +16,15 @@ import org.trixel.piece.GridPatch;
  * Which cells of a grid patch lie in a chunk, and in which groups.
  *
  * @param inChunk a row bitmap
- * @param members by place
+ * @param localGroups by place
  * @param bandStarts a bit for each row whose members may differ from those of the row before
  * @param runStarts likewise for the columns, or 0 if that is not known
  */
-record GridPlacement(long[] inChunk, Members members, int bandStarts, long runStarts) {
+record GridPlacement(long[] inChunk, LocalGroups localGroups, int bandStarts, long runStarts) {
 
-    static GridPlacement of(Chunk chunk, Footprint footprint, GridAxes axes) {
-        GridAxes.Rows rows = axes.rowsFrom(footprint.firstRow());
-        GridAxes.Columns columns = axes.columnsFrom(footprint.firstColumn());
+    static GridPlacement of(Chunk chunk, PatchFootprint footprint, RectangleAxes axes) {
+        RectangleAxes.Rows rows = axes.rowsFrom(footprint.firstRow());
+        RectangleAxes.Columns columns = axes.columnsFrom(footprint.firstColumn());
         return switch (chunk.grouping().space()) {
             case SpaceGroups.Degrees degrees ->
                 byBandAndRun(chunk, footprint.rows(), axes.lattice(rows, columns), degrees.columns());
@@ -34,7 +34,8 @@ record GridPlacement(long[] inChunk, Members members, int bandStarts, long runSt
         };
     }
 
-    private static GridPlacement byBandAndRun(Chunk chunk, long[] rows, GridAxes.Lattice lattice, int groupsInARow) {
+    private static GridPlacement byBandAndRun(
+            Chunk chunk, long[] rows, RectangleAxes.Lattice lattice, int groupsInARow) {
         int bandStarts = (int) lattice.down().starts();
         long runStarts = lattice.across().starts();
         long[] groups = new long[1 + Integer.bitCount(bandStarts) * Long.bitCount(runStarts)];
@@ -44,7 +45,7 @@ record GridPlacement(long[] inChunk, Members members, int bandStarts, long runSt
             int end = Integer.numberOfTrailingZeros(bands & bands - 1);
             int groupRow = lattice.down().indexes()[first];
             long inBand = 0;
-            for (int row = first; row < end && groupRow != GridAxes.OUTSIDE; row++) {
+            for (int row = first; row < end && groupRow != RectangleAxes.OUTSIDE; row++) {
                 inBand |= rows[row];
             }
             long columns = 0;
@@ -52,26 +53,26 @@ record GridPlacement(long[] inChunk, Members members, int bandStarts, long runSt
                 long run = Long.lowestOneBit(runs & runs - 1) - Long.lowestOneBit(runs);
                 int groupColumn = lattice.across().indexes()[Long.numberOfTrailingZeros(runs)];
                 long group = (long) groupRow * groupsInARow + groupColumn;
-                boolean isMet = (run & inBand) != 0 && groupColumn != GridAxes.OUTSIDE && chunk.holdsSpace(group);
-                groups[member++] = isMet ? group : Placement.OUTSIDE;
+                boolean isMet = (run & inBand) != 0 && groupColumn != RectangleAxes.OUTSIDE && chunk.holdsSpace(group);
+                groups[member++] = isMet ? group : PatchPlacement.OUTSIDE;
                 columns |= isMet ? run : 0;
             }
             for (int row = first; row < end; row++) {
                 inChunk[row] = rows[row] & columns;
             }
         }
-        return new GridPlacement(inChunk, new Members(List.of(lattice.sheet()), groups), bandStarts, runStarts);
+        return new GridPlacement(inChunk, new LocalGroups(List.of(lattice.sheet()), groups), bandStarts, runStarts);
     }
 
     private static GridPlacement cellByCell(Chunk chunk, long[] rows, int[] latitudes, int[] longitudes) {
         int count = RowBitmaps.count(rows);
         int[] places = new int[RowBitmaps.LIST_LENGTH];
         RowBitmaps.listPlaces(rows, places, 0);
-        Centres centres = new Centres(new int[count], new int[count]);
+        CellCentres centres = new CellCentres(new int[count], new int[count]);
         Arrays.setAll(centres.latitudes(), cell -> latitudes[places[cell] / GridPatch.COLUMNS]);
         Arrays.setAll(centres.longitudes(), cell -> longitudes[places[cell] % GridPatch.COLUMNS]);
-        Placement placement = Placement.of(chunk, centres);
-        Members byCell = placement.members();
+        PatchPlacement placement = PatchPlacement.of(chunk, centres);
+        LocalGroups byCell = placement.members();
         long[] inChunk = new long[GridPatch.ROWS];
         for (int cell : placement.cells()) {
             inChunk[places[cell] / GridPatch.COLUMNS] |= 1L << places[cell];
@@ -84,6 +85,6 @@ record GridPlacement(long[] inChunk, Members members, int bandStarts, long runSt
             }
             sheets.add(byPlace);
         }
-        return new GridPlacement(inChunk, new Members(sheets, byCell.groups()), -1, 0);
+        return new GridPlacement(inChunk, new LocalGroups(sheets, byCell.groups()), -1, 0);
     }
 }

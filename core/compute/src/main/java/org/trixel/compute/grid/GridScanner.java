@@ -7,14 +7,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.trixel.compute.cell.Footprint;
 import org.trixel.compute.cell.PartnerGrid;
+import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.plain.PlainScanner;
+import org.trixel.compute.scan.GroupRouter;
+import org.trixel.compute.scan.PatchPruner;
 import org.trixel.compute.scan.PeriodFinder;
 import org.trixel.compute.scan.PositionalValues;
-import org.trixel.compute.scan.Router;
 import org.trixel.compute.scan.ScanState;
-import org.trixel.compute.scan.Scope;
 import org.trixel.compute.scan.TileScanner;
 import org.trixel.compute.task.RecentValues;
 import org.trixel.compute.task.TileInput;
@@ -22,13 +22,13 @@ import org.trixel.job.Job;
 import org.trixel.job.join.Match;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.RectilinearGrid;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
 
 /**
  * The fast scan, for a rectilinear driver whose joins all match by {@code cell}. It works on row bitmaps: a {@link
- * Filter} narrows them, and {@link Collector}s add what is left. {@link PlainScanner} is its twin.
+ * GridFilter} narrows them, and {@link GridCollector}s add what is left. {@link PlainScanner} is its twin.
  */
 public final class GridScanner implements TileScanner {
     /** Enough for a trixel of level 2 on a grid of a tenth of a degree. */
@@ -36,20 +36,20 @@ public final class GridScanner implements TileScanner {
 
     private final Job job;
     private final ScanState state;
-    private final Scope scope;
+    private final PatchPruner patchPruner;
     private final PeriodFinder periods;
-    private final Router router;
-    private final Filter filter;
-    private final Collector[] collectors;
+    private final GroupRouter router;
+    private final GridFilter filter;
+    private final GridCollector[] collectors;
     private final GridStep at;
-    private final GridAxes axes;
+    private final RectangleAxes axes;
     private final PositionalValues.Programs positionalPrograms = new PositionalValues.Programs();
     /** Tiles of the same trixel have the same footprints. */
-    private final RecentValues<Footprint, GridLayout> layouts =
+    private final RecentValues<PatchFootprint, GridLayout> layouts =
             new RecentValues<>(LAYOUT_BYTES, (_, layout) -> layout.bytesAllowed());
 
     /** For the tile in hand, by the very array of a patch's times. */
-    private final Map<long[], Schedule> schedules = new IdentityHashMap<>();
+    private final Map<long[], StepMatches> schedules = new IdentityHashMap<>();
 
     private final long[] kept = new long[GridPatch.ROWS];
     private @Nullable Trixel trixel;
@@ -63,12 +63,12 @@ public final class GridScanner implements TileScanner {
     public GridScanner(Job job, ScanState state) {
         this.job = job;
         this.state = state;
-        scope = new Scope(state.chunk());
+        patchPruner = new PatchPruner(state.chunk());
         periods = new PeriodFinder(state.chunk());
-        router = new Router(state);
-        filter = job.where().map(Filter::of).orElse((_, _) -> {});
-        collectors = Collector.of(state.targets(), router).toArray(Collector[]::new);
-        axes = new GridAxes(job, state.chunk());
+        router = new GroupRouter(state);
+        filter = job.where().map(GridFilter::of).orElse((_, _) -> {});
+        collectors = GridCollector.of(state.targets(), router).toArray(GridCollector[]::new);
+        axes = new RectangleAxes(job, state.chunk());
         at = new GridStep(job.driver().schema().layerCount(), job.joins().size());
     }
 
@@ -79,9 +79,9 @@ public final class GridScanner implements TileScanner {
             layouts.clear();
             trixel = tile.tile().trixel();
         }
-        Map<Footprint, List<Patch>> stacks = new LinkedHashMap<>();
-        for (Patch patch : scope.patchesOf(tile)) {
-            stacks.computeIfAbsent(new Footprint((GridPatch) patch), _ -> new ArrayList<>())
+        Map<PatchFootprint, List<Patch>> stacks = new LinkedHashMap<>();
+        for (Patch patch : patchPruner.patchesOf(tile)) {
+            stacks.computeIfAbsent(new PatchFootprint((GridPatch) patch), _ -> new ArrayList<>())
                     .add(patch);
         }
         if (!stacks.isEmpty()) {
@@ -94,8 +94,8 @@ public final class GridScanner implements TileScanner {
         }
     }
 
-    private GridLayout layOut(Footprint footprint) {
-        Pause.offer();
+    private GridLayout layOut(PatchFootprint footprint) {
+        YieldPoint.offer();
         return new GridLayout(state.chunk(), footprint, axes, positionalPrograms);
     }
 
@@ -105,20 +105,20 @@ public final class GridScanner implements TileScanner {
         for (long[] window : layout.windows()) {
             at.enter(layout, window, partners);
             for (Patch patch : stack) {
-                Pause.offer();
+                YieldPoint.offer();
                 scan(
                         patch,
                         schedules.computeIfAbsent(
-                                ((GridPatch) patch).stepTimes(), times -> Schedule.of(times, periods, partners)));
+                                ((GridPatch) patch).stepTimes(), times -> StepMatches.of(times, periods, partners)));
             }
             changePeriod(PeriodFinder.OUTSIDE);
         }
     }
 
-    private void scan(Patch patch, Schedule schedule) {
-        at.enter(patch, schedule);
-        for (int step = 0; step < schedule.periods().length; step++) {
-            changePeriod(schedule.periods()[step]);
+    private void scan(Patch patch, StepMatches stepMatches) {
+        at.enter(patch, stepMatches);
+        for (int step = 0; step < stepMatches.periods().length; step++) {
+            changePeriod(stepMatches.periods()[step]);
             if (period != PeriodFinder.OUTSIDE) {
                 scan(step);
             }
@@ -126,9 +126,9 @@ public final class GridScanner implements TileScanner {
     }
 
     private void scan(int step) {
-        at.visit(step, state.tally());
+        at.visit(step, state.cellCounts());
         if (filter.select(at, kept)) {
-            for (Collector collector : collectors) {
+            for (GridCollector collector : collectors) {
                 collector.add(at, kept);
             }
         }
@@ -136,7 +136,7 @@ public final class GridScanner implements TileScanner {
 
     private void changePeriod(int next) {
         if (next != period) {
-            for (Collector collector : collectors) {
+            for (GridCollector collector : collectors) {
                 collector.flush(at.layout());
             }
             router.enter(at.layout().members(), next);

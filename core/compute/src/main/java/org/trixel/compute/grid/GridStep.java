@@ -4,10 +4,10 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
-import org.trixel.compute.cell.Stretcher;
-import org.trixel.compute.eval.LayerTest;
+import org.trixel.compute.cell.PartnerUpsampler;
+import org.trixel.compute.eval.LayerCondition;
 import org.trixel.compute.eval.RowBitmaps;
-import org.trixel.compute.state.Tally;
+import org.trixel.compute.state.CellCounts;
 import org.trixel.job.expression.Expression;
 import org.trixel.piece.Patch;
 
@@ -24,7 +24,7 @@ final class GridStep {
     private GridLayout layout;
     private long[] window;
     private Patch patch;
-    private Schedule schedule;
+    private StepMatches stepMatches;
     private long patchNumber;
     private int cellCount;
     private int step;
@@ -44,8 +44,8 @@ final class GridStep {
         Arrays.setAll(cellsOutside, join -> layout.rowMap(join).countOutside(window));
     }
 
-    void enter(Patch patch, Schedule schedule) {
-        this.schedule = schedule;
+    void enter(Patch patch, StepMatches stepMatches) {
+        this.stepMatches = stepMatches;
         this.patch = patch;
         patchNumber++;
     }
@@ -80,24 +80,26 @@ final class GridStep {
     }
 
     /** Moves to a step, and counts the window's cells as scanned. */
-    void visit(int step, Tally tally) {
+    void visit(int step, CellCounts cellCounts) {
         this.step = step;
-        tally.addScanned(cellCount);
+        cellCounts.addScanned(cellCount);
         for (int join = 0; join < partnerSteps.length; join++) {
-            partnerSteps[join] = schedule.partnerSteps()[join][step];
-            tally.addUnmatched(join, partnerSteps[join] == PartnerGrid.NO_STEP ? cellCount : cellsOutside[join]);
+            partnerSteps[join] = stepMatches.partnerSteps()[join][step];
+            cellCounts.addUnmatched(join, partnerSteps[join] == PartnerGrid.NO_STEP ? cellCount : cellsOutside[join]);
         }
     }
 
     /** Writes a row bitmap for this step and each later one: the window's cells whose partners pass a test. */
-    void findPassing(int join, LayerTest test, long[] bitmaps) {
-        layout.rowMap(join).findPassing(partners.get(join), schedule.partnerSteps()[join], step, test, window, bitmaps);
+    void findPassing(int join, LayerCondition test, long[] bitmaps) {
+        layout.rowMap(join)
+                .findPassing(partners.get(join), stepMatches.partnerSteps()[join], step, test, window, bitmaps);
     }
 
     /** Returns false if the partner's values for a row bitmap cannot be had so, but must be gathered. */
-    boolean stretch(Expression.Value value, long[] cells, Stretcher stretcher) {
+    boolean stretch(Expression.Value value, long[] cells, PartnerUpsampler partnerUpsampler) {
         int join = value.join();
-        return layout.rowMap(join).stretch(partners.get(join), partnerSteps[join], value.layer(), cells, stretcher);
+        return layout.rowMap(join)
+                .stretch(partners.get(join), partnerSteps[join], value.layer(), cells, partnerUpsampler);
     }
 
     /** Writes a partner's value for each cell of a row bitmap, from index {@code at} on. */

@@ -1,19 +1,19 @@
 package org.trixel.compute.grid;
 
-import org.trixel.compute.eval.LayerTest;
+import org.trixel.compute.eval.LayerCondition;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.piece.GridPatch;
 
 /** A test of a partner's value. It is carried over to all steps of a driving patch at once, in long loops. */
-final class PartnerFilter implements Filter {
+final class PartnerFilter implements GridFilter {
     private final int join;
-    private final LayerTest test;
+    private final LayerCondition test;
     /** A row bitmap for each step. */
     private final long[] passing = new long[GridPatch.MAX_STEPS * GridPatch.ROWS];
 
     private long patchNumber = -1;
 
-    PartnerFilter(int join, LayerTest test) {
+    PartnerFilter(int join, LayerCondition test) {
         this.join = join;
         this.test = test;
     }

@@ -2,9 +2,9 @@ package org.trixel.compute.grid;
 
 import java.util.List;
 import java.util.Optional;
-import org.trixel.compute.eval.Dependencies;
+import org.trixel.compute.eval.ExpressionInputs;
 import org.trixel.compute.eval.RowBitmaps;
-import org.trixel.compute.scan.Router;
+import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
@@ -17,9 +17,9 @@ import org.trixel.piece.GridPatch;
  * Collects a driver's value times, or divided by, anything else. Where that value is zero the product is too, unless it
  * is missing; so those cells are merely filtered and counted, and the other factors are never read for them.
  */
-final class ProductCollector implements Collector {
+final class ProductCollector implements GridCollector {
     private final Expression.Value factor;
-    private final Filter givesZero;
+    private final GridFilter givesZero;
     private final CellCollector nonZeros;
     private final CellCollector zeros;
     private final ClassCounts zeroCounts = new ClassCounts();
@@ -27,10 +27,10 @@ final class ProductCollector implements Collector {
     private final long[] times = new long[GridPatch.MAX_CELLS];
 
     /** Empty if the target's argument is no such product. */
-    static Optional<Collector> of(ScanState.Target target, Router router) {
-        return Dependencies.of(target.argument()).values().stream()
+    static Optional<GridCollector> of(ScanState.Target target, GroupRouter router) {
+        return ExpressionInputs.of(target.argument()).values().stream()
                 .filter(value -> value.join() == Expression.Value.DRIVER)
-                .<Collector>flatMap(factor -> givesZero(target.argument(), factor)
+                .<GridCollector>flatMap(factor -> givesZero(target.argument(), factor)
                         .map(condition -> DenseCollector.before(
                                 new ProductCollector(factor, condition, target, router),
                                 factor,
@@ -40,10 +40,11 @@ final class ProductCollector implements Collector {
                 .findFirst();
     }
 
-    private ProductCollector(Expression.Value factor, Expression condition, ScanState.Target target, Router router) {
-        MemoryAccount.current().add(MemoryUse.FORMULAS, Collector.SCRATCH_BYTES);
+    private ProductCollector(
+            Expression.Value factor, Expression condition, ScanState.Target target, GroupRouter router) {
+        MemoryAccount.current().add(MemoryUse.FORMULAS, GridCollector.SCRATCH_BYTES);
         this.factor = factor;
-        givesZero = Filter.of(condition);
+        givesZero = GridFilter.of(condition);
         nonZeros = new CellCollector(List.of(target), router);
         zeros = new CellCollector(List.of(new ScanState.Target(new Expression.Constant(0), target.state())), router);
     }
@@ -96,6 +97,6 @@ final class ProductCollector implements Collector {
     @Override
     public void flush(GridLayout layout) {
         nonZeros.flush(layout);
-        zeros.addCounted(layout, Classes.Grain.GROUP, zeroCounts, 0, times);
+        zeros.addCounted(layout, CellClasses.Grain.GROUP, zeroCounts, 0, times);
     }
 }

@@ -2,9 +2,9 @@ package org.trixel.compute.grid;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.trixel.compute.eval.Dependencies;
+import org.trixel.compute.eval.ExpressionInputs;
 import org.trixel.compute.eval.RowBitmaps;
-import org.trixel.compute.scan.Router;
+import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.state.Moments;
 import org.trixel.job.expression.BinaryOperator;
@@ -17,13 +17,13 @@ import org.trixel.piece.Patch;
 
 /**
  * Collects expressions of one driver layer and the position, visiting only the cells that are not zero. Zeros are
- * merely counted, by {@link Classes}; when the period ends, the expressions are evaluated for one zero of each class, and
+ * merely counted, by {@link CellClasses}; when the period ends, the expressions are evaluated for one zero of each class, and
  * added that many times. So are missing cells, if any expression has a value for them.
  */
-final class SparseCollector implements Collector {
+final class SparseCollector implements GridCollector {
     private final Expression.Value value;
     private final CellCollector cells;
-    private final Classes.Grain grain;
+    private final CellClasses.Grain grain;
     private final ClassCounts zeros = new ClassCounts();
     private final @Nullable ClassCounts missings;
     private final @Nullable ColumnTotals totals;
@@ -31,13 +31,13 @@ final class SparseCollector implements Collector {
     private final long[] chosen = new long[Layer.WORDS];
     private final long[] times = new long[Patch.MAX_CELLS];
 
-    SparseCollector(Expression.Value value, List<ScanState.Target> targets, Router router) {
+    SparseCollector(Expression.Value value, List<ScanState.Target> targets, GroupRouter router) {
         List<Expression> arguments =
                 targets.stream().map(ScanState.Target::argument).toList();
-        MemoryAccount.current().add(MemoryUse.FORMULAS, Collector.SCRATCH_BYTES);
+        MemoryAccount.current().add(MemoryUse.FORMULAS, GridCollector.SCRATCH_BYTES);
         this.value = value;
         cells = new CellCollector(targets, router);
-        grain = Classes.Grain.of(Dependencies.of(arguments));
+        grain = CellClasses.Grain.of(ExpressionInputs.of(arguments));
         missings = arguments.stream().allMatch(this::isMissingWithValue) ? null : new ClassCounts();
         totals = arguments.equals(List.of(value))
                         && targets.getFirst().state() instanceof Moments state

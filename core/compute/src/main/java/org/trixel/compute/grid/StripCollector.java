@@ -3,15 +3,15 @@ package org.trixel.compute.grid;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.trixel.compute.cell.Stretcher;
-import org.trixel.compute.dense.Bands;
+import org.trixel.compute.cell.PartnerUpsampler;
+import org.trixel.compute.dense.CellStrips;
 import org.trixel.compute.dense.PlacedFloats;
+import org.trixel.compute.dense.RowBands;
 import org.trixel.compute.dense.StripTotals;
-import org.trixel.compute.dense.Strips;
-import org.trixel.compute.eval.Dependencies;
-import org.trixel.compute.eval.Program;
+import org.trixel.compute.eval.ExpressionInputs;
+import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.eval.RowBitmaps;
-import org.trixel.compute.scan.Router;
+import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.state.Moments;
 import org.trixel.job.expression.BinaryOperator;
@@ -22,7 +22,7 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.GridPatch;
 
-/** Collects the moments of any expressions, by evaluating them for whole {@link Strips} of cells. */
+/** Collects the moments of any expressions, by evaluating them for whole {@link CellStrips} of cells. */
 final class StripCollector {
     /** These are worked out one by one, and cost too much to be spent on cells that are not kept. */
     private static final Set<Object> COSTLY =
@@ -31,27 +31,27 @@ final class StripCollector {
     /** With fewer than one in so many of the strips' cells kept, it is quicker to pick them. */
     private static final int LEAST_SHARE = 5;
 
-    private final Program program;
-    private final Program.Input[] inputs;
+    private final ExpressionProgram program;
+    private final ExpressionProgram.Input[] inputs;
     private final PlacedFloats[] floats;
     private final Expression[] arguments;
     private final StripTotals[] totals;
-    private final Strips strips = new Strips();
+    private final CellStrips strips = new CellStrips();
     private final int[] places = new int[RowBitmaps.LIST_LENGTH];
-    private final double[] ofKept = new double[Strips.LIST_LENGTH];
-    private @Nullable Stretcher stretcher;
+    private final double[] ofKept = new double[CellStrips.LIST_LENGTH];
+    private @Nullable PartnerUpsampler partnerUpsampler;
 
     static boolean suits(Expression expression) {
         boolean isCostly = expression instanceof Expression.Unary unary && COSTLY.contains(unary.operator())
                 || expression instanceof Expression.Binary binary && COSTLY.contains(binary.operator());
-        return Dependencies.of(expression).values().isEmpty()
+        return ExpressionInputs.of(expression).values().isEmpty()
                 || !isCostly && expression.operands().stream().allMatch(StripCollector::suits);
     }
 
-    StripCollector(List<ScanState.Target> targets, Router router, Bands bands) {
+    StripCollector(List<ScanState.Target> targets, GroupRouter router, RowBands bands) {
         arguments = targets.stream().map(ScanState.Target::argument).toArray(Expression[]::new);
-        program = Program.withPositionalInputs(List.of(arguments));
-        inputs = program.inputs().toArray(Program.Input[]::new);
+        program = ExpressionProgram.withPositionalInputs(List.of(arguments));
+        inputs = program.inputs().toArray(ExpressionProgram.Input[]::new);
         floats = new PlacedFloats[inputs.length];
         StripTotals.Scratch scratch = new StripTotals.Scratch();
         totals = targets.stream()
@@ -88,11 +88,11 @@ final class StripCollector {
     }
 
     private void loadPartner(GridStep at, Expression.Value value, long[] kept, double[] values) {
-        if (stretcher == null) {
-            stretcher = new Stretcher();
+        if (partnerUpsampler == null) {
+            partnerUpsampler = new PartnerUpsampler();
         }
-        if (at.stretch(value, kept, stretcher)) {
-            strips.read(stretcher.floats(), values);
+        if (at.stretch(value, kept, partnerUpsampler)) {
+            strips.read(partnerUpsampler.floats(), values);
         } else {
             at.gather(value, kept, ofKept, 0);
             strips.spread(ofKept, values);

@@ -8,17 +8,17 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.trixel.compute.eval.Program;
-import org.trixel.compute.match.Matcher;
-import org.trixel.compute.scan.Centres;
+import org.trixel.compute.eval.ExpressionProgram;
+import org.trixel.compute.match.JoinMatcher;
+import org.trixel.compute.scan.CellCentres;
 import org.trixel.compute.scan.DriverLayers;
-import org.trixel.compute.scan.Members;
+import org.trixel.compute.scan.GroupRouter;
+import org.trixel.compute.scan.LocalGroups;
+import org.trixel.compute.scan.PatchPlacement;
+import org.trixel.compute.scan.PatchPruner;
 import org.trixel.compute.scan.PeriodFinder;
-import org.trixel.compute.scan.Placement;
 import org.trixel.compute.scan.PositionalValues;
-import org.trixel.compute.scan.Router;
 import org.trixel.compute.scan.ScanState;
-import org.trixel.compute.scan.Scope;
 import org.trixel.compute.scan.TileScanner;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
@@ -27,7 +27,7 @@ import org.trixel.job.join.Join;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.Patch;
 
 /**
@@ -39,12 +39,12 @@ public final class PlainScanner implements TileScanner {
 
     private final Job job;
     private final ScanState state;
-    private final Scope scope;
+    private final PatchPruner patchPruner;
     private final PeriodFinder periods;
-    private final Router router;
-    private final @Nullable Program where;
-    private final Program arguments;
-    private final List<Router.Feed> feeds;
+    private final GroupRouter router;
+    private final @Nullable ExpressionProgram where;
+    private final ExpressionProgram arguments;
+    private final List<GroupRouter.Feed> feeds;
     private final PositionalValues.Programs positionalPrograms = new PositionalValues.Programs();
     private final DriverLayers layers = new DriverLayers();
     private final int[][] layersOfJoin;
@@ -57,20 +57,20 @@ public final class PlainScanner implements TileScanner {
 
     /** What is the same at every step of a patch. */
     private record Prepared(
-            int[] cells, Members members, PositionalValues positional, List<Matcher.Partners> partners) {}
+            int[] cells, LocalGroups localGroups, PositionalValues positional, List<JoinMatcher.Partners> partners) {}
 
     public PlainScanner(Job job, ScanState state) {
         this.job = job;
         this.state = state;
-        scope = new Scope(state.chunk());
+        patchPruner = new PatchPruner(state.chunk());
         periods = new PeriodFinder(state.chunk());
-        router = new Router(state);
+        router = new GroupRouter(state);
         where = job.where()
-                .map(condition -> Program.withPositionalInputs(List.of(condition)))
+                .map(condition -> ExpressionProgram.withPositionalInputs(List.of(condition)))
                 .orElse(null);
-        arguments = Program.withPositionalInputs(
+        arguments = ExpressionProgram.withPositionalInputs(
                 state.targets().stream().map(ScanState.Target::argument).toList());
-        feeds = Router.Feed.of(state.targets(), arguments);
+        feeds = GroupRouter.Feed.of(state.targets(), arguments);
         layersOfJoin = job.joins().stream().map(Join::layers).toArray(int[][]::new);
         long layerCount =
                 Arrays.stream(layersOfJoin).mapToLong(used -> used.length).sum();
@@ -82,12 +82,13 @@ public final class PlainScanner implements TileScanner {
 
     @Override
     public void scan(TileInput tile) {
-        Supplier<List<Matcher>> matchers = Suppliers.memoize(() ->
-                job.joins().stream().map(join -> Matchers.of(job, join, tile)).toList());
-        for (Patch patch : scope.patchesOf(tile)) {
-            Pause.offer();
-            Centres centres = Centres.of(patch);
-            Placement placement = Placement.of(state.chunk(), centres, patch);
+        Supplier<List<JoinMatcher>> matchers = Suppliers.memoize(() -> job.joins().stream()
+                .map(join -> JoinMatchers.of(job, join, tile))
+                .toList());
+        for (Patch patch : patchPruner.patchesOf(tile)) {
+            YieldPoint.offer();
+            CellCentres centres = CellCentres.of(patch);
+            PatchPlacement placement = PatchPlacement.of(state.chunk(), centres, patch);
             if (placement.cells().length > 0) {
                 layers.enter(patch);
                 scan(
@@ -112,7 +113,7 @@ public final class PlainScanner implements TileScanner {
         for (int step = 0; step < patch.stepCount(); step++) {
             int period = periods.periodOf(patch.time(step, 0));
             if (period != PeriodFinder.OUTSIDE) {
-                Pause.offer();
+                YieldPoint.offer();
                 scan(prepared, step, period, cells);
             }
         }
@@ -141,16 +142,16 @@ public final class PlainScanner implements TileScanner {
     }
 
     private void scan(Prepared prepared, int step, int period, int[] cells) {
-        state.tally().addScanned(cells.length);
+        state.cellCounts().addScanned(cells.length);
         for (int join = 0; join < partnerValues.length; join++) {
-            Pause.offer();
+            YieldPoint.offer();
             int unmatched = prepared.partners().get(join).gather(step, cells, cells.length, partnerValues[join]);
-            state.tally().addUnmatched(join, unmatched);
+            state.cellCounts().addUnmatched(join, unmatched);
         }
         int kept = keep(prepared, step, cells);
         if (kept > 0) {
             evaluate(arguments, prepared, step, keptCells, keptPlaces, kept);
-            router.enter(prepared.members(), period);
+            router.enter(prepared.localGroups(), period);
             router.add(keptCells, kept, feeds);
         }
     }
@@ -176,8 +177,9 @@ public final class PlainScanner implements TileScanner {
     }
 
     /** The partners of {@code cells[i]} were gathered at {@code places[i]}. */
-    private void evaluate(Program program, Prepared prepared, int step, int[] cells, int[] places, int count) {
-        for (Program.Input input : program.inputs()) {
+    private void evaluate(
+            ExpressionProgram program, Prepared prepared, int step, int[] cells, int[] places, int count) {
+        for (ExpressionProgram.Input input : program.inputs()) {
             if (!(input.expression() instanceof Expression.Value(var _, int join, int layer))) {
                 DriverLayers.pick(prepared.positional().of(input.expression()), cells, count, input.values());
             } else if (join == Expression.Value.DRIVER) {

@@ -6,12 +6,12 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.compute.state.LongIndex;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
-import org.trixel.job.join.Eligibility;
 import org.trixel.job.join.Join;
+import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Box;
+import org.trixel.model.dataset.EvenIntervals;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
-import org.trixel.model.dataset.Ruler;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
@@ -19,7 +19,7 @@ import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
 
 /** The {@code cell} match for points. A page is a block of the grid: the rectangle that a {@link GridPatch} lies in. */
-final class CellLinker implements Linker {
+final class CellLinker implements PartnerLinker {
     static final int ROW_BITS = Integer.numberOfTrailingZeros(GridPatch.ROWS);
     static final int COLUMN_BITS = Integer.numberOfTrailingZeros(GridPatch.COLUMNS);
 
@@ -41,8 +41,8 @@ final class CellLinker implements Linker {
     @Override
     public @Nullable Linked link(PointPatch driver, PointBuffer points, int[] links) {
         Box extent = driver.extent();
-        Ruler rows = extents.rowsUnder(extent).orElse(null);
-        Ruler across = extents.columnsUnder(extent).orElse(null);
+        EvenIntervals rows = extents.rowsUnder(extent).orElse(null);
+        EvenIntervals across = extents.columnsUnder(extent).orElse(null);
         if (rows == null || across == null) {
             return linkEach(points, links);
         }
@@ -58,9 +58,12 @@ final class CellLinker implements Linker {
         }
         PointLoops loops = PointLoops.best();
         int count = points.count();
-        loops.divide(points.latitudes(), count, Divider.of(rows, extent.north(), firstRow << ROW_BITS), links);
+        loops.divide(points.latitudes(), count, IntervalDivider.of(rows, extent.north(), firstRow << ROW_BITS), links);
         loops.divide(
-                points.longitudes(), count, Divider.of(across, extent.east(), firstColumn << COLUMN_BITS), columns);
+                points.longitudes(),
+                count,
+                IntervalDivider.of(across, extent.east(), firstColumn << COLUMN_BITS),
+                columns);
         loops.toLinks(links, columns, count, width);
         return new Linked(1 + height * width, false);
     }
@@ -89,7 +92,7 @@ final class CellLinker implements Linker {
                 blocks[page] = block;
             }
             outside |= block;
-            links[cell] = page * Page.CELLS | offsetOf(rows[cell], across[cell]);
+            links[cell] = page * PartnerPage.CELLS | offsetOf(rows[cell], across[cell]);
         }
         return new Linked(seen.size(), outside < 0);
     }
@@ -103,12 +106,12 @@ final class CellLinker implements Linker {
     @Override
     public int stepOfAll(TimeRange times) {
         int step = stepAt(times.start());
-        boolean hasNoGap = !(join.eligibility() instanceof Eligibility.Bounds) && step != NO_STEP;
+        boolean hasNoGap = !(join.eligibility() instanceof TimeEligibility.Bounds) && step != NO_STEP;
         return hasNoGap && stepAt(times.end() - 1) == step ? step : VARIOUS_STEPS;
     }
 
     @Override
-    public Page page(int number, int step) {
+    public PartnerPage page(int number, int step) {
         return pages.at(blocks[number], step);
     }
 }

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.trixel.compute.cell.PartnerSteps;
-import org.trixel.compute.eval.LayerTest;
+import org.trixel.compute.eval.LayerCondition;
 import org.trixel.compute.task.RecentValues;
 import org.trixel.job.Job;
 import org.trixel.job.join.Join;
@@ -27,7 +27,7 @@ final class GridPages {
     private final int blocksInRow;
     private final PartnerSteps steps;
     private final ListMultimap<Integer, GridPatch> patches = ArrayListMultimap.create();
-    private final RecentValues<Long, Page> pages;
+    private final RecentValues<Long, PartnerPage> pages;
     private final RecentValues<LayerKey, Layer> layers;
 
     GridPages(Job job, Join join, List<Patch> all) {
@@ -35,7 +35,7 @@ final class GridPages {
         blocksInRow = Math.ceilDiv(grid.columns(), GridPatch.COLUMNS);
         steps = new PartnerSteps(join.eligibility(), all);
         long share = CACHE_BYTES / Math.max(2, job.joins().size());
-        long pageBytes = Page.bytesOf(join);
+        long pageBytes = PartnerPage.bytesOf(join);
         pages = RecentValues.ofBytes(share, _ -> pageBytes);
         layers = new RecentValues<>(
                 share,
@@ -55,10 +55,10 @@ final class GridPages {
 
     int stepAt(long time) {
         int step = steps.closestTo(time);
-        return step == PartnerSteps.NONE ? Linker.NO_STEP : step;
+        return step == PartnerSteps.NONE ? PartnerLinker.NO_STEP : step;
     }
 
-    Page at(int block, int step) {
+    PartnerPage at(int block, int step) {
         return pages.get((long) block * steps.count() + step, _ -> new Block(partsOf(block, steps.timeOf(step))));
     }
 
@@ -77,7 +77,7 @@ final class GridPages {
         return layers.get(new LayerKey(part.patch, layer), key -> key.patch.layer(layer));
     }
 
-    private final class Block extends Page {
+    private final class Block extends PartnerPage {
         private final List<Part> parts;
 
         Block(List<Part> parts) {
@@ -85,7 +85,7 @@ final class GridPages {
         }
 
         @Override
-        void test(LayerTest test, long[] present, long[] passed) {
+        void test(LayerCondition test, long[] present, long[] passed) {
             for (Part part : parts) {
                 long[] rows = part.patch.rowMasks();
                 long[] cells = rows.clone();

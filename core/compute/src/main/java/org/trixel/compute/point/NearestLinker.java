@@ -2,7 +2,7 @@ package org.trixel.compute.point;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.trixel.compute.eval.LayerTest;
+import org.trixel.compute.eval.LayerCondition;
 import org.trixel.compute.match.swath.JoinMap;
 import org.trixel.compute.match.swath.NearestMaps;
 import org.trixel.compute.task.RecentValues;
@@ -15,16 +15,16 @@ import org.trixel.piece.PointPatch;
 import org.trixel.piece.codec.BlockBuffer;
 
 /** {@code nearest} from one swath to another. A page is a patch of the partner, and there is only one step. */
-final class NearestLinker implements Linker {
+final class NearestLinker implements PartnerLinker {
     private final NearestMaps maps;
-    private final RecentValues<PointPatch, Page> pages;
+    private final RecentValues<PointPatch, PartnerPage> pages;
     private final BlockBuffer buffer = new BlockBuffer();
     private List<PointPatch> near = List.of();
     private JoinMap map;
 
     NearestLinker(Job job, Join join, long millimetres, TileInput tile) {
         maps = new NearestMaps(join, millimetres, tile.partners().get(join.alias()));
-        long pageBytes = Page.bytesOf(join);
+        long pageBytes = PartnerPage.bytesOf(join);
         pages = RecentValues.ofBytes(
                 GridPages.CACHE_BYTES / Math.max(2, job.joins().size()), _ -> pageBytes);
     }
@@ -51,11 +51,11 @@ final class NearestLinker implements Linker {
     }
 
     @Override
-    public Page page(int number, int step) {
+    public PartnerPage page(int number, int step) {
         return pages.get(near.get(map.patch(number)), SwathPage::new);
     }
 
-    private final class SwathPage extends Page {
+    private final class SwathPage extends PartnerPage {
         private final PointPatch patch;
 
         SwathPage(PointPatch patch) {
@@ -63,7 +63,7 @@ final class NearestLinker implements Linker {
         }
 
         @Override
-        void test(LayerTest test, long[] present, long[] passed) {
+        void test(LayerCondition test, long[] present, long[] passed) {
             CellBitmaps.fill(present, patch.cellCount());
             test.narrow(patch.layer(test.layer(), buffer), 0, CellBitmaps.fill(passed, patch.cellCount()));
         }

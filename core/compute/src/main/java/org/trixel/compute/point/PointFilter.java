@@ -4,23 +4,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.trixel.compute.eval.Dependencies;
-import org.trixel.compute.eval.LayerTest;
-import org.trixel.compute.eval.Program;
+import org.trixel.compute.eval.ExpressionInputs;
+import org.trixel.compute.eval.ExpressionProgram;
+import org.trixel.compute.eval.LayerCondition;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
-import org.trixel.piece.codec.bitmap.Bits;
+import org.trixel.piece.codec.bitmap.BitStreams;
 
 /**
  * A condition, taken apart at {@code and}. A part that asks about one layer alone is tested where that layer is stored,
  * so once for each partner. The rest is evaluated for the cells that those parts leave.
  */
 final class PointFilter {
-    private record Test(int join, LayerTest test) {}
+    private record Test(int join, LayerCondition test) {}
 
     private final List<Test> tests = new ArrayList<>();
-    private final List<Program> rest = new ArrayList<>();
+    private final List<ExpressionProgram> rest = new ArrayList<>();
     private final int[] listed = new int[RowBitmaps.LIST_LENGTH];
     private final long[] truths = CellBitmaps.empty();
     private final long[] tested = CellBitmaps.empty();
@@ -30,15 +30,15 @@ final class PointFilter {
     }
 
     private void add(Expression condition) {
-        Set<Expression.Input> inputs = Dependencies.of(condition).inputs();
+        Set<Expression.Input> inputs = ExpressionInputs.of(condition).inputs();
         if (inputs.size() == 1 && inputs.iterator().next() instanceof Expression.Value value) {
-            tests.add(new Test(value.join(), new LayerTest(condition, value)));
+            tests.add(new Test(value.join(), new LayerCondition(condition, value)));
         } else if (condition instanceof Expression.Binary(var operator, var x, var y)
                 && operator == BinaryOperator.AND) {
             add(x);
             add(y);
         } else {
-            rest.add(Program.withPositionalInputs(List.of(condition)));
+            rest.add(ExpressionProgram.withPositionalInputs(List.of(condition)));
         }
     }
 
@@ -49,21 +49,22 @@ final class PointFilter {
                 at.narrow(test.join, test.test, cells);
             }
         }
-        for (Program program : rest) {
+        for (ExpressionProgram program : rest) {
             if (!RowBitmaps.isEmpty(cells)) {
                 narrowCellByCell(program, at, cells);
             }
         }
     }
 
-    private void narrowCellByCell(Program program, PointStep at, long[] cells) {
+    private void narrowCellByCell(ExpressionProgram program, PointStep at, long[] cells) {
         int count = RowBitmaps.count(cells);
         RowBitmaps.listPlaces(cells, listed, 0);
         at.evaluate(program, listed, count);
         for (int from = 0; from < count; from += Long.SIZE) {
-            truths[from / Long.SIZE] = LayerTest.truths(program.output(0), from, Math.min(count, from + Long.SIZE));
+            truths[from / Long.SIZE] =
+                    LayerCondition.truths(program.output(0), from, Math.min(count, from + Long.SIZE));
         }
         System.arraycopy(cells, 0, tested, 0, tested.length);
-        Bits.deposit(truths, tested, cells);
+        BitStreams.deposit(truths, tested, cells);
     }
 }

@@ -2,24 +2,24 @@ package org.trixel.compute.point;
 
 import org.trixel.compute.match.swath.JoinMap;
 import org.trixel.mesh.Box;
-import org.trixel.model.dataset.Ruler;
+import org.trixel.model.dataset.EvenIntervals;
 import org.trixel.piece.Layer;
 import org.trixel.piece.Patch;
-import org.trixel.piece.simd.Kernels;
+import org.trixel.piece.simd.VectorKernels;
 
 /**
  * The loops over all of a patch's cells. This is the plain way, and {@link VectorPointLoops} is its twin, which works on
  * whole vectors: arrays must have room for whole words of cells.
  */
 class PointLoops {
-    private static final Kernels<PointLoops> KERNELS =
-            new Kernels<>(new PointLoops(), () -> new VectorPointLoops(), PointLoops::rehearsal);
+    private static final VectorKernels<PointLoops> KERNELS =
+            new VectorKernels<>(new PointLoops(), () -> new VectorPointLoops(), PointLoops::rehearsal);
 
     static PointLoops best() {
         return KERNELS.best();
     }
 
-    void divide(int[] values, int count, Divider divider, int[] intervals) {
+    void divide(int[] values, int count, IntervalDivider divider, int[] intervals) {
         for (int i = 0; i < count; i++) {
             intervals[i] = divider.intervalOf(values[i]);
         }
@@ -36,7 +36,7 @@ class PointLoops {
     void toLinks(int[] rows, int[] columns, int count, int blocksInRow) {
         for (int i = 0; i < count; i++) {
             int page = (rows[i] >> CellLinker.ROW_BITS) * blocksInRow + (columns[i] >> CellLinker.COLUMN_BITS) + 1;
-            rows[i] = page * Page.CELLS | CellLinker.offsetOf(rows[i], columns[i]);
+            rows[i] = page * PartnerPage.CELLS | CellLinker.offsetOf(rows[i], columns[i]);
         }
     }
 
@@ -74,8 +74,8 @@ class PointLoops {
     }
 
     /**
-     * Clears the cells whose link leads to an outcome that has not {@link Page#PASSED}. Returns whether all the cells'
-     * outcomes were {@link Page#PRESENT}. All links of a word that has a cell must be valid.
+     * Clears the cells whose link leads to an outcome that has not {@link PartnerPage#PASSED}. Returns whether all the cells'
+     * outcomes were {@link PartnerPage#PRESENT}. All links of a word that has a cell must be valid.
      */
     boolean lookUp(int[] links, int[] outcomes, long[] cells, int[] scratch) {
         long absent = 0;
@@ -106,13 +106,13 @@ class PointLoops {
 
     private Runnable rehearsal() {
         int[] links = new int[Patch.MAX_CELLS];
-        int[] outcomes = new int[Page.OUTCOME_WORDS];
+        int[] outcomes = new int[PartnerPage.OUTCOME_WORDS];
         int[] columns = new int[Patch.MAX_CELLS];
         int[] scratch = new int[Long.SIZE];
         long[] starts = CellBitmaps.fill(CellBitmaps.empty(), 100);
         float[] floats = new float[Patch.MAX_CELLS];
         char[] runs = new char[Patch.MAX_CELLS];
-        Divider divider = Divider.of(new Ruler(0, 1, 0), 1, 0);
+        IntervalDivider divider = IntervalDivider.of(new EvenIntervals(0, 1, 0), 1, 0);
         Box box = new Box(1, 2, 2, 1);
         long[] cells = CellBitmaps.empty();
         return () -> {

@@ -2,19 +2,19 @@ package org.trixel.compute.point;
 
 import java.util.Arrays;
 import java.util.List;
-import org.trixel.compute.scan.Centres;
-import org.trixel.compute.scan.Members;
-import org.trixel.compute.scan.Placement;
+import org.trixel.compute.scan.CellCentres;
+import org.trixel.compute.scan.LocalGroups;
+import org.trixel.compute.scan.PatchPlacement;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.mesh.Box;
-import org.trixel.model.dataset.Ruler;
+import org.trixel.model.dataset.EvenIntervals;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
 
 /**
- * As {@link Placement}, but by arithmetic alone for groups by degrees or no groups, and without testing any cell of a
+ * As {@link PatchPlacement}, but by arithmetic alone for groups by degrees or no groups, and without testing any cell of a
  * patch that lies wholly in the chunk. What it returns is good until the next patch.
  */
 final class PointPlacement {
@@ -30,29 +30,30 @@ final class PointPlacement {
     }
 
     /** Writes the cells that are the chunk's. The members of other cells may be anything. */
-    Members place(PointPatch patch, PointBuffer points, long[] cells) {
+    LocalGroups place(PointPatch patch, PointBuffer points, long[] cells) {
         Box extent = patch.extent();
         CellBitmaps.fill(cells, points.count());
         if (chunk.grouping().space() instanceof SpaceGroups.Whole) {
             Arrays.fill(sheet, 0, points.count(), 1);
             keepRegion(extent, points, cells);
-            return new Members(sheets, new long[] {Placement.OUTSIDE, 0});
+            return new LocalGroups(sheets, new long[] {PatchPlacement.OUTSIDE, 0});
         }
         if (chunk.grouping().space() instanceof SpaceGroups.Degrees degrees) {
-            Ruler rows = rulerFrom(Box.WORLD.south(), extent.south(), degrees.microdegrees());
-            Ruler across = rulerFrom(Box.WORLD.west(), extent.west(), degrees.microdegrees());
+            EvenIntervals rows = rulerFrom(Box.WORLD.south(), extent.south(), degrees.microdegrees());
+            EvenIntervals across = rulerFrom(Box.WORLD.west(), extent.west(), degrees.microdegrees());
             int height = rows.intervalOf(extent.north()) + 1;
             int width = across.intervalOf(extent.east() - 1) + 1;
-            if ((long) height * width < Math.min(Divider.MOST_INTERVALS, 64 + 4 * points.count())) {
+            if ((long) height * width < Math.min(IntervalDivider.MOST_INTERVALS, 64 + 4 * points.count())) {
                 PointLoops loops = PointLoops.best();
-                loops.divide(points.latitudes(), points.count(), Divider.of(rows, extent.north(), 0), sheet);
-                loops.divide(points.longitudes(), points.count(), Divider.of(across, extent.east(), -1), columns);
+                loops.divide(points.latitudes(), points.count(), IntervalDivider.of(rows, extent.north(), 0), sheet);
+                loops.divide(
+                        points.longitudes(), points.count(), IntervalDivider.of(across, extent.east(), -1), columns);
                 loops.toBoxes(sheet, columns, points.count(), width);
                 keepRegion(extent, points, cells);
                 return keepChunk(groupsOf(degrees, rows, height, across, width), points.count(), cells);
             }
         }
-        Placement placement = Placement.of(chunk, centresOf(points));
+        PatchPlacement placement = PatchPlacement.of(chunk, centresOf(points));
         Arrays.fill(cells, 0);
         for (int cell : placement.cells()) {
             cells[cell / Long.SIZE] |= 1L << cell;
@@ -60,58 +61,59 @@ final class PointPlacement {
         return placement.members();
     }
 
-    static Centres centresOf(PointBuffer points) {
-        return new Centres(
+    static CellCentres centresOf(PointBuffer points) {
+        return new CellCentres(
                 Arrays.copyOf(points.latitudes(), points.count()), Arrays.copyOf(points.longitudes(), points.count()));
     }
 
-    private static Ruler rulerFrom(int firstEdge, int least, int size) {
-        return new Ruler(least - (least - firstEdge) % size, size, 0);
+    private static EvenIntervals rulerFrom(int firstEdge, int least, int size) {
+        return new EvenIntervals(least - (least - firstEdge) % size, size, 0);
     }
 
     /** By box, from 1 on. Each is asked for by its first position within the region, if it has one. */
-    private long[] groupsOf(SpaceGroups.Degrees degrees, Ruler rows, int height, Ruler across, int width) {
+    private long[] groupsOf(
+            SpaceGroups.Degrees degrees, EvenIntervals rows, int height, EvenIntervals across, int width) {
         for (int column = 0; column < width; column++) {
             int west = across.origin() + column * across.size();
             boolean holdsEdge = region.west() >= west && region.west() - west < across.size();
             columns[column] = degrees.columnOf(holdsEdge && region.west() < Box.WORLD.east() ? region.west() : west);
         }
         long[] groups = new long[1 + height * width];
-        groups[0] = Placement.OUTSIDE;
+        groups[0] = PatchPlacement.OUTSIDE;
         for (int box = 1, south = rows.origin(); box < groups.length; box += width, south += rows.size()) {
             boolean holdsEdge = region.south() >= south && region.south() - south < rows.size();
             long row = degrees.rowOf(holdsEdge ? region.south() : south);
             for (int column = 0; column < width; column++) {
                 long group = row * degrees.columns() + columns[column];
                 boolean isHeld = row >= 0 && columns[column] >= 0 && chunk.holdsSpace(group);
-                groups[box + column] = isHeld ? group : Placement.OUTSIDE;
+                groups[box + column] = isHeld ? group : PatchPlacement.OUTSIDE;
             }
         }
         return groups;
     }
 
     private void keepRegion(Box extent, PointBuffer points, long[] cells) {
-        if (!Placement.holdsAll(region, extent)) {
+        if (!PatchPlacement.holdsAll(region, extent)) {
             PointLoops.best().keepInside(points.latitudes(), points.longitudes(), points.count(), region, cells);
         }
     }
 
     /** Drops the boxes that are not the chunk's, and their cells. */
-    private Members keepChunk(long[] groups, int count, long[] cells) {
+    private LocalGroups keepChunk(long[] groups, int count, long[] cells) {
         int[] memberOfBox = new int[groups.length];
         int members = 1;
         for (int box = 1; box < groups.length; box++) {
             groups[members] = groups[box];
-            memberOfBox[box] = groups[box] == Placement.OUTSIDE ? -1 : members++;
+            memberOfBox[box] = groups[box] == PatchPlacement.OUTSIDE ? -1 : members++;
         }
         if (members == groups.length) {
-            return new Members(sheets, groups);
+            return new LocalGroups(sheets, groups);
         }
         for (int cell = 0; cell < count; cell++) {
             sheet[cell] = memberOfBox[sheet[cell]];
         }
         dropNegative(sheet, count, cells);
-        return new Members(sheets, Arrays.copyOf(groups, members));
+        return new LocalGroups(sheets, Arrays.copyOf(groups, members));
     }
 
     private static void dropNegative(int[] values, int count, long[] cells) {

@@ -2,8 +2,8 @@ package org.trixel.compute.point;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.trixel.compute.eval.LayerTest;
-import org.trixel.compute.eval.Program;
+import org.trixel.compute.eval.ExpressionProgram;
+import org.trixel.compute.eval.LayerCondition;
 import org.trixel.compute.scan.DriverLayers;
 import org.trixel.compute.scan.PositionalValues;
 import org.trixel.job.expression.Expression;
@@ -18,7 +18,7 @@ import org.trixel.piece.codec.BlockBuffer;
 final class PointStep {
     private static final long NAN_BITS = Double.doubleToRawLongBits(Double.NaN);
 
-    private final Partners[] joins;
+    private final PatchPartners[] joins;
     private final PositionalValues.Programs positionalPrograms = new PositionalValues.Programs();
     private final @Nullable BlockBuffer[] buffers;
     private final @Nullable Layer[] layers;
@@ -29,7 +29,7 @@ final class PointStep {
     private PositionalValues positional;
     private int step;
 
-    PointStep(int layerCount, Partners[] joins) {
+    PointStep(int layerCount, PatchPartners[] joins) {
         buffers = new BlockBuffer[layerCount];
         layers = new Layer[layerCount];
         this.joins = joins;
@@ -41,7 +41,7 @@ final class PointStep {
         positional = new PositionalValues(positionalPrograms, () -> PointPlacement.centresOf(points));
     }
 
-    void moveTo(Slice slice) {
+    void moveTo(PatchSlice slice) {
         step = slice.step();
         for (int join = 0; join < joins.length; join++) {
             joins[join].moveTo(slice.partnerSteps()[join]);
@@ -49,7 +49,7 @@ final class PointStep {
     }
 
     /** Clears the cells whose value, or whose partner's, does not pass. */
-    void narrow(int join, LayerTest test, long[] cells) {
+    void narrow(int join, LayerCondition test, long[] cells) {
         if (join == Expression.Value.DRIVER) {
             test.narrow(layer(test.layer()), step, cells);
         } else {
@@ -58,8 +58,8 @@ final class PointStep {
     }
 
     /** Runs a program for a list of cells. */
-    void evaluate(Program program, int[] cells, int count) {
-        for (Program.Input input : program.inputs()) {
+    void evaluate(ExpressionProgram program, int[] cells, int count) {
+        for (ExpressionProgram.Input input : program.inputs()) {
             if (!(input.expression() instanceof Expression.Value(var _, int join, int layer))) {
                 DriverLayers.pick(positional.of(input.expression()), cells, count, input.values());
             } else if (join != Expression.Value.DRIVER) {

@@ -9,8 +9,8 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.S2I;
 import static jdk.incubator.vector.VectorOperators.UGE;
-import static org.trixel.piece.simd.Species.FLOATS;
-import static org.trixel.piece.simd.Species.INTS;
+import static org.trixel.piece.simd.PreferredSpecies.FLOATS;
+import static org.trixel.piece.simd.PreferredSpecies.INTS;
 
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
@@ -30,7 +30,7 @@ final class VectorPointLoops extends PointLoops {
             VectorSpecies.of(short.class, VectorShape.forBitSize(LANES * Short.SIZE));
 
     @Override
-    void divide(int[] values, int count, Divider divider, int[] intervals) {
+    void divide(int[] values, int count, IntervalDivider divider, int[] intervals) {
         IntVector origin = IntVector.broadcast(INTS, divider.origin());
         IntVector size = IntVector.broadcast(INTS, divider.size());
         IntVector shift = IntVector.broadcast(INTS, divider.shift());
@@ -38,7 +38,7 @@ final class VectorPointLoops extends PointLoops {
         IntVector added = IntVector.broadcast(INTS, divider.added());
         for (int i = 0; i < count; i += LANES) {
             IntVector offset = IntVector.fromArray(INTS, values, i).sub(origin);
-            IntVector guess = offset.lanewise(ASHR, shift).mul(factor).lanewise(ASHR, Divider.FRACTION_BITS);
+            IntVector guess = offset.lanewise(ASHR, shift).mul(factor).lanewise(ASHR, IntervalDivider.FRACTION_BITS);
             guess.add(added)
                     .add(1, offset.sub(guess.mul(size)).compare(GE, size))
                     .intoArray(intervals, i);

@@ -28,7 +28,7 @@ final class DegreeBoxes {
         return (long) rows * columns;
     }
 
-    int[] boxesOf(Centres centres) {
+    int[] boxesOf(CellCentres centres) {
         int[] latitudes = centres.latitudes();
         int[] longitudes = centres.longitudes();
         int[] boxes = new int[latitudes.length];

@@ -5,7 +5,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import org.trixel.compute.eval.Program;
+import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.job.expression.Expression;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
@@ -14,26 +14,26 @@ import org.trixel.model.work.MemoryUse;
 public final class PositionalValues {
     /** The programs, which all patches of a scan share. */
     public static final class Programs {
-        private final Map<Expression, Program> programs = new IdentityHashMap<>();
+        private final Map<Expression, ExpressionProgram> programs = new IdentityHashMap<>();
 
         public int count() {
             return programs.size();
         }
 
-        private Program of(Expression expression) {
+        private ExpressionProgram of(Expression expression) {
             return programs.computeIfAbsent(expression, _ -> {
                 // Its values are kept for the patch in hand and the one before, each by row and by cell.
-                MemoryAccount.current().add(MemoryUse.FORMULAS, 4L * Double.BYTES * Program.LENGTH);
-                return Program.of(List.of(expression));
+                MemoryAccount.current().add(MemoryUse.FORMULAS, 4L * Double.BYTES * ExpressionProgram.LENGTH);
+                return ExpressionProgram.of(List.of(expression));
             });
         }
     }
 
     private final Programs programs;
-    private final Supplier<Centres> centres;
+    private final Supplier<CellCentres> centres;
     private final Map<Expression, double[]> columns = new IdentityHashMap<>(2);
 
-    public PositionalValues(Programs programs, Supplier<Centres> centres) {
+    public PositionalValues(Programs programs, Supplier<CellCentres> centres) {
         this.programs = programs;
         this.centres = centres;
     }
@@ -48,8 +48,8 @@ public final class PositionalValues {
         return column;
     }
 
-    private static double[] evaluate(Program program, Centres centres) {
-        for (Program.Input input : program.inputs()) {
+    private static double[] evaluate(ExpressionProgram program, CellCentres centres) {
+        for (ExpressionProgram.Input input : program.inputs()) {
             int[] microdegrees =
                     input.expression() instanceof Expression.Latitude ? centres.latitudes() : centres.longitudes();
             double[] degrees = input.values();

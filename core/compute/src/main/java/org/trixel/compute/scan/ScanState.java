@@ -3,14 +3,14 @@ package org.trixel.compute.scan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.trixel.compute.quantile.Candidates;
-import org.trixel.compute.quantile.Question;
-import org.trixel.compute.quantile.Window;
+import org.trixel.compute.quantile.KeyRange;
+import org.trixel.compute.quantile.QuantileCandidates;
+import org.trixel.compute.quantile.QuantileQuery;
+import org.trixel.compute.state.CellCounts;
 import org.trixel.compute.state.GroupState;
 import org.trixel.compute.state.GroupTable;
 import org.trixel.compute.state.Moments;
 import org.trixel.compute.state.StatePlan;
-import org.trixel.compute.state.Tally;
 import org.trixel.compute.task.Partial;
 import org.trixel.compute.wire.WireWriter;
 import org.trixel.job.Job;
@@ -22,18 +22,18 @@ import org.trixel.model.work.MemoryUse;
 /**
  * All that a scan has gathered since it was last drained.
  *
- * <p>A partial is: the pass; the {@link Tally}; the number of groups that are not empty; a column of their keys; and
+ * <p>A partial is: the pass; the {@link CellCounts}; the number of groups that are not empty; a column of their keys; and
  * then each state for all of them. The states are the {@link Moments}, in the first pass only, and then
- * the quantiles' {@link Candidates}.
+ * the quantiles' {@link QuantileCandidates}.
  */
 public final class ScanState {
     /** A state, and the expression whose values it takes. */
     public record Target(Expression argument, GroupState state) {}
 
     private final Chunk chunk;
-    private final Question question;
+    private final QuantileQuery quantileQuery;
     private final List<Target> targets = new ArrayList<>();
-    private final Tally tally;
+    private final CellCounts cellCounts;
     private final GroupTable groups;
     private final WireWriter out = new WireWriter();
 
@@ -42,18 +42,18 @@ public final class ScanState {
         int quantiles = plan.quantiles().size();
         this.chunk = chunk;
         if (questionBytes.length > 0) {
-            MemoryAccount.current().raiseTo(MemoryUse.GROUPS, Question.BYTES_PER_WIRE_BYTE * questionBytes.length);
+            MemoryAccount.current().raiseTo(MemoryUse.GROUPS, QuantileQuery.BYTES_PER_WIRE_BYTE * questionBytes.length);
         }
-        this.question = Question.parse(questionBytes, quantiles);
-        this.tally = new Tally(job.joins().size());
-        if (question.isFirst()) {
+        this.quantileQuery = QuantileQuery.parse(questionBytes, quantiles);
+        this.cellCounts = new CellCounts(job.joins().size());
+        if (quantileQuery.isFirst()) {
             plan.newMoments().forEach((argument, moments) -> targets.add(new Target(argument, moments)));
         }
-        int bucketLimit = question.bucketLimit(GroupTable.mostGroups(chunk), quantiles);
+        int bucketLimit = quantileQuery.bucketLimit(GroupTable.mostGroups(chunk), quantiles);
         for (int quantile = 0; quantile < quantiles; quantile++) {
-            Window[] windows = question.isFirst() ? null : question.windows()[quantile];
-            Candidates candidates =
-                    new Candidates(slot -> windows == null ? Window.ALL : windows[slot], bucketLimit, mayShareValues);
+            KeyRange[] windows = quantileQuery.isFirst() ? null : quantileQuery.windows()[quantile];
+            QuantileCandidates candidates = new QuantileCandidates(
+                    slot -> windows == null ? KeyRange.ALL : windows[slot], bucketLimit, mayShareValues);
             targets.add(new Target(plan.quantiles().get(quantile).argument(), candidates));
         }
         groups = new GroupTable(
@@ -69,7 +69,7 @@ public final class ScanState {
         groups.clear();
         MemoryAccount.current().release(MemoryUse.HISTOGRAMS, MemoryUse.WIDE_SUMS);
         // So that a slot is also an index into the question's windows.
-        for (long key : question.keys()) {
+        for (long key : quantileQuery.keys()) {
             groups.add(key);
         }
     }
@@ -82,20 +82,20 @@ public final class ScanState {
         return targets;
     }
 
-    public Tally tally() {
-        return tally;
+    public CellCounts cellCounts() {
+        return cellCounts;
     }
 
     /** {@link GroupState#NO_SLOT} for a group that this pass does not ask about. */
     int slotOf(int period, long spaceGroup) {
         long key = GroupTable.keyOf(chunk, period, spaceGroup);
-        return question.isFirst() ? groups.add(key) : groups.find(key);
+        return quantileQuery.isFirst() ? groups.add(key) : groups.find(key);
     }
 
     public Partial drain() {
         out.clear();
-        out.writeUnsigned(question.pass());
-        tally.drain(out);
+        out.writeUnsigned(quantileQuery.pass());
+        cellCounts.drain(out);
         int[] slots = filledSlots();
         out.writeUnsigned(slots.length);
         groups.writeKeys(slots, out);

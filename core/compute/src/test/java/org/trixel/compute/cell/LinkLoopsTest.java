@@ -49,7 +49,7 @@ class LinkLoopsTest {
             }
 
             loops.carry(
-                    Link.of(Segment.of(0, columns, first, end), partnerRows, 0, firstRow, endRow),
+                    CellLink.of(ColumnSegment.of(0, columns, first, end), partnerRows, 0, firstRow, endRow),
                     partners,
                     1,
                     bitmaps);

@@ -10,7 +10,7 @@ import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
-import org.trixel.testing.Search;
+import org.trixel.testing.RandomSearch;
 
 class ExactSumsTest {
     private static final double[] EDGES = {
@@ -26,7 +26,7 @@ class ExactSumsTest {
 
     @Test
     void sumsAndVariancesAreExactInAnyOrderOfMerging() {
-        for (int seed : Search.seeds(3000).toArray()) {
+        for (int seed : RandomSearch.seeds(3000).toArray()) {
             Random random = new Random(seed);
             ToDoubleFunction<Random> kind = KINDS.get(Math.floorMod(seed, KINDS.size()));
             int count = random.nextInt(1, 30);

@@ -12,7 +12,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Microdegrees;
-import org.trixel.model.dataset.Ruler;
+import org.trixel.model.dataset.EvenIntervals;
 import org.trixel.piece.Patch;
 import org.trixel.piece.simd.VectorModule;
 
@@ -25,15 +25,16 @@ class PointLoopsTest {
     @Property(tries = 500)
     void dividingIsExactOnEitherSideOfEveryEdge(@ForAll Random random) {
         int size = random.nextInt(1, 2 << random.nextInt(28));
-        int count = 2 * random.nextInt(Math.clamp(360_000_000 / size, 1, Divider.MOST_INTERVALS)) + 2;
-        Ruler ruler = new Ruler(-180_000_000, size, 5);
-        int[] values = new int[2 * Divider.MOST_INTERVALS];
-        Arrays.setAll(values, i -> ruler.origin() + i / 2 * size + i % 2 * (size - 1));
-        int[] expected = Arrays.stream(values, 0, count).map(ruler::intervalOf).toArray();
+        int count = 2 * random.nextInt(Math.clamp(360_000_000 / size, 1, IntervalDivider.MOST_INTERVALS)) + 2;
+        EvenIntervals evenIntervals = new EvenIntervals(-180_000_000, size, 5);
+        int[] values = new int[2 * IntervalDivider.MOST_INTERVALS];
+        Arrays.setAll(values, i -> evenIntervals.origin() + i / 2 * size + i % 2 * (size - 1));
+        int[] expected =
+                Arrays.stream(values, 0, count).map(evenIntervals::intervalOf).toArray();
 
         for (PointLoops loops : twins()) {
             int[] found = new int[values.length];
-            loops.divide(values, count, Divider.of(ruler, values[count - 1], 0), found);
+            loops.divide(values, count, IntervalDivider.of(evenIntervals, values[count - 1], 0), found);
             assertThat(Arrays.copyOf(found, count)).isEqualTo(expected);
         }
     }

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.trixel.testing.Search;
+import org.trixel.testing.RandomSearch;
 
 class ColumnsTest {
-    private final Random random = Search.random();
+    private final Random random = RandomSearch.random();
 
     @Test
     void aColumnComesBackWhicheverBitsItUsesAndTakesOnlyThose() {

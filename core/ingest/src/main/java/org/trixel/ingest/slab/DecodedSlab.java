@@ -5,9 +5,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.trixel.model.cells.CellPositions;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
@@ -53,25 +53,28 @@ final class DecodedSlab {
     }
 
     /** Room for so many cells of a layer, with the type and packing that it has here. */
-    Values allocate(int layer, int cells) {
+    LayerValues allocate(int layer, int cells) {
         Layer of = layers.get(layer);
         return of.isFloat64()
-                ? new Values.Doubles(new double[cells], of.packing())
-                : new Values.Floats(new float[cells], of.packing());
+                ? new LayerValues.Doubles(new double[cells], of.packing())
+                : new LayerValues.Floats(new float[cells], of.packing());
     }
 
     /** Moves the next cells into a band, from its cell {@code at} on. */
-    void moveTo(List<Values> values, Positions positions, int at, int cells) {
+    void moveTo(List<LayerValues> values, CellPositions positions, int at, int cells) {
         for (int index = 0; index < layers.size(); index++) {
             Layer layer = layers.get(index);
-            Values band = values.get(index);
+            LayerValues band = values.get(index);
             checkArgument(
-                    band.packing().equals(layer.packing()) && (band instanceof Values.Doubles) == layer.isFloat64(),
+                    band.packing().equals(layer.packing())
+                            && (band instanceof LayerValues.Doubles) == layer.isFloat64(),
                     "the type or packing of layer %s changes within a unit",
                     index);
             switch (band) {
-                case Values.Floats floats -> layer.numbers().asFloatBuffer().get(next, floats.stored(), at, cells);
-                case Values.Doubles doubles -> layer.numbers().asDoubleBuffer().get(next, doubles.stored(), at, cells);
+                case LayerValues.Floats floats ->
+                    layer.numbers().asFloatBuffer().get(next, floats.stored(), at, cells);
+                case LayerValues.Doubles doubles ->
+                    layer.numbers().asDoubleBuffer().get(next, doubles.stored(), at, cells);
             }
         }
         if (latitudes.hasRemaining()) {

@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.PositionDigest;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -35,7 +35,7 @@ public final class SlabSource implements CellSource {
     private final int rows;
     private final int columns;
     private final Schema schema;
-    private final List<Unit> units;
+    private final List<IngestUnit> units;
     private final Experiment experiment;
     private final Supplier<Slab> slabs;
 
@@ -43,8 +43,8 @@ public final class SlabSource implements CellSource {
     private long cellsFetched;
     private int bandFirstRow;
     private int bandRows;
-    private List<Values> bandValues = List.of();
-    private Positions bandPositions = noPositions();
+    private List<LayerValues> bandValues = List.of();
+    private CellPositions bandPositions = noPositions();
     private PositionDigest digest = new PositionDigest();
 
     /** @param slabs blocks until the next one has come */
@@ -101,7 +101,7 @@ public final class SlabSource implements CellSource {
                         .toList();
                 int placed = schema.geometry() instanceof RectilinearGrid ? 0 : cells;
                 int timed = schema.geometry() instanceof Geometry.Swath ? cells : 0;
-                bandPositions = new Positions(new int[placed], new int[placed], new long[timed]);
+                bandPositions = new CellPositions(new int[placed], new int[placed], new long[timed]);
             }
             int taken = Math.min(from.remaining(), cells - filled);
             from.moveTo(bandValues, bandPositions, filled, taken);
@@ -124,30 +124,30 @@ public final class SlabSource implements CellSource {
     }
 
     @Override
-    public Values read(int unit, int layer, int firstRow, int rowCount) {
-        Values band = bandValues.get(layer);
+    public LayerValues read(int unit, int layer, int firstRow, int rowCount) {
+        LayerValues band = bandValues.get(layer);
         if (rowCount == bandRows) {
             return band;
         }
         int from = (firstRow - bandFirstRow) * columns;
         int to = from + rowCount * columns;
         return switch (band) {
-            case Values.Floats floats ->
-                new Values.Floats(Arrays.copyOfRange(floats.stored(), from, to), band.packing());
-            case Values.Doubles doubles ->
-                new Values.Doubles(Arrays.copyOfRange(doubles.stored(), from, to), band.packing());
+            case LayerValues.Floats floats ->
+                new LayerValues.Floats(Arrays.copyOfRange(floats.stored(), from, to), band.packing());
+            case LayerValues.Doubles doubles ->
+                new LayerValues.Doubles(Arrays.copyOfRange(doubles.stored(), from, to), band.packing());
         };
     }
 
     @Override
-    public Positions positions(int firstRow, int rowCount) {
+    public CellPositions positions(int firstRow, int rowCount) {
         if (rowCount == bandRows) {
             return bandPositions;
         }
         int from = (firstRow - bandFirstRow) * columns;
         int to = from + rowCount * columns;
         long[] times = bandPositions.times();
-        return new Positions(
+        return new CellPositions(
                 Arrays.copyOfRange(bandPositions.latitudes(), from, to),
                 Arrays.copyOfRange(bandPositions.longitudes(), from, to),
                 times.length == 0 ? times : Arrays.copyOfRange(times, from, to));
@@ -158,8 +158,8 @@ public final class SlabSource implements CellSource {
                 ErrorCode.BAD_ARGUMENT, "%s cannot be ingested: %s. Nothing was ingested.", name, cause.getMessage());
     }
 
-    private static Positions noPositions() {
-        return new Positions(new int[0], new int[0], new long[0]);
+    private static CellPositions noPositions() {
+        return new CellPositions(new int[0], new int[0], new long[0]);
     }
 
     @Override
@@ -173,7 +173,7 @@ public final class SlabSource implements CellSource {
     }
 
     @Override
-    public List<Unit> units() {
+    public List<IngestUnit> units() {
         return units;
     }
 

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
@@ -41,10 +41,11 @@ public final class SlabWriter {
         this.cellBytes = Math.max(
                 1,
                 layers * Double.BYTES + SlabArrays.positionBytes(source.schema().geometry()));
-        List<Unit> units = source.units();
+        List<IngestUnit> units = source.units();
         this.unitsInOrder = IntStream.range(0, units.size())
                 .boxed()
-                .sorted(Comparator.comparingLong(unit -> units.get(unit) instanceof Unit.Step step ? step.time() : 0))
+                .sorted(Comparator.comparingLong(
+                        unit -> units.get(unit) instanceof IngestUnit.Step step ? step.time() : 0))
                 .toList();
     }
 
@@ -55,14 +56,15 @@ public final class SlabWriter {
                 .setExperiment(source.experiment().name())
                 .setRows(source.rows())
                 .setColumns(source.columns());
-        List<Unit> units = source.units();
+        List<IngestUnit> units = source.units();
         if (source.schema().geometry() instanceof Geometry.Swath) {
-            return header.setGranule(((Unit.Granule) units.getFirst()).name()).build();
+            return header.setGranule(((IngestUnit.Granule) units.getFirst()).name())
+                    .build();
         }
         ByteBuffer times = SlabArrays.allocate(units.size() * Long.BYTES);
         ByteBuffer bounds = SlabArrays.allocate(2 * units.size() * Long.BYTES);
         for (int unit : unitsInOrder) {
-            Unit.Step step = (Unit.Step) units.get(unit);
+            IngestUnit.Step step = (IngestUnit.Step) units.get(unit);
             times.putLong(step.time());
             bounds.putLong(step.bounds().start()).putLong(step.bounds().end());
         }
@@ -88,9 +90,9 @@ public final class SlabWriter {
     }
 
     private void sendBand(int unit, int firstRow, int rowCount, Consumer<Slab> send) {
-        Positions positions =
+        CellPositions positions =
                 source.schema().geometry() instanceof RectilinearGrid ? null : source.positions(firstRow, rowCount);
-        List<Values> values = IntStream.range(0, layers)
+        List<LayerValues> values = IntStream.range(0, layers)
                 .mapToObj(layer -> source.read(unit, layer, firstRow, rowCount))
                 .toList();
         int cells = rowCount * source.columns();
@@ -101,16 +103,16 @@ public final class SlabWriter {
         values.forEach(source::recycle);
     }
 
-    private Slab slab(@Nullable Positions positions, List<Values> values, int first, int cells) {
+    private Slab slab(@Nullable CellPositions positions, List<LayerValues> values, int first, int cells) {
         boolean isCompressed = slabsUntilTry == 0;
         Slab.Builder slab = Slab.newBuilder().setCells(cells).setIsCompressed(isCompressed);
         long plainBytes = 0;
-        for (Values layer : values) {
+        for (LayerValues layer : values) {
             ByteBuffer numbers = numbers(layer, first, cells);
             plainBytes += numbers.capacity();
             Slab.Layer.Builder encoded = slab.addLayersBuilder()
                     .setValues(SlabArrays.encode(numbers, isCompressed))
-                    .setIsFloat64(layer instanceof Values.Doubles);
+                    .setIsFloat64(layer instanceof LayerValues.Doubles);
             if (!layer.packing().equals(Packing.NONE)) {
                 encoded.setScale(layer.packing().scale())
                         .setOffset(layer.packing().offset());
@@ -136,12 +138,12 @@ public final class SlabWriter {
         return built;
     }
 
-    private static ByteBuffer numbers(Values values, int first, int cells) {
+    private static ByteBuffer numbers(LayerValues values, int first, int cells) {
         ByteBuffer numbers =
-                SlabArrays.allocate(cells * (values instanceof Values.Doubles ? Double.BYTES : Float.BYTES));
+                SlabArrays.allocate(cells * (values instanceof LayerValues.Doubles ? Double.BYTES : Float.BYTES));
         switch (values) {
-            case Values.Floats floats -> numbers.asFloatBuffer().put(floats.stored(), first, cells);
-            case Values.Doubles doubles -> numbers.asDoubleBuffer().put(doubles.stored(), first, cells);
+            case LayerValues.Floats floats -> numbers.asFloatBuffer().put(floats.stored(), first, cells);
+            case LayerValues.Doubles doubles -> numbers.asDoubleBuffer().put(doubles.stored(), first, cells);
         }
         return numbers;
     }

@@ -6,8 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.trixel.mesh.Microdegrees;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.CellPositions;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
@@ -32,45 +32,45 @@ final class SourceCheck {
         checkArgument(fits, "its geometry cannot have %s rows and %s columns", rows, columns);
     }
 
-    static List<Unit> units(SlabSourceProto header, Schema schema) {
+    static List<IngestUnit> units(SlabSourceProto header, Schema schema) {
         if (schema.geometry() instanceof Geometry.Swath) {
             checkArgument(
                     !header.getGranule().isEmpty() && header.getSteps().isEmpty(),
                     "a swath has a granule's name, and no steps");
-            return List.of(new Unit.Granule(header.getGranule()));
+            return List.of(new IngestUnit.Granule(header.getGranule()));
         }
         checkArgument(header.getGranule().isEmpty(), "a grid has steps, and no granule's name");
-        List<Unit> steps = steps(header, schema.timing() == Schema.Timing.BOUNDED);
+        List<IngestUnit> steps = steps(header, schema.timing() == Schema.Timing.BOUNDED);
         checkArgument(
-                !schema.isTimeless() || steps.equals(List.of(Unit.Step.TIMELESS)),
+                !schema.isTimeless() || steps.equals(List.of(IngestUnit.Step.TIMELESS)),
                 "a timeless dataset has the single step 0");
         return steps;
     }
 
-    private static List<Unit> steps(SlabSourceProto header, boolean hasBounds) {
+    private static List<IngestUnit> steps(SlabSourceProto header, boolean hasBounds) {
         int count = header.getSteps().size() / Long.BYTES;
         checkArgument(count <= MAX_STEPS, "it has over %s steps, so divide it into several files", MAX_STEPS);
         ByteBuffer times = SlabArrays.decode(header.getSteps(), count * Long.BYTES, false);
         ByteBuffer bounds = SlabArrays.decode(header.getBounds(), hasBounds ? 2 * count * Long.BYTES : 0, false);
-        List<Unit> steps = new ArrayList<>();
+        List<IngestUnit> steps = new ArrayList<>();
         for (long last = Long.MIN_VALUE; times.hasRemaining(); ) {
             long time = checkTime(times.getLong());
             checkArgument(time >= last, "its steps must come earliest first");
             last = time;
             steps.add(
                     hasBounds
-                            ? new Unit.Step(
+                            ? new IngestUnit.Step(
                                     time, new TimeRange(checkTime(bounds.getLong()), checkTime(bounds.getLong())))
-                            : Unit.Step.at(time));
+                            : IngestUnit.Step.at(time));
         }
         return steps;
     }
 
-    static void checkPositions(Positions positions) {
+    static void checkPositions(CellPositions positions) {
         for (int cell = 0; cell < positions.latitudes().length; cell++) {
             int latitude = positions.latitudes()[cell];
             int longitude = positions.longitudes()[cell];
-            if (latitude != Positions.DROPPED) {
+            if (latitude != CellPositions.DROPPED) {
                 checkArgument(
                         Math.abs(latitude) <= Microdegrees.QUARTER_TURN
                                 && longitude >= -Microdegrees.HALF_TURN

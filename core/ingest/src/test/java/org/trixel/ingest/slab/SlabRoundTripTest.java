@@ -9,11 +9,11 @@ import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.cells.ArraySource;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
@@ -28,11 +28,12 @@ class SlabRoundTripTest {
     @Test
     void aNodeReadsTheBitsThatTheClientRead() {
         Random random = new Random(1);
-        Positions positions = new Positions(new int[CELLS], new int[CELLS], new long[CELLS]);
+        CellPositions positions = new CellPositions(new int[CELLS], new int[CELLS], new long[CELLS]);
         float[] floats = new float[CELLS];
         double[] doubles = new double[CELLS];
         for (int cell = CELLS / 2; cell < CELLS; cell++) {
-            positions.latitudes()[cell] = cell % 97 == 0 ? Positions.DROPPED : random.nextInt(-90_000_000, 90_000_001);
+            positions.latitudes()[cell] =
+                    cell % 97 == 0 ? CellPositions.DROPPED : random.nextInt(-90_000_000, 90_000_001);
             positions.longitudes()[cell] = random.nextInt(-180_000_000, 180_000_000);
             positions.times()[cell] = random.nextLong(1L << 50);
             floats[cell] = Float.intBitsToFloat(random.nextInt());
@@ -41,10 +42,11 @@ class SlabRoundTripTest {
         List<Variable> variables = List.of(new Variable("a", "K", List.of()), new Variable("b", "", List.of()));
         CellSource sent = ArraySource.ofPoints(
                 new Schema(new Geometry.Swath(), Schema.Timing.INSTANTS, Calendar.STANDARD, variables),
-                List.of(new Unit.Granule("orbit")),
+                List.of(new IngestUnit.Granule("orbit")),
                 positions,
                 List.of(List.of(
-                        new Values.Floats(floats, new Packing(0.01, 0)), new Values.Doubles(doubles, Packing.NONE))));
+                        new LayerValues.Floats(floats, new Packing(0.01, 0)),
+                        new LayerValues.Doubles(doubles, Packing.NONE))));
 
         SlabWriter writer = new SlabWriter(sent);
         Queue<Slab> slabs = new ArrayDeque<>();
@@ -64,21 +66,21 @@ class SlabRoundTripTest {
     }
 
     private static void assertSameRows(CellSource actual, CellSource expected, int firstRow, int rows) {
-        Positions found = actual.positions(firstRow, rows);
-        Positions wanted = expected.positions(firstRow, rows);
+        CellPositions found = actual.positions(firstRow, rows);
+        CellPositions wanted = expected.positions(firstRow, rows);
         assertThat(found.latitudes()).isEqualTo(wanted.latitudes());
         assertThat(found.longitudes()).isEqualTo(wanted.longitudes());
         assertThat(found.times()).isEqualTo(wanted.times());
         for (int layer = 0; layer < 2; layer++) {
-            Values values = actual.read(0, layer, firstRow, rows);
-            Values original = expected.read(0, layer, firstRow, rows);
+            LayerValues values = actual.read(0, layer, firstRow, rows);
+            LayerValues original = expected.read(0, layer, firstRow, rows);
             assertThat(values).hasSameClassAs(original);
             assertThat(values.packing()).isEqualTo(original.packing());
             assertThat(stored(values)).isEqualTo(stored(original));
         }
     }
 
-    private static double[] stored(Values values) {
+    private static double[] stored(LayerValues values) {
         double[] numbers = new double[values.length()];
         Arrays.setAll(numbers, values::stored);
         return numbers;

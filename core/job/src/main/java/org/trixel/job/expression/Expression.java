@@ -51,7 +51,7 @@ public sealed interface Expression {
         public static final int DRIVER = -1;
     }
 
-    /** An index into the job's aggregates. The only input that an {@link Entry} has, and found nowhere else. */
+    /** An index into the job's aggregates. The only input that an {@link ComputeEntry} has, and found nowhere else. */
     record Aggregated(int index) implements Input {}
 
     record Unary(UnaryOperator operator, Expression operand) implements Expression {}

@@ -5,7 +5,7 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.trixel.job.text.Field;
+import org.trixel.job.text.JobField;
 
 /** Reads a job's {@code where} and {@code compute}. */
 public final class FormulaReader {
@@ -20,21 +20,22 @@ public final class FormulaReader {
 
     private FormulaReader() {}
 
-    public static Formulas read(Field where, Field compute, Scope scope) {
+    public static JobFormulas read(JobField where, JobField compute, NameResolver nameResolver) {
         if (compute.members().isEmpty() || compute.members().size() > MOST_ENTRIES) {
             throw compute.refusal("give from 1 to %d entries, as in 'total: sum(rain.rate)'.", MOST_ENTRIES);
         }
         List<Aggregate> aggregates = new ArrayList<>();
-        List<Entry> entries = new ArrayList<>();
+        List<ComputeEntry> entries = new ArrayList<>();
         compute.members().forEach((name, field) -> {
             checkName(name, field.required("Give a formula, as in sum(rain.rate)."));
-            entries.add(new Entry(name, field.text(), new TreeBuilder(field, scope, aggregates).entry()));
+            entries.add(new ComputeEntry(
+                    name, field.text(), new ExpressionBuilder(field, nameResolver, aggregates).entry()));
             if (aggregates.size() > MOST_AGGREGATES) {
                 throw compute.refusal("there are more than %d aggregates. Split the job.", MOST_AGGREGATES);
             }
         });
-        Formulas formulas = new Formulas(
-                where.optional().map(field -> new TreeBuilder(field, scope, aggregates).condition()),
+        JobFormulas formulas = new JobFormulas(
+                where.optional().map(field -> new ExpressionBuilder(field, nameResolver, aggregates).condition()),
                 List.copyOf(aggregates),
                 List.copyOf(entries));
         if (formulas.distinctSteps() > MOST_DISTINCT_STEPS) {
@@ -44,7 +45,7 @@ public final class FormulaReader {
         return formulas;
     }
 
-    private static void checkName(String name, Field field) {
+    private static void checkName(String name, JobField field) {
         if (name.getBytes(StandardCharsets.UTF_8).length > LONGEST_NAME_BYTES
                 || !NAME.matcher(name).matches()
                 || !Normalizer.isNormalized(name, Normalizer.Form.NFC)) {

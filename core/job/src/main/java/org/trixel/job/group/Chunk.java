@@ -8,8 +8,8 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.trixel.mesh.Box;
-import org.trixel.mesh.Cover;
 import org.trixel.mesh.Trixel;
+import org.trixel.mesh.TrixelCover;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 
@@ -120,7 +120,7 @@ public record Chunk(Grouping grouping, int firstPeriod, int endPeriod, long firs
                 return false;
             }
         }
-        return Cover.mayTouch(trixel, box());
+        return TrixelCover.mayTouch(trixel, box());
     }
 
     /** Two chunks that between them hold the cells of this sparse one, for when it turns out to have too many groups. */
@@ -146,7 +146,7 @@ public record Chunk(Grouping grouping, int firstPeriod, int endPeriod, long firs
         int level = ((SpaceGroups.Trixels) grouping.space()).level();
         int shift = 2 * Math.min(level, LongMath.log2(spaceCount(), RoundingMode.FLOOR) / 2);
         return LongStream.rangeClosed(firstSpace >> shift, (endSpace - 1) >> shift)
-                .anyMatch(id -> Cover.mayTouch(new Trixel(id), grouping.region()));
+                .anyMatch(id -> TrixelCover.mayTouch(new Trixel(id), grouping.region()));
     }
 
     @Override

@@ -30,7 +30,7 @@ final class ChunkList extends AbstractList<Chunk> implements RandomAccess {
         int periods = grouping.time().count();
         int fitting = periodsThatFit(grouping);
         this.periodsPerChunk = fitting >= periods ? periods : alignedPeriods(fitting, tiling);
-        this.periodsSkipped = fitting < periods && grouping.time() instanceof Periods consecutive
+        this.periodsSkipped = fitting < periods && grouping.time() instanceof CalendarPeriods consecutive
                 ? Math.floorMod(consecutive.firstNumber(), periodsPerChunk)
                 : 0;
 
@@ -84,7 +84,7 @@ final class ChunkList extends AbstractList<Chunk> implements RandomAccess {
 
     /** The most periods, of those that fit, that make whole buckets or divide one evenly. */
     private int alignedPeriods(int fitting, Tiling tiling) {
-        if (!(grouping.time() instanceof Periods periods)
+        if (!(grouping.time() instanceof CalendarPeriods periods)
                 || periods.step().millis().isEmpty()) {
             return fitting;
         }

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.trixel.job.expression.Aggregate;
-import org.trixel.job.expression.Formulas;
+import org.trixel.job.expression.JobFormulas;
 import org.trixel.job.region.RegionFile;
-import org.trixel.job.text.Field;
+import org.trixel.job.text.JobField;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.mesh.Trixel;
@@ -22,15 +22,15 @@ public final class GroupReader {
     /** The cost of a group up to which chunks have their largest size. A count costs 1. */
     private static final int ORDINARY_COST = 6;
 
-    private final Field group;
+    private final JobField group;
     private final Dataset driver;
 
-    public GroupReader(Field group, Dataset driver) {
+    public GroupReader(JobField group, Dataset driver) {
         this.group = group;
         this.driver = driver;
     }
 
-    public Grouping read(Field time, Field region, String regionsGeoJson, Formulas formulas) {
+    public Grouping read(JobField time, JobField region, String regionsGeoJson, JobFormulas formulas) {
         Box box = box(region);
         TimeRange range = driver.schema().isTimeless() ? TimeRange.ALWAYS : range(time);
         return new Grouping(timeGroups(range), spaceGroups(box, regionsGeoJson), box, groupsPerChunk(formulas));
@@ -41,7 +41,7 @@ public final class GroupReader {
         List<String> names = new ArrayList<>();
         group.get("time")
                 .optional()
-                .map(Field::text)
+                .map(JobField::text)
                 .ifPresent(name -> names.add(name.contains("_of_") ? name : "time"));
         group.get("degrees").optional().ifPresent(_ -> names.addAll(List.of("lat", "lon")));
         group.get("trixel").optional().ifPresent(_ -> names.add("trixel"));
@@ -49,9 +49,9 @@ public final class GroupReader {
         return names;
     }
 
-    private TimeRange range(Field time) {
+    private TimeRange range(JobField time) {
         String advice = "Give the start and the end, which is excluded, as in 'time: [2015-01-01, 2016-01-01]'.";
-        List<Field> ends = time.required(advice).items();
+        List<JobField> ends = time.required(advice).items();
         if (ends.size() != 2) {
             throw time.refusal("expected 2 times, but found %d. %s", ends.size(), advice);
         }
@@ -65,7 +65,7 @@ public final class GroupReader {
         return new TimeRange(start, end);
     }
 
-    private static Box box(Field region) {
+    private static Box box(JobField region) {
         region.withKeys("south", "north", "west", "east");
         Box box = new Box(
                 edge(region, "south", -90),
@@ -83,13 +83,13 @@ public final class GroupReader {
     }
 
     /** An edge that is left out is the world's. */
-    private static int edge(Field region, String side, int ofWorld) {
-        Field edge = region.get(side);
+    private static int edge(JobField region, String side, int ofWorld) {
+        JobField edge = region.get(side);
         return Microdegrees.round(edge.isPresent() ? edge.number(-Math.abs(ofWorld), Math.abs(ofWorld)) : ofWorld);
     }
 
     private TimeGroups timeGroups(TimeRange range) {
-        Field time = group.get("time");
+        JobField time = group.get("time");
         if (!time.isPresent()) {
             return new TimeGroups.Whole(range);
         }
@@ -100,8 +100,8 @@ public final class GroupReader {
                 .toUpperCase(Locale.ROOT);
         Calendar calendar = driver.schema().calendar();
         return name.contains("_OF_")
-                ? new Cycle(Cycle.Kind.valueOf(name), calendar, range)
-                : new Periods(Step.valueOf(name), calendar, range);
+                ? new CyclicPeriods(CyclicPeriods.Kind.valueOf(name), calendar, range)
+                : new CalendarPeriods(CalendarStep.valueOf(name), calendar, range);
     }
 
     private SpaceGroups spaceGroups(Box region, String regionsGeoJson) {
@@ -114,7 +114,7 @@ public final class GroupReader {
         if (keys.size() > 1) {
             throw group.refusal("%s each group in space. Keep one of them.", String.join(" and ", keys));
         }
-        Field field = group.get(keys.getFirst());
+        JobField field = group.get(keys.getFirst());
         return switch (keys.getFirst()) {
             case "degrees" -> new SpaceGroups.Degrees(microdegrees(field), region);
             case "trixel" -> new SpaceGroups.Trixels(field.wholeNumber(0, Trixel.MAX_LEVEL));
@@ -125,7 +125,7 @@ public final class GroupReader {
         };
     }
 
-    private static int microdegrees(Field degrees) {
+    private static int microdegrees(JobField degrees) {
         int size = Microdegrees.round(degrees.number(0, 360));
         if (size == 0) {
             throw degrees.refusal("groups must be at least 0.000001 degrees wide.");
@@ -133,7 +133,7 @@ public final class GroupReader {
         return size;
     }
 
-    private static int groupsPerChunk(Formulas formulas) {
+    private static int groupsPerChunk(JobFormulas formulas) {
         int cost = Math.max(
                 formulas.entries().size(),
                 formulas.aggregates().stream().mapToInt(GroupReader::cost).sum());

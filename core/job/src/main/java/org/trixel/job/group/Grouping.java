@@ -4,7 +4,7 @@ import com.google.common.math.LongMath;
 import java.util.List;
 import java.util.stream.Stream;
 import org.trixel.mesh.Box;
-import org.trixel.model.result.Axis;
+import org.trixel.model.result.ResultAxis;
 import org.trixel.model.tile.Tiling;
 
 /**
@@ -29,7 +29,7 @@ public record Grouping(TimeGroups time, SpaceGroups space, Box region, int group
         return LongMath.saturatedMultiply(time.count(), space.count());
     }
 
-    public List<Axis> axes() {
+    public List<ResultAxis> axes() {
         return Stream.concat(time.axis().stream(), space.axes().stream()).toList();
     }
 

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import org.trixel.job.region.RegionIndex;
 import org.trixel.mesh.Box;
-import org.trixel.model.result.Axis;
+import org.trixel.model.result.ResultAxis;
 
 /**
  * Numbers a job's groups in space, from {@link #first} up to, but not including, {@link #end}: from 0 in the order of
@@ -22,7 +22,7 @@ public sealed interface SpaceGroups
         return end() - first();
     }
 
-    List<Axis> axes();
+    List<ResultAxis> axes();
 
     /** How many values its axes have between them. */
     default long axisValues() {
@@ -42,7 +42,7 @@ public sealed interface SpaceGroups
         }
 
         @Override
-        public List<Axis> axes() {
+        public List<ResultAxis> axes() {
             return List.of();
         }
     }
@@ -94,8 +94,9 @@ public sealed interface SpaceGroups
         }
 
         @Override
-        public List<Axis> axes() {
-            return List.of(new Axis.Latitude(latitudes.centres()), new Axis.Longitude(longitudes.centres()));
+        public List<ResultAxis> axes() {
+            return List.of(
+                    new ResultAxis.Latitude(latitudes.centres()), new ResultAxis.Longitude(longitudes.centres()));
         }
     }
 
@@ -112,8 +113,8 @@ public sealed interface SpaceGroups
         }
 
         @Override
-        public List<Axis> axes() {
-            return List.of(new Axis.Trixels(level));
+        public List<ResultAxis> axes() {
+            return List.of(new ResultAxis.Trixels(level));
         }
     }
 
@@ -143,8 +144,8 @@ public sealed interface SpaceGroups
         }
 
         @Override
-        public List<Axis> axes() {
-            return List.of(new Axis.Regions(names));
+        public List<ResultAxis> axes() {
+            return List.of(new ResultAxis.Regions(names));
         }
     }
 }

@@ -1,11 +1,11 @@
 package org.trixel.job.group;
 
 import java.util.Optional;
-import org.trixel.model.result.Axis;
+import org.trixel.model.result.ResultAxis;
 import org.trixel.model.time.TimeRange;
 
 /** Numbers a job's periods from 0, in the order of its result's time axis. Immutable. */
-public sealed interface TimeGroups permits TimeGroups.Whole, Periods, Cycle {
+public sealed interface TimeGroups permits TimeGroups.Whole, CalendarPeriods, CyclicPeriods {
     /** The job's time range. */
     TimeRange range();
 
@@ -25,7 +25,7 @@ public sealed interface TimeGroups permits TimeGroups.Whole, Periods, Cycle {
         return times.overlaps(span(first, end));
     }
 
-    Optional<Axis> axis();
+    Optional<ResultAxis> axis();
 
     /** The job does not group by time. */
     record Whole(TimeRange range) implements TimeGroups {
@@ -50,7 +50,7 @@ public sealed interface TimeGroups permits TimeGroups.Whole, Periods, Cycle {
         }
 
         @Override
-        public Optional<Axis> axis() {
+        public Optional<ResultAxis> axis() {
             return Optional.empty();
         }
     }

@@ -6,18 +6,18 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 
 /** One alias of a job: where and when it finds the partners of a driving cell. Immutable. */
 public final class Join {
     private final String alias;
     private final Dataset dataset;
     private final Match match;
-    private final Eligibility eligibility;
+    private final TimeEligibility eligibility;
     private final int[] layers;
     private final Supplier<Halo> reach = Suppliers.memoize(this::findReach);
 
-    public Join(String alias, Dataset dataset, Match match, Eligibility eligibility, int[] layers) {
+    public Join(String alias, Dataset dataset, Match match, TimeEligibility eligibility, int[] layers) {
         this.alias = alias;
         this.dataset = dataset;
         this.match = match;
@@ -37,7 +37,7 @@ public final class Join {
         return match;
     }
 
-    public Eligibility eligibility() {
+    public TimeEligibility eligibility() {
         return eligibility;
     }
 
@@ -48,7 +48,7 @@ public final class Join {
 
     /** How far it looks. For a window or an offset, the first call walks the grid. */
     public Halo reach() {
-        Pause.offer();
+        YieldPoint.offer();
         return reach.get();
     }
 

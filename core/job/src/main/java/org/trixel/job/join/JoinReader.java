@@ -2,32 +2,32 @@ package org.trixel.job.join;
 
 import java.util.Locale;
 import java.util.stream.Stream;
-import org.trixel.job.text.Field;
+import org.trixel.job.text.JobField;
 import org.trixel.mesh.Distance;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.Durations;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 
 /** Reads one join of a job's text, and checks that it suits the two datasets. */
 public final class JoinReader {
     private static final int FARTHEST_KILOMETRES = 1_000_000_000;
     private static final int FARTHEST_CELLS = 1_000_000_000;
 
-    private final Field field;
+    private final JobField field;
     private final Dataset driver;
     private final Dataset partner;
 
-    public JoinReader(Field field, Dataset driver, Dataset partner) {
+    public JoinReader(JobField field, Dataset driver, Dataset partner) {
         this.field = field;
         this.driver = driver;
         this.partner = partner;
     }
 
     public Join read(String alias, int[] layers) {
-        Pause.offer();
+        YieldPoint.offer();
         Match match = match();
         checkTimesAreComparable();
         return new Join(alias, partner, match, eligibility(match), layers);
@@ -53,7 +53,7 @@ public final class JoinReader {
             }
             case "trixel" -> {
                 allow("level", "reduce");
-                Field level = field.get("level").required("Give the trixels' level, as in 'level: 8'.");
+                JobField level = field.get("level").required("Give the trixels' level, as in 'level: 8'.");
                 yield new Match.InTrixel(level.wholeNumber(0, Trixel.MAX_LEVEL), reduce());
             }
             case "window" -> {
@@ -76,7 +76,7 @@ public final class JoinReader {
     }
 
     private long millimetres() {
-        Field km = field.get("km").required("Say how far to look, as in 'km: 25'.");
+        JobField km = field.get("km").required("Say how far to look, as in 'km: 25'.");
         return Distance.ofKilometres(km.number(0, FARTHEST_KILOMETRES));
     }
 
@@ -93,8 +93,8 @@ public final class JoinReader {
         return Reduce.valueOf(name.toUpperCase(Locale.ROOT));
     }
 
-    private Eligibility eligibility(Match match) {
-        Field within = field.get("within");
+    private TimeEligibility eligibility(Match match) {
+        JobField within = field.get("within");
         boolean isBackward = field.get("direction")
                 .optional()
                 .map(direction -> direction.oneOf("backward"))
@@ -115,9 +115,11 @@ public final class JoinReader {
                         "dataset '%s' has no time bounds. Give a length of time instead, as in 'within: 12h'.",
                         partner.name());
             }
-            return new Eligibility.Bounds();
+            return new TimeEligibility.Bounds();
         }
-        return partner.schema().isTimeless() ? new Eligibility.Always() : new Eligibility.Within(millis, isBackward);
+        return partner.schema().isTimeless()
+                ? new TimeEligibility.Always()
+                : new TimeEligibility.Within(millis, isBackward);
     }
 
     private void checkTimesAreComparable() {

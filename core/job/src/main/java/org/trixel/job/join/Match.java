@@ -1,6 +1,6 @@
 package org.trixel.job.join;
 
-/** Which cells are a driving cell's partners, by position. {@link Eligibility} says which are by time. */
+/** Which cells are a driving cell's partners, by position. {@link TimeEligibility} says which are by time. */
 public sealed interface Match {
     /** A match that may find many partners. */
     sealed interface Reducing extends Match {

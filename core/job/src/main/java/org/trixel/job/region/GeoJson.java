@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 
 /**
  * What we need of any GeoJSON object. It is streamed, since a general JSON tree takes twenty times the file's size.
@@ -141,7 +141,7 @@ record GeoJson(
         private double[] position() throws IOException {
             if (++positionCount % POSITIONS_PER_CHARGE == 0) {
                 MemoryAccount.current().add(MemoryUse.REGIONS, BYTES_PER_POSITION * POSITIONS_PER_CHARGE);
-                Pause.offer();
+                YieldPoint.offer();
             }
             double longitude = parser.getDoubleValue();
             if (!parser.nextToken().isNumeric()) {
@@ -160,7 +160,7 @@ record GeoJson(
 
         private void countPart() throws IOException {
             MemoryAccount.current().add(MemoryUse.REGIONS, BYTES_PER_PART);
-            Pause.offer();
+            YieldPoint.offer();
             if (++parts > MOST_PARTS) {
                 throw problem("it passes the limit of %,d features, polygons and rings".formatted(MOST_PARTS));
             }

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 
 /**
  * An outer ring less its holes, in microdegrees, with edges that are straight in latitude and longitude. A position on
@@ -15,7 +15,7 @@ final class Polygon {
     /** Four numbers an edge: latitude and longitude of its southern end, then of its northern end. None is level. */
     private final int[] edges;
 
-    private final Bands byLatitude;
+    private final LatitudeIndex byLatitude;
     private final int south;
     private final int north;
     private final int west;
@@ -28,9 +28,9 @@ final class Polygon {
         MemoryAccount.current().add(MemoryUse.REGIONS, edgeBytes(2 * numbers));
         // The builder of the edges, and the lists of their ends.
         MemoryAccount.current().raiseTo(MemoryUse.PARSING, edgeBytes(4 * numbers));
-        Pause.offer();
+        YieldPoint.offer();
         this.edges = slopingEdges(rings);
-        this.byLatitude = new Bands(every(0, 4).toArray(), every(2, 4).toArray());
+        this.byLatitude = new LatitudeIndex(every(0, 4).toArray(), every(2, 4).toArray());
         this.south = every(0, 4).min().orElse(0);
         this.north = every(2, 4).max().orElse(0);
         this.west = every(1, 2).min().orElse(0);

@@ -11,13 +11,13 @@ public final class RegionIndex {
     private static final int FULL_TURN = 360_000_000;
 
     private final List<Polygon> polygons;
-    private final Bands byLatitude;
+    private final LatitudeIndex byLatitude;
     private final long bytesHeld;
 
     /** The polygons must be in order of region. */
     RegionIndex(List<Polygon> polygons) {
         this.polygons = polygons;
-        this.byLatitude = new Bands(
+        this.byLatitude = new LatitudeIndex(
                 polygons.stream().mapToInt(Polygon::south).toArray(),
                 polygons.stream().mapToInt(Polygon::north).toArray());
         bytesHeld = byLatitude.bytesHeld()

@@ -57,7 +57,8 @@ class ExpressionTest {
 
     @Test
     void anEntryThatIsZeroIsPositiveZero() {
-        Entry entry = Fixtures.rainJob("compute: {a: -count(lat)}").entries().getFirst();
+        ComputeEntry entry =
+                Fixtures.rainJob("compute: {a: -count(lat)}").entries().getFirst();
         assertThat(Double.doubleToLongBits(entry.evaluate(_ -> 0))).isZero();
     }
 }

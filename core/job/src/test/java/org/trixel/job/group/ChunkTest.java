@@ -13,7 +13,7 @@ import org.trixel.job.Job;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Htm;
 import org.trixel.mesh.Microdegrees;
-import org.trixel.model.result.Axis;
+import org.trixel.model.result.ResultAxis;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
@@ -107,8 +107,8 @@ class ChunkTest {
         Calendar calendar = Calendar.values()[random.nextInt(3)];
         TimeGroups time = switch (random.nextInt(3)) {
             case 0 -> new TimeGroups.Whole(range);
-            case 1 -> new Periods(Step.values()[random.nextInt(4)], calendar, range);
-            default -> new Cycle(Cycle.Kind.values()[random.nextInt(3)], calendar, range);
+            case 1 -> new CalendarPeriods(CalendarStep.values()[random.nextInt(4)], calendar, range);
+            default -> new CyclicPeriods(CyclicPeriods.Kind.values()[random.nextInt(3)], calendar, range);
         };
         int south = leaningToEnds(random, 180) - 90;
         int north = south + 1 + leaningToEnds(random, 90 - south);
@@ -137,6 +137,6 @@ class ChunkTest {
 
     private static double[] longitudes(String edges, int degrees) {
         Job job = rainJob("region: {south: 0, north: 1, " + edges + "}", "group: {degrees: " + degrees + "}");
-        return ((Axis.Longitude) job.layout(0).axes().getLast()).degrees();
+        return ((ResultAxis.Longitude) job.layout(0).axes().getLast()).degrees();
     }
 }

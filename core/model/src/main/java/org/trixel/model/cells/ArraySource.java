@@ -16,39 +16,39 @@ import org.trixel.model.dataset.Schema;
 public record ArraySource(
         String name,
         Schema schema,
-        List<Unit> units,
+        List<IngestUnit> units,
         int rows,
         int columns,
-        List<List<Values>> values,
-        @Nullable Positions allPositions)
+        List<List<LayerValues>> values,
+        @Nullable CellPositions allPositions)
         implements CellSource {
 
     /** Steps of a schema's {@link RectilinearGrid}. */
-    public static ArraySource ofGrid(Schema schema, List<? extends Unit> steps, List<List<Values>> values) {
+    public static ArraySource ofGrid(Schema schema, List<? extends IngestUnit> steps, List<List<LayerValues>> values) {
         RectilinearGrid grid = (RectilinearGrid) schema.geometry();
         return new ArraySource("memory", schema, List.copyOf(steps), grid.rows(), grid.columns(), values, null);
     }
 
     /** Steps of a curvilinear grid, or the one granule of a swath, as a single column of cells. */
     public static ArraySource ofPoints(
-            Schema schema, List<? extends Unit> units, Positions positions, List<List<Values>> values) {
+            Schema schema, List<? extends IngestUnit> units, CellPositions positions, List<List<LayerValues>> values) {
         return new ArraySource(
                 "memory", schema, List.copyOf(units), positions.latitudes().length, 1, values, positions);
     }
 
     @Override
-    public Values read(int unit, int layer, int firstRow, int rowCount) {
-        Values all = values.get(unit).get(layer);
+    public LayerValues read(int unit, int layer, int firstRow, int rowCount) {
+        LayerValues all = values.get(unit).get(layer);
         if (rowCount == rows) {
             return all;
         }
         int from = firstRow * columns;
         int to = from + rowCount * columns;
         return switch (all) {
-            case Values.Floats floats ->
-                new Values.Floats(Arrays.copyOfRange(floats.stored(), from, to), all.packing());
-            case Values.Doubles doubles ->
-                new Values.Doubles(Arrays.copyOfRange(doubles.stored(), from, to), all.packing());
+            case LayerValues.Floats floats ->
+                new LayerValues.Floats(Arrays.copyOfRange(floats.stored(), from, to), all.packing());
+            case LayerValues.Doubles doubles ->
+                new LayerValues.Doubles(Arrays.copyOfRange(doubles.stored(), from, to), all.packing());
         };
     }
 
@@ -58,11 +58,11 @@ public record ArraySource(
     }
 
     @Override
-    public Positions positions(int firstRow, int rowCount) {
-        Positions all = Objects.requireNonNull(allPositions, "A rectilinear grid has axes instead of positions");
+    public CellPositions positions(int firstRow, int rowCount) {
+        CellPositions all = Objects.requireNonNull(allPositions, "A rectilinear grid has axes instead of positions");
         int from = firstRow * columns;
         int to = from + rowCount * columns;
-        return new Positions(
+        return new CellPositions(
                 Arrays.copyOfRange(all.latitudes(), from, to),
                 Arrays.copyOfRange(all.longitudes(), from, to),
                 all.times().length == 0 ? all.times() : Arrays.copyOfRange(all.times(), from, to));

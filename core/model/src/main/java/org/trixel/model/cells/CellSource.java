@@ -20,7 +20,7 @@ public interface CellSource extends AutoCloseable {
     Schema schema();
 
     /** The steps of a grid, in the file's order, or the one granule of a swath. */
-    List<Unit> units();
+    List<IngestUnit> units();
 
     /** That of all its steps. */
     default Experiment experiment() {
@@ -38,10 +38,10 @@ public interface CellSource extends AutoCloseable {
     default void fetch(int unit, int firstRow, int rowCount) {}
 
     /** Row by row. {@code unit} is an index into {@link #units}. */
-    Values read(int unit, int layer, int firstRow, int rowCount);
+    LayerValues read(int unit, int layer, int firstRow, int rowCount);
 
     /** Says that what a {@link #read} gave is no longer used, so that a later one may overwrite it. */
-    default void recycle(Values values) {}
+    default void recycle(LayerValues values) {}
 
     /** The fewest rows that are worth a {@link #read}, given that those around them may have to be decoded too. */
     default int chunkRows(int layer) {
@@ -49,7 +49,7 @@ public interface CellSource extends AutoCloseable {
     }
 
     /** Row by row. Only for curvilinear grids and swaths. */
-    Positions positions(int firstRow, int rowCount);
+    CellPositions positions(int firstRow, int rowCount);
 
     @Override
     void close();

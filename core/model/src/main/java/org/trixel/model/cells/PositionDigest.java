@@ -12,7 +12,7 @@ public final class PositionDigest {
     private final Hasher hasher = Hashing.sha256().newHasher();
 
     /** Bands must come in order. */
-    public void add(Positions band) {
+    public void add(CellPositions band) {
         ByteBuffer bytes = ByteBuffer.allocate(2 * Integer.BYTES * band.latitudes().length);
         for (int cell = 0; cell < band.latitudes().length; cell++) {
             bytes.putInt(band.latitudes()[cell]).putInt(band.longitudes()[cell]);

@@ -25,8 +25,8 @@ public final class GridExtents {
     private final int[] rowEdges;
 
     private final int[] columnEdges;
-    private final Intervals rowIntervals;
-    private final Intervals columnIntervals;
+    private final IntervalLookup rowIntervals;
+    private final IntervalLookup columnIntervals;
     private final boolean wraps;
     private final long largestRadiusMillimetres;
 
@@ -50,8 +50,8 @@ public final class GridExtents {
             columnEdges[0] = 2 * first - seam;
             columnEdges[longitudes.length] = columnEdges[0] + 2 * FULL_TURN;
         }
-        rowIntervals = new Intervals(rowEdges);
-        columnIntervals = new Intervals(columnEdges);
+        rowIntervals = new IntervalLookup(rowEdges);
+        columnIntervals = new IntervalLookup(columnEdges);
         largestRadiusMillimetres = largestRadius();
     }
 
@@ -94,16 +94,17 @@ public final class GridExtents {
     }
 
     /** Numbers the rows from a box's south to its north, both included; empty unless they are evenly spaced. */
-    public Optional<Ruler> rowsUnder(Box box) {
+    public Optional<EvenIntervals> rowsUnder(Box box) {
         return rowIntervals.rulerOver(2 * box.south(), 2 * box.north());
     }
 
     /** Likewise for the columns. The box must not cross the antimeridian. */
-    public Optional<Ruler> columnsUnder(Box box) {
+    public Optional<EvenIntervals> columnsUnder(Box box) {
         int west = columnEdges[0] + Math.floorMod(2 * box.west() - columnEdges[0], 2 * FULL_TURN);
         return columnIntervals
                 .rulerOver(west, west + 2 * (box.width() - 1))
-                .map(ruler -> new Ruler(ruler.origin() - west / 2 + box.west(), ruler.size(), ruler.first()));
+                .map(evenIntervals -> new EvenIntervals(
+                        evenIntervals.origin() - west / 2 + box.west(), evenIntervals.size(), evenIntervals.first()));
     }
 
     /** Whether the grid closes round the globe, so that its first column is east of its last. */

@@ -7,7 +7,7 @@ import static org.trixel.mesh.Microdegrees.QUARTER_TURN;
 import java.util.Arrays;
 import org.trixel.mesh.Distance;
 import org.trixel.mesh.Microdegrees;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 
 /**
  * How far a window or an offset reaches on one grid. Between any two rows, distance grows with the angle between the
@@ -77,7 +77,7 @@ record GridReach(int[] latitudes, int[] longitudes, boolean wraps) {
 
     private static void offerPause(int line) {
         if (line % LINES_PER_PAUSE == 0) {
-            Pause.offer();
+            YieldPoint.offer();
         }
     }
 

@@ -16,7 +16,8 @@ import org.trixel.model.tile.Tiling;
  * @param standings by name, where it is not the default
  * @param gone those that have left. Old records still name them, so their names are never used again.
  */
-public record Federation(List<Member> members, Tiling tiling, Map<String, Standing> standings, List<Member> gone) {
+public record Federation(
+        List<Member> members, Tiling tiling, Map<String, MemberSettings> standings, List<Member> gone) {
     public Federation(List<Member> founders, Tiling tiling) {
         this(founders, tiling, Map.of(), List.of());
     }
@@ -44,8 +45,8 @@ public record Federation(List<Member> members, Tiling tiling, Map<String, Standi
                         () -> new TrixelException(ErrorCode.BAD_ARGUMENT, "The federation has no node '%s'.", name));
     }
 
-    public Standing standing(Member member) {
-        return standings.getOrDefault(member.name(), Standing.DEFAULT);
+    public MemberSettings standing(Member member) {
+        return standings.getOrDefault(member.name(), MemberSettings.DEFAULT);
     }
 
     public double weight(Member member) {
@@ -66,9 +67,9 @@ public record Federation(List<Member> members, Tiling tiling, Map<String, Standi
     }
 
     /** Adds a member, or changes its standing. */
-    public Federation with(Member member, Standing standing) {
-        Map<String, Standing> changed = new HashMap<>(standings);
-        changed.compute(member.name(), (_, _) -> standing.equals(Standing.DEFAULT) ? null : standing);
+    public Federation with(Member member, MemberSettings memberSettings) {
+        Map<String, MemberSettings> changed = new HashMap<>(standings);
+        changed.compute(member.name(), (_, _) -> memberSettings.equals(MemberSettings.DEFAULT) ? null : memberSettings);
         return new Federation(
                 Stream.concat(members.stream(), Stream.of(member)).distinct().toList(),
                 tiling,
@@ -80,7 +81,7 @@ public record Federation(List<Member> members, Tiling tiling, Map<String, Standi
         return new Federation(
                 members.stream().filter(other -> !other.equals(member)).toList(),
                 tiling,
-                with(member, Standing.DEFAULT).standings,
+                with(member, MemberSettings.DEFAULT).standings,
                 Stream.concat(gone.stream(), Stream.of(member)).toList());
     }
 }

@@ -8,7 +8,7 @@ import java.util.List;
  * @param axes in the order of the result's dimensions; none if the job does not group
  * @param jobText the job as it was submitted
  */
-public record ResultLayout(List<Axis> axes, List<Entry> entries, String jobText, long snapshot) {
+public record ResultLayout(List<ResultAxis> axes, List<Entry> entries, String jobText, long snapshot) {
 
     /**
      * One line of the job's {@code compute}.

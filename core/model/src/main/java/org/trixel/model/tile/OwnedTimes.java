@@ -1,14 +1,14 @@
 package org.trixel.model.tile;
 
 import java.util.List;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.time.TimeRange;
 
 /**
  * When the cells lie that a batch owns in one period. It tells which other periods a wider halo would give them to.
  *
- * @param times holds those cells' times, and their steps' bounds unless they are {@linkplain Unit.Step#isLong long}
+ * @param times holds those cells' times, and their steps' bounds unless they are {@linkplain IngestUnit.Step#isLong long}
  */
 public record OwnedTimes(TimeRange period, TimeRange times) {
     public static final OwnedTimes TIMELESS = new OwnedTimes(TimeRange.ALWAYS, TimeRange.ALWAYS);

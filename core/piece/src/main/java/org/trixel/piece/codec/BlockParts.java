@@ -3,7 +3,7 @@ package org.trixel.piece.codec;
 import com.google.common.primitives.Bytes;
 import java.util.List;
 
-/** A {@link Block} that is these arrays, one after the other. They can be sent without ever being joined. */
+/** A {@link ChecksummedBlock} that is these arrays, one after the other. They can be sent without ever being joined. */
 public record BlockParts(List<byte[]> parts, int length) {
     public static BlockParts of(byte[] block) {
         return new BlockParts(List.of(block), block.length);

@@ -2,7 +2,7 @@ package org.trixel.piece.codec;
 
 import java.util.Arrays;
 
-/** Reads what a {@link ByteWriter} wrote. Trusts nothing: whatever is out of bounds is {@link Damage}. */
+/** Reads what a {@link ByteWriter} wrote. Trusts nothing: whatever is out of bounds is {@link Corruption}. */
 public final class ByteReader {
     private final byte[] bytes;
     private int end;
@@ -26,7 +26,7 @@ public final class ByteReader {
     }
 
     public void expectEnd() {
-        Damage.check(position == end, "a part is longer than its content");
+        Corruption.check(position == end, "a part is longer than its content");
     }
 
     public int readByte() {
@@ -34,16 +34,16 @@ public final class ByteReader {
     }
 
     public int readInt() {
-        return Bytes.intAt(bytes, skip(Integer.BYTES));
+        return LittleEndian.intAt(bytes, skip(Integer.BYTES));
     }
 
     public long readLong() {
-        return Bytes.longAt(bytes, skip(Long.BYTES));
+        return LittleEndian.longAt(bytes, skip(Long.BYTES));
     }
 
     /** Undoes {@link ByteWriter#writeLowBytes(long[], int, int, int)}. */
     public void readLowBytes(long[] values, int shift, int count) {
-        Damage.check((long) count * values.length <= remaining(), "a part is shorter than its content");
+        Corruption.check((long) count * values.length <= remaining(), "a part is shorter than its content");
         int start = skip(count * values.length);
         if (count == 0) {
             Arrays.fill(values, 0);
@@ -52,11 +52,11 @@ public final class ByteReader {
         int i = 0;
         long mask = count == Long.BYTES ? -1 : (1L << Byte.SIZE * count) - 1;
         for (; i < values.length && start + count * i <= bytes.length - Long.BYTES; i++) {
-            values[i] = (Bytes.longAt(bytes, start + count * i) & mask) << shift;
+            values[i] = (LittleEndian.longAt(bytes, start + count * i) & mask) << shift;
         }
         for (; i < values.length; i++) {
             int at = start + count * i;
-            values[i] = (Bytes.longAt(Arrays.copyOfRange(bytes, at, at + Long.BYTES), 0) & mask) << shift;
+            values[i] = (LittleEndian.longAt(Arrays.copyOfRange(bytes, at, at + Long.BYTES), 0) & mask) << shift;
         }
     }
 
@@ -65,17 +65,17 @@ public final class ByteReader {
         if (remaining() < Long.BYTES) {
             return readVarintByBytes();
         }
-        long word = Bytes.longAt(bytes, position);
+        long word = LittleEndian.longAt(bytes, position);
         if ((byte) word >= 0) {
             position++;
             return (byte) word;
         }
-        long lastBytes = ~word & ~Bytes.LOW_SEVEN_BITS;
+        long lastBytes = ~word & ~LittleEndian.LOW_SEVEN_BITS;
         if (lastBytes == 0) {
             return readVarintByBytes();
         }
         position += Long.numberOfTrailingZeros(lastBytes) / Byte.SIZE + 1;
-        return Long.compress(word & (lastBytes - 1 ^ lastBytes), Bytes.LOW_SEVEN_BITS);
+        return Long.compress(word & (lastBytes - 1 ^ lastBytes), LittleEndian.LOW_SEVEN_BITS);
     }
 
     private long readVarintByBytes() {
@@ -87,7 +87,7 @@ public final class ByteReader {
                 return value;
             }
         }
-        throw Damage.found("a number does not end");
+        throw Corruption.found("a number does not end");
     }
 
     public long readSigned() {
@@ -98,7 +98,7 @@ public final class ByteReader {
     /** Reads a varint that must lie between two bounds, both included. */
     public int readBetween(int least, int most) {
         long value = readVarint();
-        Damage.check(value >= least && value <= most, "a number is out of range");
+        Corruption.check(value >= least && value <= most, "a number is out of range");
         return (int) value;
     }
 
@@ -124,7 +124,7 @@ public final class ByteReader {
 
     /** Returns the offset in {@link #array} of the bytes skipped. */
     public int skip(int count) {
-        Damage.check(count <= end - position, "a part is shorter than its content");
+        Corruption.check(count <= end - position, "a part is shorter than its content");
         position += count;
         return position - count;
     }

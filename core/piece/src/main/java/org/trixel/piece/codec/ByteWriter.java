@@ -39,7 +39,7 @@ public final class ByteWriter {
 
     public void writeLowBytes(long value, int count) {
         reserve(Long.BYTES);
-        Bytes.putLong(bytes, size, value);
+        LittleEndian.putLong(bytes, size, value);
         size += count;
     }
 
@@ -47,7 +47,7 @@ public final class ByteWriter {
     public void writeLowBytes(long[] values, int length, int shift, int count) {
         int start = claim(count * length);
         for (int i = 0; count > 0 && i < length; i++) {
-            Bytes.putLong(bytes, start + count * i, values[i] >>> shift);
+            LittleEndian.putLong(bytes, start + count * i, values[i] >>> shift);
         }
     }
 
@@ -56,8 +56,8 @@ public final class ByteWriter {
         reserve(10);
         if (value >= 0x80 && value < 1L << 7 * Long.BYTES) {
             int bytesBeforeLast = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value)) / 7;
-            long goesOn = ~Bytes.LOW_SEVEN_BITS & (1L << Byte.SIZE * bytesBeforeLast) - 1;
-            writeLowBytes(Long.expand(value, Bytes.LOW_SEVEN_BITS) | goesOn, bytesBeforeLast + 1);
+            long goesOn = ~LittleEndian.LOW_SEVEN_BITS & (1L << Byte.SIZE * bytesBeforeLast) - 1;
+            writeLowBytes(Long.expand(value, LittleEndian.LOW_SEVEN_BITS) | goesOn, bytesBeforeLast + 1);
             return;
         }
         for (; (value & ~0x7FL) != 0; value >>>= 7) {

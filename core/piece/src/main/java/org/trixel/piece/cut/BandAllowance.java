@@ -29,16 +29,16 @@ final class BandAllowance {
     }
 
     /** Makes a band's selections. Empty if they would take too much, so that the band must be cut in halves. */
-    static <T> Optional<T> within(Budget budget, Function<UnaryOperator<Selection>, T> selector) {
-        BandAllowance allowance = new BandAllowance(budget.confinement().bandBytes(), budget.layers());
+    static <T> Optional<T> within(CutBudget budget, Function<UnaryOperator<PatchSelection>, T> selector) {
+        BandAllowance allowance = new BandAllowance(budget.cutterLimits().bandBytes(), budget.layers());
         try {
-            return Optional.of(budget.confinement().compute(() -> selector.apply(allowance::charge)));
+            return Optional.of(budget.cutterLimits().compute(() -> selector.apply(allowance::charge)));
         } catch (Exceeded _) {
             return Optional.empty();
         }
     }
 
-    private Selection charge(Selection selection) {
+    private PatchSelection charge(PatchSelection selection) {
         long layerBytes = LAYER_BYTES + (long) (selection.shape().cellCount() * FrameEncoder.MAX_BYTES_PER_CELL);
         if (left.addAndGet(-(PATCH_BYTES + selection.weight() + layers * layerBytes)) < 0) {
             throw new Exceeded();

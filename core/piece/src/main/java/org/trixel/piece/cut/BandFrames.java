@@ -6,12 +6,12 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.trixel.model.cells.CellSource;
-import org.trixel.model.cells.Values;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.piece.Patch;
 import org.trixel.piece.codec.BlockParts;
-import org.trixel.piece.codec.bitmap.Cells;
+import org.trixel.piece.codec.bitmap.CellMask;
+import org.trixel.piece.codec.value.ByteAlignedCodes;
 import org.trixel.piece.codec.value.FrameEncoder;
-import org.trixel.piece.codec.value.WholeBytes;
 
 /** One unit's values in one band, encoded: a frame for each selection and layer. */
 final class BandFrames {
@@ -30,7 +30,7 @@ final class BandFrames {
     private final int layers;
 
     /** Reads one layer at a time. */
-    BandFrames(CellSource source, int unit, Band band, List<? extends Selection> selections) {
+    BandFrames(CellSource source, int unit, SourceBand band, List<? extends PatchSelection> selections) {
         this.layers = source.schema().layerCount();
         this.frames = new byte[Math.multiplyExact(selections.size(), layers)][];
         for (int layer = 0; layer < layers && !selections.isEmpty(); layer++) {
@@ -53,7 +53,7 @@ final class BandFrames {
 
     /** Roughly the memory that it takes. */
     long weight() {
-        long weight = (frames.length + 4L) * Budget.ARRAY_OVERHEAD_BYTES;
+        long weight = (frames.length + 4L) * CutBudget.ARRAY_OVERHEAD_BYTES;
         for (byte[] frame : frames) {
             weight += frame.length;
         }
@@ -61,25 +61,26 @@ final class BandFrames {
     }
 
     /** Makes a block of each layer of a selection, from successive steps. */
-    static List<BlockParts> seal(List<BandFrames> steps, int selection, Cells cells) {
+    static List<BlockParts> seal(List<BandFrames> steps, int selection, CellMask cells) {
         return IntStream.range(0, steps.getFirst().layers)
-                .mapToObj(layer -> WholeBytes.seal(
+                .mapToObj(layer -> ByteAlignedCodes.seal(
                         steps.stream().map(step -> step.frame(selection, layer)).toList(), cells))
                 .toList();
     }
 
     /** Each thread encodes the strip that it has read, while that is still in its own cache. */
-    private void encodeLayer(CellSource source, int unit, int layer, Band band, List<? extends Selection> selections) {
-        List<Strip> strips = Strip.covering(band, selections, source.columns(), source.chunkRows(layer));
+    private void encodeLayer(
+            CellSource source, int unit, int layer, SourceBand band, List<? extends PatchSelection> selections) {
+        List<RowStrip> strips = RowStrip.covering(band, selections, source.columns(), source.chunkRows(layer));
         StripReader reader = new StripReader(source, unit, layer, strips);
-        Parallel.alongside(
+        ParallelLoop.alongside(
                 Math.min(strips.size(), MOST_STRIPS_AT_ONCE),
                 (long) band.rowCount() * source.columns(),
                 () -> reader.forEach((strip, values) -> encodeStrip(strip, values, layer, selections)));
     }
 
-    private void encodeStrip(Strip strip, Values values, int layer, List<? extends Selection> selections) {
-        Parallel tasks = new Parallel(values.length() > LONGEST_UNSHARED_STRIP ? values.length() : 0);
+    private void encodeStrip(RowStrip strip, LayerValues values, int layer, List<? extends PatchSelection> selections) {
+        ParallelLoop tasks = new ParallelLoop(values.length() > LONGEST_UNSHARED_STRIP ? values.length() : 0);
         for (int first = strip.firstSelection(); first < strip.endSelection(); first += SELECTIONS_PER_TASK) {
             int from = first;
             int to = Math.min(strip.endSelection(), first + SELECTIONS_PER_TASK);
@@ -88,12 +89,13 @@ final class BandFrames {
         tasks.awaitAll();
     }
 
-    private void encode(Values values, int topRow, int layer, List<? extends Selection> selections, int from, int to) {
+    private void encode(
+            LayerValues values, int topRow, int layer, List<? extends PatchSelection> selections, int from, int to) {
         Scratch scratch = Objects.requireNonNullElseGet(SCRATCH.poll(), Scratch::new);
         boolean isUsual = FrameEncoder.areUsual(values);
         for (int index = from; index < to; index++) {
             frames[index * layers + layer] = isUsual
-                    ? scratch.encode(((Values.Floats) values).stored(), topRow, selections.get(index))
+                    ? scratch.encode(((LayerValues.Floats) values).stored(), topRow, selections.get(index))
                     : scratch.encode(values, topRow, selections.get(index));
         }
         SCRATCH.add(scratch);
@@ -104,12 +106,12 @@ final class BandFrames {
             this(new FrameEncoder(Patch.MAX_CELLS), new float[Patch.MAX_CELLS], new int[Patch.MAX_CELLS]);
         }
 
-        byte[] encode(float[] usual, int topRow, Selection selection) {
+        byte[] encode(float[] usual, int topRow, PatchSelection selection) {
             selection.gather(usual, topRow, cells);
             return encoder.encode(cells, selection.shape().cells());
         }
 
-        byte[] encode(Values any, int topRow, Selection selection) {
+        byte[] encode(LayerValues any, int topRow, PatchSelection selection) {
             return encoder.encode(
                     any, selection.indexes(topRow, indexes), selection.shape().cells());
         }

@@ -13,7 +13,7 @@ import org.trixel.piece.PieceWriter;
  *
  * @param number counts the batches of an ingest from 0
  * @param parts of each piece, which can be sent without being joined
- * @param units the indexes in {@link Cutter#units} of those that have cells here, ascending
+ * @param units the indexes in {@link PieceCutter#units} of those that have cells here, ascending
  * @param times holds the time of every cell and the bounds of every step; {@link TimeRange#ALWAYS} if timeless
  * @param ownedTimes one for each period in which it owns cells, earliest first
  * @param cells those that the pieces own, which leaves out halo copies and the second copy of long steps

@@ -9,17 +9,17 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.EncodedPatch;
 import org.trixel.piece.GridShape;
 import org.trixel.piece.Patch;
+import org.trixel.piece.PatchSteps;
 import org.trixel.piece.PieceWriter;
 import org.trixel.piece.PointShape;
-import org.trixel.piece.Steps;
-import org.trixel.piece.codec.Block;
+import org.trixel.piece.codec.ChecksummedBlock;
 
 /** Packs patches into pieces, and hands a batch over whenever it, or one of its pieces, is full. */
 final class BatchBuilder {
@@ -37,8 +37,8 @@ final class BatchBuilder {
     private final BitSet units = new BitSet();
 
     private @Nullable TimeRange times;
-    private @Nullable Steps lastNoted;
-    private @Nullable Steps lastOwned;
+    private @Nullable PatchSteps lastNoted;
+    private @Nullable PatchSteps lastOwned;
     private @Nullable TimeRange lastOwnedPeriod;
     private int unitCount;
     private long bytes;
@@ -69,7 +69,7 @@ final class BatchBuilder {
     }
 
     private static boolean hasRoom(PieceWriter piece, EncodedPatch patch) {
-        long entryBytes = (long) patch.blocks().size() * Block.TRAILER_BYTES + MAX_ENTRY_BYTES;
+        long entryBytes = (long) patch.blocks().size() * ChecksummedBlock.TRAILER_BYTES + MAX_ENTRY_BYTES;
         return piece.size() + patch.size() + entryBytes < Batch.MAX_PIECE_BYTES
                 && piece.headerSize() + entryBytes <= Batch.MAX_HEADER_BYTES;
     }
@@ -111,13 +111,14 @@ final class BatchBuilder {
         }
         lastOwned = patch.steps();
         lastOwnedPeriod = period;
-        for (Steps.Entry entry : patch.steps().entries()) {
+        for (PatchSteps.Entry entry : patch.steps().entries()) {
             TimeRange reached = switch (entry.unit()) {
-                case Unit.Granule _ -> ((PointShape) patch.shape()).times();
-                case Unit.Step _ when isTimeless -> TimeRange.ALWAYS;
-                case Unit.Step step
-                when step.isLong(period.length()) -> Unit.Step.at(step.time()).span();
-                case Unit.Step step -> step.span();
+                case IngestUnit.Granule _ -> ((PointShape) patch.shape()).times();
+                case IngestUnit.Step _ when isTimeless -> TimeRange.ALWAYS;
+                case IngestUnit.Step step
+                when step.isLong(period.length()) ->
+                    IngestUnit.Step.at(step.time()).span();
+                case IngestUnit.Step step -> step.span();
             };
             ownedTimes.merge(period, reached, TimeRange::span);
         }
@@ -133,10 +134,10 @@ final class BatchBuilder {
         }
     }
 
-    private void note(Steps.Entry entry) {
+    private void note(PatchSteps.Entry entry) {
         unitCount += units.get(entry.index()) ? 0 : 1;
         units.set(entry.index());
-        if (entry.unit() instanceof Unit.Step step) {
+        if (entry.unit() instanceof IngestUnit.Step step) {
             include(step.span());
         }
     }

@@ -8,11 +8,11 @@ import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.GridPatch;
 
 /**
- * Which trixel holds the centre of each cell of a rectilinear grid, by the {@link Cutter}'s own map. Every batch asks
+ * Which trixel holds the centre of each cell of a rectilinear grid, by the {@link PieceCutter}'s own map. Every batch asks
  * about the same rectangles again, so answers are cached, within a bound for all grids together. Thread-safe.
  */
 public final class CellOwners {
@@ -57,7 +57,7 @@ public final class CellOwners {
                 .getOrDefault(trixel, NO_CELLS);
     }
 
-    /** Fills the cache for a whole grid, unless that would take much of it. Offers a {@link Pause} as it goes. */
+    /** Fills the cache for a whole grid, unless that would take much of it. Offers a {@link YieldPoint} as it goes. */
     public void prefetch(RectilinearGrid grid) {
         long count = (long) Math.ceilDiv(grid.rows(), GridPatch.ROWS) * Math.ceilDiv(grid.columns(), GridPatch.COLUMNS);
         if (count > maxPrefetchedRectangles) {
@@ -66,7 +66,7 @@ public final class CellOwners {
         GridMap map = mapOf(grid);
         for (int row = 0; row < grid.rows(); row += GridPatch.ROWS) {
             for (int column = 0; column < grid.columns(); column += GridPatch.COLUMNS) {
-                Pause.offer();
+                YieldPoint.offer();
                 ownersIn(new Rectangle(map, row, column));
             }
         }

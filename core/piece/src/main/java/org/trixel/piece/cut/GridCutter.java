@@ -12,9 +12,9 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.trixel.model.cells.CellSource;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.time.TimeRange;
-import org.trixel.piece.Steps;
+import org.trixel.piece.PatchSteps;
 
 /**
  * Cuts the steps of a rectilinear or curvilinear grid. It encodes each step as it is read, which shrinks it severalfold,
@@ -23,26 +23,26 @@ import org.trixel.piece.Steps;
 final class GridCutter implements UnitCutter {
     /** Says which trixels get the cells of a band. */
     interface Selector {
-        List<Selection> select(CellSource source, Band band, UnaryOperator<Selection> charge);
+        List<PatchSelection> select(CellSource source, SourceBand band, UnaryOperator<PatchSelection> charge);
     }
 
     private final Selector selector;
     private final int bandRows;
-    private final Function<Unit.Step, Set<TimeRange>> bucketsOf;
-    private final Budget budget;
+    private final Function<IngestUnit.Step, Set<TimeRange>> bucketsOf;
+    private final CutBudget budget;
     private final BatchBuilder batches;
 
-    private final Map<Band, List<Selection>> remembered = new HashMap<>();
-    private final Map<Band, StagedBand> staged = new LinkedHashMap<>();
-    private final Set<Band> halved = new HashSet<>();
+    private final Map<SourceBand, List<PatchSelection>> remembered = new HashMap<>();
+    private final Map<SourceBand, StagedBand> staged = new LinkedHashMap<>();
+    private final Set<SourceBand> halved = new HashSet<>();
     private long rememberedBytes;
     private long stagedBytes;
 
     GridCutter(
             Selector selector,
             int bandRows,
-            Function<Unit.Step, Set<TimeRange>> bucketsOf,
-            Budget budget,
+            Function<IngestUnit.Step, Set<TimeRange>> bucketsOf,
+            CutBudget budget,
             BatchBuilder batches) {
         this.selector = selector;
         this.bandRows = bandRows;
@@ -53,15 +53,15 @@ final class GridCutter implements UnitCutter {
 
     @Override
     public long add(CellSource source, int firstUnit) {
-        List<Unit> units = source.units();
+        List<IngestUnit> units = source.units();
         List<Integer> inOrderOfTime = IntStream.range(0, units.size())
                 .boxed()
-                .sorted(Comparator.comparingLong(unit -> ((Unit.Step) units.get(unit)).time()))
+                .sorted(Comparator.comparingLong(unit -> ((IngestUnit.Step) units.get(unit)).time()))
                 .toList();
         long cells = 0;
         for (int unit : inOrderOfTime) {
-            Steps.Entry entry = new Steps.Entry(firstUnit + unit, units.get(unit));
-            for (Band band : Band.covering(source.rows(), bandRows)) {
+            PatchSteps.Entry entry = new PatchSteps.Entry(firstUnit + unit, units.get(unit));
+            for (SourceBand band : SourceBand.covering(source.rows(), bandRows)) {
                 source.fetch(unit, band.firstRow(), band.rowCount());
                 cells += stage(source, unit, entry, band);
             }
@@ -76,8 +76,9 @@ final class GridCutter implements UnitCutter {
         stagedBytes = 0;
     }
 
-    private long stage(CellSource source, int unit, Steps.Entry entry, Band band) {
-        Optional<List<Selection>> selections = halved.contains(band) ? Optional.empty() : selectionsOf(source, band);
+    private long stage(CellSource source, int unit, PatchSteps.Entry entry, SourceBand band) {
+        Optional<List<PatchSelection>> selections =
+                halved.contains(band) ? Optional.empty() : selectionsOf(source, band);
         if (selections.isPresent()) {
             return stage(source, unit, entry, band, selections.get());
         }
@@ -87,9 +88,10 @@ final class GridCutter implements UnitCutter {
                 .sum();
     }
 
-    private long stage(CellSource source, int unit, Steps.Entry entry, Band band, List<Selection> selections) {
-        Set<TimeRange> buckets = bucketsOf.apply((Unit.Step) entry.unit());
-        BandFrames frames = budget.confinement().compute(() -> new BandFrames(source, unit, band, selections));
+    private long stage(
+            CellSource source, int unit, PatchSteps.Entry entry, SourceBand band, List<PatchSelection> selections) {
+        Set<TimeRange> buckets = bucketsOf.apply((IngestUnit.Step) entry.unit());
+        BandFrames frames = budget.cutterLimits().compute(() -> new BandFrames(source, unit, band, selections));
         long weight = frames.weight() * buckets.size();
         if (stagedBytes + weight > budget.stageBytes()) {
             finish();
@@ -105,12 +107,13 @@ final class GridCutter implements UnitCutter {
     }
 
     /** Steps visit the bands in a cycle, so evicting old maps for new ones would never give a hit. */
-    private Optional<List<Selection>> selectionsOf(CellSource source, Band band) {
-        List<Selection> known = staged.containsKey(band) ? staged.get(band).selections() : remembered.get(band);
+    private Optional<List<PatchSelection>> selectionsOf(CellSource source, SourceBand band) {
+        List<PatchSelection> known = staged.containsKey(band) ? staged.get(band).selections() : remembered.get(band);
         if (known != null) {
             return Optional.of(known);
         }
-        Optional<List<Selection>> made = BandAllowance.within(budget, charge -> selector.select(source, band, charge));
+        Optional<List<PatchSelection>> made =
+                BandAllowance.within(budget, charge -> selector.select(source, band, charge));
         made.ifPresent(selections -> {
             long weight = weightOf(selections);
             if (rememberedBytes + weight <= budget.batchBytes()) {
@@ -121,7 +124,7 @@ final class GridCutter implements UnitCutter {
         return made;
     }
 
-    private static long weightOf(List<Selection> selections) {
-        return selections.stream().mapToLong(Selection::weight).sum();
+    private static long weightOf(List<PatchSelection> selections) {
+        return selections.stream().mapToLong(PatchSelection::weight).sum();
     }
 }

@@ -37,11 +37,11 @@ final class GridMap {
     }
 
     /** In the order of their rows. Each is passed through {@code charge} as it is made. */
-    List<Selection> select(Band band, UnaryOperator<Selection> charge) {
+    List<PatchSelection> select(SourceBand band, UnaryOperator<PatchSelection> charge) {
         int firstStrip = band.firstRow() / GridPatch.ROWS;
         int strips = Math.ceilDiv(band.endRow(), GridPatch.ROWS) - firstStrip;
         int perStrip = Math.ceilDiv(grid.columns(), GridPatch.COLUMNS);
-        return Parallel.collect(
+        return ParallelLoop.collect(
                 strips * perStrip,
                 (long) band.rowCount() * grid.columns(),
                 index -> new Rectangle(
@@ -54,7 +54,7 @@ final class GridMap {
     /** For each trixel that holds cells of one rectangle, a mask of them for each row. */
     Map<Trixel, long[]> owners(int firstRow, int firstColumn) {
         Rectangle rectangle = new Rectangle(firstRow, firstColumn, /* hasHalos= */ false);
-        rectangle.assign(new Band(0, grid.rows()));
+        rectangle.assign(new SourceBand(0, grid.rows()));
         return rectangle.inside;
     }
 
@@ -75,7 +75,7 @@ final class GridMap {
             this.hasHalos = hasHalos;
         }
 
-        void assign(Band band) {
+        void assign(SourceBand band) {
             int top = Math.max(firstRow, band.firstRow());
             int bottom = Math.min(firstRow + GridPatch.ROWS, band.endRow());
             int right = Math.min(firstColumn + GridPatch.COLUMNS, grid.columns());
@@ -83,18 +83,18 @@ final class GridMap {
             assign(top, bottom, firstColumn, right, near);
         }
 
-        List<Selection> select(Band band) {
+        List<PatchSelection> select(SourceBand band) {
             assign(band);
 
-            List<Selection> selections = new ArrayList<>();
+            List<PatchSelection> selections = new ArrayList<>();
             inside.forEach((trixel, masks) -> selections.add(selection(trixel, true, masks)));
             halo.forEach((trixel, masks) -> selections.add(selection(trixel, false, masks)));
             return selections;
         }
 
-        private Selection selection(Trixel trixel, boolean isInside, long[] masks) {
+        private PatchSelection selection(Trixel trixel, boolean isInside, long[] masks) {
             GridShape shape = new GridShape(firstRow, firstColumn, masks);
-            return new Selection.OfGrid(trixel, isInside, shape, grid.columns());
+            return new PatchSelection.OfGrid(trixel, isInside, shape, grid.columns());
         }
 
         private void assign(int top, int bottom, int left, int right, List<Trixel> near) {

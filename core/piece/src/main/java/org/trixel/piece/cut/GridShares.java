@@ -5,9 +5,9 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.MapMaker;
 import java.util.Map;
 import org.trixel.mesh.Box;
-import org.trixel.mesh.Cover;
 import org.trixel.mesh.HtmLocator;
 import org.trixel.mesh.Trixel;
+import org.trixel.mesh.TrixelCover;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.piece.GridPatch;
@@ -95,7 +95,7 @@ final class GridShares {
                 for (int cell = 0; cell < height * width; cell++) {
                     place(top + cell / width, left + cell % width);
                 }
-            } else if (Cover.surelyHolds(trixel, box)) {
+            } else if (TrixelCover.surelyHolds(trixel, box)) {
                 mark(share.inside(), top, bottom, left, right);
                 mark(share.near(), top, bottom, left, right);
             } else if (height > width) {

@@ -2,10 +2,10 @@ package org.trixel.piece.cut;
 
 import java.util.function.IntUnaryOperator;
 import org.trixel.mesh.Box;
-import org.trixel.mesh.Cover;
 import org.trixel.mesh.Distance;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.mesh.Trixel;
+import org.trixel.mesh.TrixelCover;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -90,7 +90,7 @@ final class GridSides {
     }
 
     Border borderOf(Trixel trixel) {
-        return new Border(Cover.inwardNormals(trixel));
+        return new Border(TrixelCover.inwardNormals(trixel));
     }
 
     private static double sineOf(long millimetres) {

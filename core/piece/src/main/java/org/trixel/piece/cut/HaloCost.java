@@ -2,7 +2,7 @@ package org.trixel.piece.cut;
 
 import java.util.Locale;
 import java.util.stream.IntStream;
-import org.trixel.mesh.Cover;
+import org.trixel.mesh.TrixelCover;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -10,7 +10,7 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tiling;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 
 /**
  * Estimates in how many tiles a halo stores each cell, and refuses the halos that cost too much. The estimate is for cells
@@ -20,7 +20,7 @@ import org.trixel.model.work.Pause;
 public final class HaloCost {
     public static final int MAX_USUAL_COPIES = 8;
 
-    /** Enough for the whole globe with the default tiling. The {@link Cutter}'s memory is tested at this. */
+    /** Enough for the whole globe with the default tiling. The {@link PieceCutter}'s memory is tested at this. */
     public static final int MAX_COPIES = 256;
 
     /** One global step makes this many pieces at most, and a single commit must be able to name them all. */
@@ -113,10 +113,10 @@ public final class HaloCost {
 
     /** The samples lie on a Fibonacci spiral, which covers the sphere evenly. */
     private int trixelsNearSample(int sample) {
-        Pause.offer();
+        YieldPoint.offer();
         double latitude = Math.toDegrees(StrictMath.asin((2 * sample + 1.0) / SAMPLES - 1));
         double longitude = sample * GOLDEN_ANGLE_DEGREES % 360 - 180;
-        return Cover.ofCap((int) (latitude * 1e6), (int) (longitude * 1e6), halo.millimetres(), tiling.level())
+        return TrixelCover.ofCap((int) (latitude * 1e6), (int) (longitude * 1e6), halo.millimetres(), tiling.level())
                 .size();
     }
 

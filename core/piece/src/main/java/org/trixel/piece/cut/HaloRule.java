@@ -4,9 +4,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.trixel.mesh.Box;
-import org.trixel.mesh.Cover;
 import org.trixel.mesh.Trixel;
-import org.trixel.model.cells.Unit;
+import org.trixel.mesh.TrixelCover;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -19,7 +19,7 @@ public record HaloRule(Halo halo) {
     private static final long BOX_MARGIN_MILLIMETRES = 1000;
 
     boolean reaches(Trixel trixel, int latitude, int longitude) {
-        return Cover.mayBeWithin(trixel, latitude, longitude, halo.millimetres());
+        return TrixelCover.mayBeWithin(trixel, latitude, longitude, halo.millimetres());
     }
 
     boolean reaches(Trixel trixel, RectilinearGrid grid, int row, int column) {
@@ -28,22 +28,22 @@ public record HaloRule(Halo halo) {
         GridExtents extents = GridExtents.of(grid);
         // An extent may be said to touch too much. Rims look no further than the radius, so nor may an ingest.
         return reaches(trixel, latitude, longitude)
-                || (Cover.mayTouch(trixel, extents.extent(row, column))
-                        && Cover.mayBeWithin(trixel, latitude, longitude, extents.largestRadiusMillimetres()));
+                || (TrixelCover.mayTouch(trixel, extents.extent(row, column))
+                        && TrixelCover.mayBeWithin(trixel, latitude, longitude, extents.largestRadiusMillimetres()));
     }
 
     /** False only if no cell in the box reaches the trixel. For a rectilinear grid, the box must hold the extents. */
     boolean mayReach(Trixel trixel, Box box) {
-        return Cover.mayBeWithin(trixel, box, halo.millimetres() + BOX_MARGIN_MILLIMETRES);
+        return TrixelCover.mayBeWithin(trixel, box, halo.millimetres() + BOX_MARGIN_MILLIMETRES);
     }
 
     /** The trixels of a level that {@link #mayReach} a box, in order of id. */
     List<Trixel> trixelsNear(Box box, int level) {
-        return Cover.ofBox(box, halo.millimetres() + BOX_MARGIN_MILLIMETRES, level);
+        return TrixelCover.ofBox(box, halo.millimetres() + BOX_MARGIN_MILLIMETRES, level);
     }
 
     List<Trixel> trixelsNear(int latitude, int longitude, int level) {
-        return Cover.ofCap(latitude, longitude, halo.millimetres(), level);
+        return TrixelCover.ofCap(latitude, longitude, halo.millimetres(), level);
     }
 
     boolean reaches(TimeRange period, long time) {
@@ -51,12 +51,12 @@ public record HaloRule(Halo halo) {
     }
 
     /** The period may be a part of a bucket. Whether a step is long goes by whole buckets all the same. */
-    public boolean reaches(TimeRange period, Unit.Step step, Tiling tiling) {
+    public boolean reaches(TimeRange period, IngestUnit.Step step, Tiling tiling) {
         return reaches(period, step.time()) || (period.overlaps(step.bounds()) && !step.isLong(tiling.bucketMillis()));
     }
 
     /** The buckets that a step reaches, its own included, and the timeless period if it is long. */
-    Set<TimeRange> bucketsOf(Unit.Step step, Tiling tiling) {
+    Set<TimeRange> bucketsOf(IngestUnit.Step step, Tiling tiling) {
         Set<TimeRange> buckets = new HashSet<>(bucketsOf(step.time(), tiling));
         if (step.isLong(tiling.bucketMillis())) {
             buckets.add(TimeRange.ALWAYS);

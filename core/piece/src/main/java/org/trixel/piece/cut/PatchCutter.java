@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Trixel;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
@@ -22,7 +22,7 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.DerivedPiece;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
@@ -31,7 +31,7 @@ import org.trixel.piece.Piece;
 import org.trixel.piece.PointPatch;
 import org.trixel.piece.codec.value.FrameSlicer;
 
-/** Divides stored patches by the rules of the {@link Cutter}, for tiles of any size. Not thread-safe. */
+/** Divides stored patches by the rules of the {@link PieceCutter}, for tiles of any size. Not thread-safe. */
 final class PatchCutter {
     /** Some cells of a patch at some of its steps, not yet read. */
     record Part(boolean isOwned, long[] cells, int[] steps, PatchSlicer slicer) {
@@ -58,7 +58,7 @@ final class PatchCutter {
         Deque<Patch> patches = new ArrayDeque<>(piece.patches(dataset, _ -> true));
         while (!patches.isEmpty()) {
             use.accept(patches.removeFirst());
-            Pause.offer();
+            YieldPoint.offer();
         }
     }
 
@@ -107,15 +107,15 @@ final class PatchCutter {
         private boolean isHome(int step, TimeRange period) {
             return patch.isOwned()
                     && switch (patch.unit(step)) {
-                        case Unit.Step unit -> period.contains(unit.time());
-                        case Unit.Granule _ -> period.overlaps(patch.times());
+                        case IngestUnit.Step unit -> period.contains(unit.time());
+                        case IngestUnit.Granule _ -> period.overlaps(patch.times());
                     };
         }
 
         private boolean reaches(int step, TimeRange period) {
             return switch (patch.unit(step)) {
-                case Unit.Step unit -> rule.reaches(period, unit, tiling);
-                case Unit.Granule _ ->
+                case IngestUnit.Step unit -> rule.reaches(period, unit, tiling);
+                case IngestUnit.Granule _ ->
                     patch.times().overlaps(period.widenedBy(rule.halo().millis()));
             };
         }

@@ -5,32 +5,32 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.trixel.mesh.Box;
-import org.trixel.model.cells.Positions;
-import org.trixel.piece.Extents;
+import org.trixel.model.cells.CellPositions;
+import org.trixel.piece.PatchExtents;
 
 /** Gathers scattered positions into compact clusters, by halving their box until each half holds few enough. */
 final class PointClusters {
     /** Indexes into the positions, ascending, and a box that holds them. */
     record Cluster(int[] cells, Box extent) {}
 
-    private final Positions positions;
+    private final CellPositions positions;
     private final int maxCells;
     private final int[] cells;
     private final int[] spare;
     private final List<Cluster> clusters = new ArrayList<>();
 
-    private PointClusters(Positions positions, int maxCells) {
+    private PointClusters(CellPositions positions, int maxCells) {
         int[] latitudes = positions.latitudes();
         this.positions = positions;
         this.maxCells = maxCells;
         this.cells = IntStream.range(0, latitudes.length)
-                .filter(cell -> latitudes[cell] != Positions.DROPPED)
+                .filter(cell -> latitudes[cell] != CellPositions.DROPPED)
                 .toArray();
         this.spare = new int[cells.length];
     }
 
     /** Leaves out the dropped positions. */
-    static List<Cluster> of(Positions positions, int maxCells) {
+    static List<Cluster> of(CellPositions positions, int maxCells) {
         PointClusters all = new PointClusters(positions, maxCells);
         if (all.cells.length > 0) {
             all.divide(0, all.cells.length);
@@ -39,7 +39,7 @@ final class PointClusters {
     }
 
     private void divide(int from, int to) {
-        Box box = Extents.around(positions, cells, from, to);
+        Box box = PatchExtents.around(positions, cells, from, to);
         if (to - from <= maxCells) {
             clusters.add(new Cluster(Arrays.copyOfRange(cells, from, to), box));
             return;

@@ -9,9 +9,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.trixel.mesh.HtmLocator;
 import org.trixel.mesh.Trixel;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
-import org.trixel.model.cells.Positions;
-import org.trixel.piece.Points;
+import org.trixel.piece.PointWriter;
 
 /** Maps the positions of a swath or a curvilinear grid to trixels, a cluster of neighbours at a time. */
 record PointMap(HaloRule rule, int level, int patchCells) {
@@ -21,30 +21,30 @@ record PointMap(HaloRule rule, int level, int patchCells) {
     /** Cells that a trixel holds, or has in its halo, as ascending indexes into their band. */
     record Share(Trixel trixel, boolean isInside, int[] cells) {
         /** Encodes some of its cells. {@code firstIndex} is the index in the file of the band's first cell. */
-        Selection.OfPoints select(int[] some, Positions positions, long firstIndex) {
-            Points.Encoded points = Points.encode(positions, some, cell -> firstIndex + cell);
-            return new Selection.OfPoints(trixel, isInside, some, points);
+        PatchSelection.OfPoints select(int[] some, CellPositions positions, long firstIndex) {
+            PointWriter.Encoded points = PointWriter.encode(positions, some, cell -> firstIndex + cell);
+            return new PatchSelection.OfPoints(trixel, isInside, some, points);
         }
     }
 
     /** For a band of a curvilinear grid. */
-    List<Selection> select(CellSource source, Band band, UnaryOperator<Selection> charge) {
-        Positions positions = source.positions(band.firstRow(), band.rowCount());
+    List<PatchSelection> select(CellSource source, SourceBand band, UnaryOperator<PatchSelection> charge) {
+        CellPositions positions = source.positions(band.firstRow(), band.rowCount());
         long firstIndex = (long) band.firstRow() * source.columns();
         return map(positions, share -> List.of(charge.apply(share.select(share.cells(), positions, firstIndex))));
     }
 
     /** Applies a function to every share, on several threads, and joins the results in a fixed order. */
-    <T> List<T> map(Positions positions, Function<Share, List<T>> function) {
+    <T> List<T> map(CellPositions positions, Function<Share, List<T>> function) {
         List<PointClusters.Cluster> clusters = PointClusters.of(positions, patchCells);
-        return Parallel.collect(clusters.size(), positions.latitudes().length, index -> {
+        return ParallelLoop.collect(clusters.size(), positions.latitudes().length, index -> {
             List<T> results = new ArrayList<>();
             shares(positions, clusters.get(index)).forEach(share -> results.addAll(function.apply(share)));
             return results;
         });
     }
 
-    private List<Share> shares(Positions positions, PointClusters.Cluster cluster) {
+    private List<Share> shares(CellPositions positions, PointClusters.Cluster cluster) {
         List<Trixel> near = rule.trixelsNear(cluster.extent(), level);
         if (near.size() == 1) {
             return List.of(new Share(near.getFirst(), true, cluster.cells()));

@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.trixel.mesh.Box;
-import org.trixel.mesh.Cover;
 import org.trixel.mesh.HtmLocator;
 import org.trixel.mesh.Trixel;
-import org.trixel.model.cells.Positions;
+import org.trixel.mesh.TrixelCover;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.time.TimeRange;
-import org.trixel.piece.Extents;
+import org.trixel.piece.PatchExtents;
 import org.trixel.piece.PointPatch;
 
 /** What tiles keep of one patch of points. Its positions are read only if an edge runs through it. */
@@ -19,11 +19,11 @@ final class PointShares {
     private static final int RUN_CELLS = 32;
 
     private final PointPatch patch;
-    private final Supplier<Positions> positions;
+    private final Supplier<CellPositions> positions;
     private final HaloRule rule;
     private List<Box> runs = List.of();
 
-    PointShares(PointPatch patch, Supplier<Positions> positions, HaloRule rule) {
+    PointShares(PointPatch patch, Supplier<CellPositions> positions, HaloRule rule) {
         this.patch = patch;
         this.positions = positions;
         this.rule = rule;
@@ -31,7 +31,7 @@ final class PointShares {
 
     CellShare of(Trixel trixel) {
         CellShare share = new CellShare();
-        if (Cover.surelyHolds(trixel, patch.extent())) {
+        if (TrixelCover.surelyHolds(trixel, patch.extent())) {
             markInside(share, 0, patch.cellCount());
             return share;
         }
@@ -83,7 +83,7 @@ final class PointShares {
             int[] cells = new int[patch.cellCount()];
             Arrays.setAll(cells, cell -> cell);
             runs = IntStream.range(0, Math.ceilDiv(cells.length, RUN_CELLS))
-                    .mapToObj(run -> Extents.around(positions.get(), cells, run * RUN_CELLS, endOf(run)))
+                    .mapToObj(run -> PatchExtents.around(positions.get(), cells, run * RUN_CELLS, endOf(run)))
                     .toList();
         }
         return runs;

@@ -6,7 +6,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.trixel.model.cells.CellSource;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Accumulation;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
@@ -57,8 +57,8 @@ record SchemaCheck(Dataset dataset, CellSource source) {
 
     /** By the steps' own bounds, whatever length the source claims. */
     private void checkLengths(Accumulation wanted) {
-        for (Unit unit : source.units()) {
-            if (unit instanceof Unit.Step step
+        for (IngestUnit unit : source.units()) {
+            if (unit instanceof IngestUnit.Step step
                     && !wanted.admits(step.bounds(), dataset.schema().calendar())) {
                 throw mismatch(
                         "has",

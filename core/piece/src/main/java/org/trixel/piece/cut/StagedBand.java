@@ -9,18 +9,18 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.EncodedPatch;
 import org.trixel.piece.Patch;
-import org.trixel.piece.Steps;
+import org.trixel.piece.PatchSteps;
 
 /** The encoded steps of one band of a grid, which wait for more steps so that patches become long in time. */
 final class StagedBand {
-    private record Step(Steps.Entry entry, BandFrames frames, int largestFrames) {
+    private record Step(PatchSteps.Entry entry, BandFrames frames, int largestFrames) {
         long time() {
-            return ((Unit.Step) entry.unit()).time();
+            return ((IngestUnit.Step) entry.unit()).time();
         }
     }
 
@@ -30,14 +30,14 @@ final class StagedBand {
     private static final Comparator<Destination> ORDER =
             Comparator.<Destination>comparingLong(to -> to.bucket().start()).thenComparing(Destination::isHome);
 
-    private final List<Selection> selections;
+    private final List<PatchSelection> selections;
     private final long cells;
     private final NavigableMap<Destination, List<Step>> steps = new TreeMap<>(ORDER);
 
-    StagedBand(List<Selection> selections) {
+    StagedBand(List<PatchSelection> selections) {
         this.selections = selections;
         this.cells = selections.stream()
-                .filter(Selection::isInside)
+                .filter(PatchSelection::isInside)
                 .mapToLong(selection -> selection.shape().cellCount())
                 .sum();
     }
@@ -47,11 +47,11 @@ final class StagedBand {
         return cells;
     }
 
-    List<Selection> selections() {
+    List<PatchSelection> selections() {
         return selections;
     }
 
-    void add(Steps.Entry entry, BandFrames frames, Set<TimeRange> buckets) {
+    void add(PatchSteps.Entry entry, BandFrames frames, Set<TimeRange> buckets) {
         int largest =
                 IntStream.range(0, selections.size()).map(frames::size).max().orElse(0);
         Step step = new Step(entry, frames, largest);
@@ -62,13 +62,13 @@ final class StagedBand {
     }
 
     /** Turns all steps into patches, and lets go of them as it does. */
-    void drainTo(BatchBuilder batches, Budget budget) {
+    void drainTo(BatchBuilder batches, CutBudget budget) {
         while (!steps.isEmpty()) {
             Map.Entry<Destination, List<Step>> next = steps.pollFirstEntry();
             List<Step> all = next.getValue();
             all.sort(Comparator.comparingLong(Step::time));
             for (List<Step> run : Lists.partition(all, runLength(all, budget.layers()))) {
-                List<EncodedPatch> patches = budget.confinement().compute(() -> seal(next.getKey(), run));
+                List<EncodedPatch> patches = budget.cutterLimits().compute(() -> seal(next.getKey(), run));
                 for (int index = 0; index < patches.size(); index++) {
                     batches.add(
                             new Tile(
@@ -83,16 +83,17 @@ final class StagedBand {
     /** The runs are as few as the limits on a patch allow, and of about equal length. */
     private static int runLength(List<Step> all, int layers) {
         int largest = all.stream().mapToInt(Step::largestFrames).max().orElseThrow();
-        int longest = Math.clamp(Budget.MAX_PATCH_BYTES / (largest + layers * Integer.BYTES + 1), 1, Patch.MAX_STEPS);
+        int longest =
+                Math.clamp(CutBudget.MAX_PATCH_BYTES / (largest + layers * Integer.BYTES + 1), 1, Patch.MAX_STEPS);
         return Math.ceilDiv(all.size(), Math.ceilDiv(all.size(), longest));
     }
 
     private List<EncodedPatch> seal(Destination to, List<Step> run) {
-        Steps units = new Steps(run.stream().map(Step::entry).toList());
+        PatchSteps units = new PatchSteps(run.stream().map(Step::entry).toList());
         List<BandFrames> frames = run.stream().map(Step::frames).toList();
-        return Parallel.range(selections.size(), (long) selections.size() * Patch.MAX_CELLS)
+        return ParallelLoop.range(selections.size(), (long) selections.size() * Patch.MAX_CELLS)
                 .mapToObj(index -> {
-                    Selection selection = selections.get(index);
+                    PatchSelection selection = selections.get(index);
                     return selection.toPatch(
                             to.isHome() && selection.isInside(),
                             units,

@@ -7,20 +7,20 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.CellSource;
-import org.trixel.model.cells.Values;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.error.TrixelException;
 
 /** Lets several threads read one layer's strips from a source, in order and one at a time. */
 final class StripReader {
-    private record Read(Strip strip, Values values) {}
+    private record Read(RowStrip strip, LayerValues values) {}
 
     private final CellSource source;
     private final int unit;
     private final int layer;
-    private final Iterator<Strip> strips;
+    private final Iterator<RowStrip> strips;
     private volatile boolean hasEnded;
 
-    StripReader(CellSource source, int unit, int layer, List<Strip> strips) {
+    StripReader(CellSource source, int unit, int layer, List<RowStrip> strips) {
         this.source = source;
         this.unit = unit;
         this.layer = layer;
@@ -28,7 +28,7 @@ final class StripReader {
     }
 
     /** Uses those strips that no other thread takes first. If one thread fails, the others take no more. */
-    void forEach(BiConsumer<Strip, Values> use) {
+    void forEach(BiConsumer<RowStrip, LayerValues> use) {
         try {
             for (Read read = next(null); read != null; read = next(read)) {
                 use.accept(read.strip(), read.values());
@@ -45,7 +45,7 @@ final class StripReader {
         if (hasEnded || !strips.hasNext()) {
             return null;
         }
-        Strip strip = strips.next();
+        RowStrip strip = strips.next();
         try {
             return new Read(strip, read(strip.rows()));
         } catch (RuntimeException | Error e) {
@@ -55,11 +55,11 @@ final class StripReader {
         }
     }
 
-    private Values read(Band rows) {
+    private LayerValues read(SourceBand rows) {
         if (Thread.interrupted()) {
             throw TrixelException.interrupted();
         }
-        Values values = source.read(unit, layer, rows.firstRow(), rows.rowCount());
+        LayerValues values = source.read(unit, layer, rows.firstRow(), rows.rowCount());
         checkState(
                 values.length() == (long) rows.rowCount() * source.columns(),
                 "%s gave the wrong number of values",

@@ -10,33 +10,33 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
-import org.trixel.model.cells.Positions;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.EncodedPatch;
-import org.trixel.piece.Steps;
+import org.trixel.piece.PatchSteps;
 
 /** Cuts granules. Each cell has a time of its own, so it alone decides which buckets get it. */
-record SwathCutter(PointMap map, Tiling tiling, Budget budget, BatchBuilder batches) implements UnitCutter {
+record SwathCutter(PointMap map, Tiling tiling, CutBudget budget, BatchBuilder batches) implements UnitCutter {
 
-    private record Placement(TimeRange bucket, boolean isOwned, Selection selection) {}
+    private record Placement(TimeRange bucket, boolean isOwned, PatchSelection selection) {}
 
     @Override
     public long add(CellSource source, int firstUnit) {
         checkArgument(source.units().size() == 1, "%s must be one granule", source.name());
-        Steps granule =
-                new Steps(List.of(new Steps.Entry(firstUnit, source.units().getFirst())));
+        PatchSteps granule = new PatchSteps(
+                List.of(new PatchSteps.Entry(firstUnit, source.units().getFirst())));
         long cells = 0;
-        for (Band band : Band.covering(source.rows(), budget.pointBandRows(source.columns()))) {
+        for (SourceBand band : SourceBand.covering(source.rows(), budget.pointBandRows(source.columns()))) {
             source.fetch(0, band.firstRow(), band.rowCount());
             cells += add(source, band, granule);
         }
         return cells;
     }
 
-    private long add(CellSource source, Band band, Steps granule) {
+    private long add(CellSource source, SourceBand band, PatchSteps granule) {
         return add(source, band, granule, 0, source.columns());
     }
 
@@ -44,7 +44,7 @@ record SwathCutter(PointMap map, Tiling tiling, Budget budget, BatchBuilder batc
      * What takes too much memory is halved: first by rows, and then by columns, since a swath's rows are not known when its
      * halo is accepted. So only a band of one row is ever asked for some of its columns.
      */
-    private long add(CellSource source, Band band, Steps granule, int firstColumn, int endColumn) {
+    private long add(CellSource source, SourceBand band, PatchSteps granule, int firstColumn, int endColumn) {
         Optional<List<Placement>> placements = place(source, band, firstColumn, endColumn);
         if (placements.isPresent()) {
             return add(source, band, granule, placements.get());
@@ -55,30 +55,30 @@ record SwathCutter(PointMap map, Tiling tiling, Budget budget, BatchBuilder batc
                     .sum();
         }
         if (endColumn - firstColumn == 1) {
-            throw Budget.rowTooLarge();
+            throw CutBudget.rowTooLarge();
         }
         int middle = (firstColumn + endColumn) >>> 1;
         return add(source, band, granule, firstColumn, middle) + add(source, band, granule, middle, endColumn);
     }
 
-    private Optional<List<Placement>> place(CellSource source, Band band, int firstColumn, int endColumn) {
-        Positions all = source.positions(band.firstRow(), band.rowCount());
-        Positions positions = endColumn - firstColumn == source.columns() ? all : only(all, firstColumn, endColumn);
+    private Optional<List<Placement>> place(CellSource source, SourceBand band, int firstColumn, int endColumn) {
+        CellPositions all = source.positions(band.firstRow(), band.rowCount());
+        CellPositions positions = endColumn - firstColumn == source.columns() ? all : only(all, firstColumn, endColumn);
         long firstIndex = (long) band.firstRow() * source.columns();
         return BandAllowance.within(
                 budget, charge -> map.map(positions, share -> place(share, positions, firstIndex, charge)));
     }
 
     /** The other cells count as dropped, so that all keep their indexes. */
-    private static Positions only(Positions all, int from, int to) {
+    private static CellPositions only(CellPositions all, int from, int to) {
         int[] latitudes = new int[all.latitudes().length];
-        Arrays.fill(latitudes, Positions.DROPPED);
+        Arrays.fill(latitudes, CellPositions.DROPPED);
         System.arraycopy(all.latitudes(), from, latitudes, from, to - from);
-        return new Positions(latitudes, all.longitudes(), all.times());
+        return new CellPositions(latitudes, all.longitudes(), all.times());
     }
 
-    private long add(CellSource source, Band band, Steps granule, List<Placement> placements) {
-        List<EncodedPatch> patches = budget.confinement().compute(() -> encode(source, band, granule, placements));
+    private long add(CellSource source, SourceBand band, PatchSteps granule, List<Placement> placements) {
+        List<EncodedPatch> patches = budget.cutterLimits().compute(() -> encode(source, band, granule, placements));
         long cells = 0;
         for (int index = 0; index < patches.size(); index++) {
             EncodedPatch patch = patches.get(index);
@@ -89,13 +89,14 @@ record SwathCutter(PointMap map, Tiling tiling, Budget budget, BatchBuilder batc
         return cells;
     }
 
-    private static List<EncodedPatch> encode(CellSource source, Band band, Steps granule, List<Placement> placements) {
-        List<Selection> selections =
+    private static List<EncodedPatch> encode(
+            CellSource source, SourceBand band, PatchSteps granule, List<Placement> placements) {
+        List<PatchSelection> selections =
                 placements.stream().map(Placement::selection).toList();
         List<BandFrames> frames = List.of(new BandFrames(source, 0, band, selections));
-        return Parallel.range(placements.size(), (long) band.rowCount() * source.columns())
+        return ParallelLoop.range(placements.size(), (long) band.rowCount() * source.columns())
                 .mapToObj(index -> {
-                    Selection selection = selections.get(index);
+                    PatchSelection selection = selections.get(index);
                     return selection.toPatch(
                             placements.get(index).isOwned(),
                             granule,
@@ -105,7 +106,7 @@ record SwathCutter(PointMap map, Tiling tiling, Budget budget, BatchBuilder batc
     }
 
     private List<Placement> place(
-            PointMap.Share share, Positions positions, long firstIndex, UnaryOperator<Selection> charge) {
+            PointMap.Share share, CellPositions positions, long firstIndex, UnaryOperator<PatchSelection> charge) {
         long[] times = positions.times();
         List<Placement> placements = new ArrayList<>();
         for (TimeRange bucket : bucketsReached(share.cells(), times)) {

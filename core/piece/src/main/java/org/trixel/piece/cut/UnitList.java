@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.trixel.model.cells.CellSource;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -13,8 +13,8 @@ import org.trixel.model.error.TrixelException;
 /** The units of one ingest, in the order in which they came, each only once. */
 final class UnitList {
     private final Schema schema;
-    private final List<Unit> units = new ArrayList<>();
-    private final Map<Unit, String> fileOf = new HashMap<>();
+    private final List<IngestUnit> units = new ArrayList<>();
+    private final Map<IngestUnit, String> fileOf = new HashMap<>();
 
     UnitList(Schema schema) {
         this.schema = schema;
@@ -23,9 +23,9 @@ final class UnitList {
     /** Returns the index of the source's first unit. */
     int add(CellSource source) {
         int first = units.size();
-        for (Unit unit : source.units()) {
+        for (IngestUnit unit : source.units()) {
             // A step is known by its time alone, whatever its bounds.
-            Unit identity = unit instanceof Unit.Step step ? Unit.Step.at(step.time()) : unit;
+            IngestUnit identity = unit instanceof IngestUnit.Step step ? IngestUnit.Step.at(step.time()) : unit;
             String other = fileOf.putIfAbsent(identity, source.name());
             if (other != null) {
                 throw new TrixelException(
@@ -41,15 +41,15 @@ final class UnitList {
         return first;
     }
 
-    List<Unit> toList() {
+    List<IngestUnit> toList() {
         return List.copyOf(units);
     }
 
-    private String describe(Unit unit) {
+    private String describe(IngestUnit unit) {
         return switch (unit) {
-            case Unit.Granule granule -> "the granule '" + granule.name() + "'";
-            case Unit.Step _ when schema.isTimeless() -> "the one unit of a timeless dataset";
-            case Unit.Step step -> "the step " + schema.calendar().format(step.time());
+            case IngestUnit.Granule granule -> "the granule '" + granule.name() + "'";
+            case IngestUnit.Step _ when schema.isTimeless() -> "the one unit of a timeless dataset";
+            case IngestUnit.Step step -> "the step " + schema.calendar().format(step.time());
         };
     }
 }

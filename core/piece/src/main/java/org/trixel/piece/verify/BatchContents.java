@@ -10,7 +10,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.OwnedTimes;
@@ -24,7 +24,7 @@ import org.trixel.piece.cut.Batch;
  */
 public final class BatchContents {
     private final SortedSet<Tile> tiles = new TreeSet<>();
-    private final SortedMap<Integer, Unit> units = new TreeMap<>();
+    private final SortedMap<Integer, IngestUnit> units = new TreeMap<>();
     private final Map<TimeRange, TimeRange> ownedTimes = new TreeMap<>(Comparator.comparingLong(TimeRange::start));
     private @Nullable TimeRange times;
     private long cells;
@@ -40,8 +40,8 @@ public final class BatchContents {
         }
     }
 
-    public void addUnit(int index, Unit unit) {
-        Unit known = units.putIfAbsent(index, unit);
+    public void addUnit(int index, IngestUnit unit) {
+        IngestUnit known = units.putIfAbsent(index, unit);
         if (known != null && !known.equals(unit)) {
             throw refusal("both %s and %s as unit %d".formatted(known, unit, index));
         }
@@ -72,7 +72,7 @@ public final class BatchContents {
     }
 
     /** By their indexes in the ingest. */
-    public SortedMap<Integer, Unit> units() {
+    public SortedMap<Integer, IngestUnit> units() {
         return Collections.unmodifiableSortedMap(units);
     }
 

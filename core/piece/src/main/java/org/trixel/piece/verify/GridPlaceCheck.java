@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
-import org.trixel.piece.codec.Damage;
+import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.cut.CellOwners;
 
 /** For a rectilinear grid, where cells are bits in the rows of a rectangle. */
@@ -23,7 +23,7 @@ record GridPlaceCheck(CellOwners.Lookup owners) implements PlaceCheck {
         for (int row = 0; row < GridPatch.ROWS; row++) {
             misplaced |= grid.rowMask(row) & (patch.isOwned() ? ~inside[row] : inside[row]);
         }
-        Damage.check(misplaced == 0, patch.isOwned() ? NOT_OWNED : OWNED_AS_HALO);
+        Corruption.check(misplaced == 0, patch.isOwned() ? NOT_OWNED : OWNED_AS_HALO);
     }
 
     @Override
@@ -34,7 +34,7 @@ record GridPlaceCheck(CellOwners.Lookup owners) implements PlaceCheck {
             long[] seen = seenByRectangle.computeIfAbsent(
                     new Corner(grid.firstRow(), grid.firstColumn()), _ -> new long[GridPatch.ROWS]);
             for (int row = 0; row < GridPatch.ROWS; row++) {
-                Damage.check((seen[row] & grid.rowMask(row)) == 0, CELL_TWICE);
+                Corruption.check((seen[row] & grid.rowMask(row)) == 0, CELL_TWICE);
                 seen[row] |= grid.rowMask(row);
             }
         }

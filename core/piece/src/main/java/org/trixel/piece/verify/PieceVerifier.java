@@ -12,21 +12,21 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.Layer;
 import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.codec.BlockBuffer;
-import org.trixel.piece.codec.Damage;
+import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.cut.Batch;
 import org.trixel.piece.cut.CellOwners;
-import org.trixel.piece.cut.Cutter;
+import org.trixel.piece.cut.PieceCutter;
 
 /**
  * Verifies pieces that were cut outside the federation, against their dataset and their tiles. It accepts all that the
- * {@link Cutter} makes. It sees one piece at a time, so it cannot know whether a halo is complete, or agrees with the
- * cells that other tiles own. For one parcel, on one thread. It offers a {@link Pause} about every millisecond.
+ * {@link PieceCutter} makes. It sees one piece at a time, so it cannot know whether a halo is complete, or agrees with the
+ * cells that other tiles own. For one parcel, on one thread. It offers a {@link YieldPoint} about every millisecond.
  */
 public final class PieceVerifier {
     public static final String REMEDY =
@@ -87,7 +87,7 @@ public final class PieceVerifier {
         contents.addBytes(bytes.length(), bytes.length());
         try {
             times.checkTile(tile);
-            Damage.check(bytes.length() < Batch.MAX_PIECE_BYTES, "it is longer than a piece may be");
+            Corruption.check(bytes.length() < Batch.MAX_PIECE_BYTES, "it is longer than a piece may be");
             verify(tile, Piece.open(bytes, Batch.MAX_HEADER_BYTES).patches(dataset, _ -> true));
         } catch (TrixelException e) {
             if (e.code() != ErrorCode.CORRUPT_DATA) {
@@ -109,7 +109,7 @@ public final class PieceVerifier {
     }
 
     private void verify(Tile tile, List<Patch> patches) {
-        Damage.check(!patches.isEmpty(), "it has no cell");
+        Corruption.check(!patches.isEmpty(), "it has no cell");
         PlaceCheck places = dataset.schema().geometry() instanceof RectilinearGrid grid
                 ? new GridPlaceCheck(owners.of(grid, tile.trixel()))
                 : new PointPlaceCheck(dataset.schema().geometry(), tile, work);

@@ -2,14 +2,14 @@ package org.trixel.piece.verify;
 
 import java.util.Arrays;
 import java.util.List;
-import org.trixel.mesh.Cover;
 import org.trixel.mesh.HtmLocator;
+import org.trixel.mesh.TrixelCover;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.tile.Tile;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
-import org.trixel.piece.codec.Damage;
+import org.trixel.piece.codec.Corruption;
 
 /** For swaths and curvilinear grids, where a cell has a position of its own, and is known by its index in its file. */
 final class PointPlaceCheck implements PlaceCheck {
@@ -48,14 +48,14 @@ final class PointPlaceCheck implements PlaceCheck {
         work.spend((long) patch.cellCount() * POINT_COST_BYTES);
         long[] times = points.times();
         ((PointPatch) patch).verifyDigest();
-        if (patch.isOwned() && !Cover.surelyHolds(tile.trixel(), patch.extent())) {
+        if (patch.isOwned() && !TrixelCover.surelyHolds(tile.trixel(), patch.extent())) {
             for (int cell = 0; cell < points.count(); cell++) {
-                Damage.check(isInTrixel(cell), NOT_OWNED);
+                Corruption.check(isInTrixel(cell), NOT_OWNED);
             }
-        } else if (!patch.isOwned() && meetsPeriod && Cover.mayTouch(tile.trixel(), patch.extent())) {
+        } else if (!patch.isOwned() && meetsPeriod && TrixelCover.mayTouch(tile.trixel(), patch.extent())) {
             for (int cell = 0; cell < points.count(); cell++) {
                 boolean isInPeriod = !isSwath || tile.period().contains(times[cell]);
-                Damage.check(!isInPeriod || !isInTrixel(cell), OWNED_AS_HALO);
+                Corruption.check(!isInPeriod || !isInTrixel(cell), OWNED_AS_HALO);
             }
         }
     }
@@ -81,7 +81,7 @@ final class PointPlaceCheck implements PlaceCheck {
         long previous = -1;
         for (int cell = 0, count = patch.cellCount(); cell < count; cell++) {
             long index = indexes[cell];
-            Damage.check(index > previous && index < cellsInFile, "cells are out of order, or outside their file");
+            Corruption.check(index > previous && index < cellsInFile, "cells are out of order, or outside their file");
             previous = index;
             if (index - first >= WINDOW_CELLS) {
                 return index;
@@ -101,7 +101,7 @@ final class PointPlaceCheck implements PlaceCheck {
                 seen = Arrays.copyOf(seen, Math.min(2 * wordsInUse, WINDOW_CELLS / Long.SIZE));
             }
         }
-        Damage.check((seen[word] & 1L << bit) == 0, CELL_TWICE);
+        Corruption.check((seen[word] & 1L << bit) == 0, CELL_TWICE);
         seen[word] |= 1L << bit;
     }
 

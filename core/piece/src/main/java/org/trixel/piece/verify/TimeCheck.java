@@ -1,6 +1,6 @@
 package org.trixel.piece.verify;
 
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.Schema;
@@ -9,7 +9,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.Patch;
-import org.trixel.piece.codec.Damage;
+import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.cut.HaloRule;
 
 /** Checks a patch's units and times against its dataset and its tile's period, and adds them to the batch's contents. */
@@ -24,7 +24,7 @@ record TimeCheck(Schema schema, Halo halo, Tiling tiling, BatchContents contents
                 : !schema.isTimeless()
                         && TimeRange.ALWAYS.contains(period)
                         && period.equals(tiling.bucketOf(period.start()));
-        Damage.check(isPeriod && tile.trixel().level() == tiling.level(), "its dataset has no such base tile");
+        Corruption.check(isPeriod && tile.trixel().level() == tiling.level(), "its dataset has no such base tile");
     }
 
     /** Returns whether any of the patch's times may lie in the tile's period. */
@@ -34,11 +34,11 @@ record TimeCheck(Schema schema, Halo halo, Tiling tiling, BatchContents contents
         contents.addCells(counts ? (long) patch.cellCount() * patch.stepCount() : 0);
         boolean meetsPeriod = false;
         for (int index = 0; index < patch.stepCount(); index++) {
-            Unit unit = patch.unit(index);
+            IngestUnit unit = patch.unit(index);
             contents.addUnit(patch.unitIndex(index), unit);
             meetsPeriod |= switch (unit) {
-                case Unit.Step step -> checkStep(tile, step, patch.isOwned());
-                case Unit.Granule _ -> checkGranule(tile.period(), patch.times(), patch.isOwned());
+                case IngestUnit.Step step -> checkStep(tile, step, patch.isOwned());
+                case IngestUnit.Granule _ -> checkGranule(tile.period(), patch.times(), patch.isOwned());
             };
             contents.addTimes(spanOf(unit, patch));
             if (counts) {
@@ -48,42 +48,42 @@ record TimeCheck(Schema schema, Halo halo, Tiling tiling, BatchContents contents
         return meetsPeriod;
     }
 
-    private boolean checkStep(Tile tile, Unit.Step step, boolean isOwned) {
+    private boolean checkStep(Tile tile, IngestUnit.Step step, boolean isOwned) {
         boolean suitsTiming = switch (schema.timing()) {
-            case TIMELESS -> step.equals(Unit.Step.TIMELESS);
+            case TIMELESS -> step.equals(IngestUnit.Step.TIMELESS);
             case INSTANTS -> step.bounds().length() == 0;
             case BOUNDED -> true;
         };
-        Damage.check(suitsTiming, "a step has a time or bounds that its dataset cannot have");
+        Corruption.check(suitsTiming, "a step has a time or bounds that its dataset cannot have");
         schema.accumulation()
-                .ifPresent(length -> Damage.check(
+                .ifPresent(length -> Corruption.check(
                         length.admits(step.bounds(), schema.calendar()),
                         "a step is an accumulation of another length than its dataset's"));
         boolean isInPeriod = tile.period().contains(step.time());
-        Damage.check(isInPeriod || !isOwned, NOT_OWNED);
+        Corruption.check(isInPeriod || !isOwned, NOT_OWNED);
         if (tile.isTimeless()) {
-            Damage.check(
+            Corruption.check(
                     schema.isTimeless() || step.isLong(tiling.bucketMillis()),
                     "a timeless tile has a step that is not long");
         } else {
-            Damage.check(new HaloRule(halo).reaches(tile.period(), step, tiling), TOO_FAR);
+            Corruption.check(new HaloRule(halo).reaches(tile.period(), step, tiling), TOO_FAR);
         }
         return isInPeriod;
     }
 
     private boolean checkGranule(TimeRange period, TimeRange times, boolean isOwned) {
-        Damage.check(period.contains(times) || !isOwned, NOT_OWNED);
-        Damage.check(period.widenedBy(halo.millis()).contains(times), TOO_FAR);
+        Corruption.check(period.contains(times) || !isOwned, NOT_OWNED);
+        Corruption.check(period.widenedBy(halo.millis()).contains(times), TOO_FAR);
         return period.overlaps(times);
     }
 
-    private TimeRange spanOf(Unit unit, Patch patch) {
-        return unit instanceof Unit.Step step && !schema.isTimeless() ? step.span() : patch.times();
+    private TimeRange spanOf(IngestUnit unit, Patch patch) {
+        return unit instanceof IngestUnit.Step step && !schema.isTimeless() ? step.span() : patch.times();
     }
 
-    private TimeRange ownedSpanOf(Unit unit, Patch patch) {
-        return unit instanceof Unit.Step step && step.isLong(tiling.bucketMillis())
-                ? Unit.Step.at(step.time()).span()
+    private TimeRange ownedSpanOf(IngestUnit unit, Patch patch) {
+        return unit instanceof IngestUnit.Step step && step.isLong(tiling.bucketMillis())
+                ? IngestUnit.Step.at(step.time()).span()
                 : spanOf(unit, patch);
     }
 }

@@ -2,7 +2,7 @@ package org.trixel.piece.verify;
 
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 
 /** Bounds the time that one parcel's checks take. Its size does not, since a block may expand ten thousandfold. */
 final class WorkLimit {
@@ -29,7 +29,7 @@ final class WorkLimit {
         }
         if (decodedBytes >= nextPause) {
             nextPause = decodedBytes + BYTES_BETWEEN_PAUSES;
-            Pause.offer();
+            YieldPoint.offer();
         }
     }
 }

@@ -8,7 +8,7 @@ import java.util.Random;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.trixel.piece.codec.bitmap.Cells;
+import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.value.FrameEncoder;
 
 /** The short cuts in sealing, against a block that is put together and then offered to Zstandard. */
@@ -42,17 +42,17 @@ class SealingTest {
     }
 
     private static byte[] frame(IntToDoubleFunction field) {
-        float[] values = new float[Cells.MOST];
+        float[] values = new float[CellMask.MOST];
         for (int cell = 0; cell < values.length; cell++) {
             values[cell] = (float) field.applyAsDouble(cell);
         }
-        return new FrameEncoder(Cells.MOST).encode(values, Cells.first(Cells.MOST));
+        return new FrameEncoder(CellMask.MOST).encode(values, CellMask.first(CellMask.MOST));
     }
 
     private static byte[] plainly(List<byte[]> frames) {
         ByteWriter content = new ByteWriter(0);
         frames.forEach(frame -> content.writeVarint(frame.length));
         frames.forEach(content::write);
-        return Block.seal(content);
+        return ChecksummedBlock.seal(content);
     }
 }

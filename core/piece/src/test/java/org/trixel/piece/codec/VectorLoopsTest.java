@@ -9,13 +9,13 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.trixel.piece.codec.bitmap.BitPlanes;
+import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.codec.bitmap.BitmapLoops;
-import org.trixel.piece.codec.bitmap.Bits;
-import org.trixel.piece.codec.bitmap.Cells;
-import org.trixel.piece.codec.bitmap.Planes;
+import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.bitmap.VectorBitmapLoops;
 import org.trixel.piece.codec.value.FrameEncoder;
-import org.trixel.piece.codec.value.Frames;
+import org.trixel.piece.codec.value.FrameReader;
 import org.trixel.piece.codec.value.ValueLoops;
 import org.trixel.piece.codec.value.VectorValueLoops;
 import org.trixel.piece.cut.RandomValues;
@@ -56,9 +56,9 @@ class VectorLoopsTest {
         long[] decoded = bitmap(random);
         int length =
                 loops.decodeEdges(bytes, random.nextInt(50), random.nextInt() & ~mixed, mixed, bitmap(random), decoded);
-        int count = random.nextInt(1, Planes.MOST + 1);
-        long[][] planes = new long[Planes.MOST][];
-        Arrays.setAll(planes, plane -> plane < count ? bitmap(random) : new long[Bits.WORDS]);
+        int count = random.nextInt(1, BitPlanes.MOST + 1);
+        long[][] planes = new long[BitPlanes.MOST][];
+        Arrays.setAll(planes, plane -> plane < count ? bitmap(random) : new long[BitStreams.WORDS]);
         long[] kept = bitmap(random);
         loops.retain(planes, count, random.nextInt(1 << (1 << count)), bitmap(random), -random.nextInt(2), kept);
         return new long[][] {decoded, kept, {length, loops.count(kept)}};
@@ -66,23 +66,24 @@ class VectorLoopsTest {
 
     private static Object[] read(ValueLoops loops, int seed) {
         Random random = new Random(seed);
-        Cells cells = random.nextBoolean() ? Cells.first(Cells.MOST) : Cells.of(bitmap(random));
+        CellMask cells = random.nextBoolean() ? CellMask.first(CellMask.MOST) : CellMask.of(bitmap(random));
         int[] indexes = IntStream.range(0, cells.count()).toArray();
-        byte[] encoded = new FrameEncoder(Cells.MOST).encode(RandomValues.of(random, indexes.length), indexes, cells);
-        Frames frame = new Frames(FrameEncoder.seal(List.of(encoded)), 1, cells).at(0);
+        byte[] encoded =
+                new FrameEncoder(CellMask.MOST).encode(RandomValues.of(random, indexes.length), indexes, cells);
+        FrameReader frame = new FrameReader(FrameEncoder.seal(List.of(encoded)), 1, cells).at(0);
         long[] kept = random.nextInt(4) == 0 ? cells.words().clone() : bitmap(random);
-        long[] chosen = new long[Bits.WORDS];
+        long[] chosen = new long[BitStreams.WORDS];
         Arrays.setAll(chosen, word -> kept[word] & frame.nonZero()[word]);
-        int[] places = new int[Cells.MOST];
-        double[] numbers = new double[Cells.MOST];
-        int at = Math.min(random.nextInt(20), Cells.MOST - Bits.count(chosen));
+        int[] places = new int[CellMask.MOST];
+        double[] numbers = new double[CellMask.MOST];
+        int at = Math.min(random.nextInt(20), CellMask.MOST - BitStreams.count(chosen));
         int end = loops.pick(frame, chosen, places, numbers, at);
-        double[] sums = new double[Cells.MOST];
+        double[] sums = new double[CellMask.MOST];
         if (frame.floatQuantum() > 0) {
             loops.add(
                     frame,
                     kept,
-                    IntStream.range(0, Bits.WORDS)
+                    IntStream.range(0, BitStreams.WORDS)
                             .map(word -> word / 5 * Long.SIZE)
                             .toArray(),
                     sums);
@@ -94,8 +95,8 @@ class VectorLoopsTest {
 
     private static long[] bitmap(Random random) {
         int emptyWords = random.nextInt(3) * 15;
-        return random.longs(Bits.WORDS)
-                .map(word -> random.nextInt(Bits.WORDS) < emptyWords ? Math.max(0, word) >>> 62 : word)
+        return random.longs(BitStreams.WORDS)
+                .map(word -> random.nextInt(BitStreams.WORDS) < emptyWords ? Math.max(0, word) >>> 62 : word)
                 .toArray();
     }
 }

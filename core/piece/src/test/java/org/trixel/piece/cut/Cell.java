@@ -5,10 +5,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.piece.Layer;
@@ -18,13 +18,13 @@ import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PointPatch;
 
 /** One cell at one step, for comparing what went in with what came out. {@code index} is -1 in a rectilinear grid. */
-public record Cell(Unit unit, long time, int latitude, int longitude, long index, List<Double> values) {
+public record Cell(IngestUnit unit, long time, int latitude, int longitude, long index, List<Double> values) {
 
     /** The cells that are not dropped. */
     public static List<Cell> of(CellSource source) {
         List<Cell> cells = new ArrayList<>();
         for (int unit = 0; unit < source.units().size(); unit++) {
-            List<Values> layers = new ArrayList<>();
+            List<LayerValues> layers = new ArrayList<>();
             for (int layer = 0; layer < source.schema().layerCount(); layer++) {
                 layers.add(source.read(unit, layer, 0, source.rows()));
             }
@@ -63,17 +63,19 @@ public record Cell(Unit unit, long time, int latitude, int longitude, long index
                 .toList();
     }
 
-    private static void addCells(CellSource source, Unit unit, List<Values> layers, List<Cell> cells) {
+    private static void addCells(CellSource source, IngestUnit unit, List<LayerValues> layers, List<Cell> cells) {
         RectilinearGrid grid = source.schema().geometry() instanceof RectilinearGrid found ? found : null;
-        Positions positions = grid == null ? source.positions(0, source.rows()) : null;
+        CellPositions positions = grid == null ? source.positions(0, source.rows()) : null;
         for (int next = 0; next < source.rows() * source.columns(); next++) {
             int cell = next;
             int latitude = grid == null ? positions.latitudes()[cell] : grid.latitude(cell / grid.columns());
             int longitude = grid == null ? positions.longitudes()[cell] : grid.longitude(cell % grid.columns());
-            long time = unit instanceof Unit.Step step ? step.time() : positions.times()[cell];
+            long time = unit instanceof IngestUnit.Step step
+                    ? step.time()
+                    : positions.times()[cell];
             List<Double> values =
                     layers.stream().map(layer -> layer.value(cell)).toList();
-            if (latitude != Positions.DROPPED) {
+            if (latitude != CellPositions.DROPPED) {
                 cells.add(new Cell(unit, time, latitude, longitude, grid == null ? cell : -1, values));
             }
         }

@@ -15,7 +15,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.PropertyDefaults;
 import net.jqwik.api.ShrinkingMode;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.tile.Tile;
 import org.trixel.piece.Patch;
@@ -54,7 +54,8 @@ class CutterPropertiesTest {
     void batchesAndPatchesDescribeTheirCells(@ForAll long seed) {
         Scenario scenario = Scenario.random(seed);
         List<Batch> batches = new ArrayList<>();
-        Cutter cutter = new Cutter(scenario.dataset(), scenario.tiling(), scenario.budgetBytes(), batches::add);
+        PieceCutter cutter =
+                new PieceCutter(scenario.dataset(), scenario.tiling(), scenario.budgetBytes(), batches::add);
         scenario.sources().forEach(cutter::add);
         cutter.finish();
 
@@ -74,7 +75,7 @@ class CutterPropertiesTest {
     void hiddenUnitsAreLeftOut(@ForAll long seed) {
         Scenario scenario = Scenario.random(seed);
         Dataset dataset = scenario.dataset();
-        List<Unit> units = scenario.sources().stream()
+        List<IngestUnit> units = scenario.sources().stream()
                 .flatMap(source -> source.units().stream())
                 .toList();
         List<Cell> visible = scenario.cut().stream()
@@ -104,7 +105,7 @@ class CutterPropertiesTest {
                 .isEmpty();
     }
 
-    private static void checkBatch(Batch batch, Dataset dataset, List<Unit> units) {
+    private static void checkBatch(Batch batch, Dataset dataset, List<IngestUnit> units) {
         Set<Integer> seen = new TreeSet<>();
         for (byte[] piece : batch.pieces().values()) {
             Piece.verify(piece);
@@ -115,7 +116,7 @@ class CutterPropertiesTest {
                                 && batch.times().contains(cell.time()));
                 for (int step = 0; step < patch.stepCount(); step++) {
                     assertThat(units.get(patch.unitIndex(step))).isEqualTo(patch.unit(step));
-                    if (patch.unit(step) instanceof Unit.Step unit) {
+                    if (patch.unit(step) instanceof IngestUnit.Step unit) {
                         assertThat(batch.times().span(unit.bounds())).isEqualTo(batch.times());
                     }
                     seen.add(patch.unitIndex(step));

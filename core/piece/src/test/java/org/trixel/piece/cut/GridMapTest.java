@@ -40,7 +40,8 @@ class GridMapTest {
 
     private static Set<Share> mapped(RectilinearGrid grid, HaloRule rule, int level) {
         Set<Share> shares = new HashSet<>();
-        for (Selection selection : new GridMap(grid, rule, level).select(new Band(0, grid.rows()), made -> made)) {
+        for (PatchSelection selection :
+                new GridMap(grid, rule, level).select(new SourceBand(0, grid.rows()), made -> made)) {
             for (int cell : selection.indexes(0, new int[selection.shape().cellCount()])) {
                 shares.add(new Share(selection.trixel().id(), selection.isInside(), cell));
             }

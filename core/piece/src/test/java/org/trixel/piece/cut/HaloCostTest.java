@@ -14,10 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trixel.model.cells.ArraySource;
+import org.trixel.model.cells.CellPositions;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
@@ -38,7 +38,7 @@ class HaloCostTest {
         Tiling tiling = new Tiling(level, 4 * DAY_MILLIS);
         Dataset dataset = new Dataset("data", SWATH, new Halo(kilometres * KM, hours * HOUR_MILLIS), Map.of());
         AtomicLong stored = new AtomicLong();
-        Cutter cutter = new Cutter(
+        PieceCutter cutter = new PieceCutter(
                 dataset,
                 tiling,
                 1 << 24,
@@ -97,13 +97,14 @@ class HaloCostTest {
 
     private static ArraySource evenlySpread(int cells, long millis) {
         Random random = new Random(1);
-        Positions positions = new Positions(
+        CellPositions positions = new CellPositions(
                 random.doubles(cells, -1, 1)
                         .mapToInt(sine -> (int) (Math.toDegrees(Math.asin(sine)) * 1e6))
                         .toArray(),
                 random.ints(cells, -180_000_000, 180_000_000).toArray(),
                 random.longs(cells, 0, millis).toArray());
-        Values values = new Values.Floats(new float[cells], Packing.NONE);
-        return ArraySource.ofPoints(SWATH, List.of(new Unit.Granule("even")), positions, List.of(List.of(values)));
+        LayerValues values = new LayerValues.Floats(new float[cells], Packing.NONE);
+        return ArraySource.ofPoints(
+                SWATH, List.of(new IngestUnit.Granule("even")), positions, List.of(List.of(values)));
     }
 }

@@ -19,7 +19,7 @@ import net.jqwik.api.PropertyDefaults;
 import net.jqwik.api.ShrinkingMode;
 import org.trixel.mesh.Distance;
 import org.trixel.mesh.Microdegrees;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.Halo;
@@ -93,14 +93,15 @@ class HaloPropertiesTest {
                                 && owned.mayReach(target.period(), dataset.halo()));
                 if (isNearInTime
                         && !source.equals(target)
-                        && Rims.neighbours(dataset, target.trixel(), dataset.halo())
+                        && HaloSupplements.neighbours(dataset, target.trixel(), dataset.halo())
                                 .contains(source.trixel())) {
-                    Rims.extract(Piece.open(PieceBytes.of(piece)), dataset, target, dataset.halo(), wide.tiling())
+                    HaloSupplements.extract(
+                                    Piece.open(PieceBytes.of(piece)), dataset, target, dataset.halo(), wide.tiling())
                             .ifPresent(rims::add);
                 }
             });
         }
-        return Rims.join(rims);
+        return HaloSupplements.join(rims);
     }
 
     private static List<Miss> misses(Scenario scenario, Halo reach, Random random) {
@@ -113,8 +114,9 @@ class HaloPropertiesTest {
             int[] place = scenario.dataset().schema().geometry() instanceof RectilinearGrid grid && random.nextBoolean()
                     ? placeInExtent(GridExtents.of(grid), partner, random)
                     : placeInReach(partner, reach.millimetres(), random);
-            boolean byBounds =
-                    partner.unit() instanceof Unit.Step step && step.bounds().length() > 0 && random.nextBoolean();
+            boolean byBounds = partner.unit() instanceof IngestUnit.Step step
+                    && step.bounds().length() > 0
+                    && random.nextBoolean();
             long time = timeInReach(partner, byBounds, reach.millis(), random);
             Tile tile = scenario.tileOf(place[0], place[1], time);
             Tile read = byBounds && scenario.isLong(partner) ? Tile.timeless(tile.trixel()) : tile;
@@ -155,7 +157,7 @@ class HaloPropertiesTest {
 
     private static long timeInReach(Cell cell, boolean byBounds, long millis, Random random) {
         TimeRange range = byBounds
-                ? ((Unit.Step) cell.unit()).bounds()
+                ? ((IngestUnit.Step) cell.unit()).bounds()
                 : new TimeRange(cell.time() - millis, cell.time() + millis + 1);
         return switch (random.nextInt(3)) {
             case 0 -> range.start();

@@ -11,9 +11,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.cells.ArraySource;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.Halo;
@@ -35,7 +35,7 @@ class LongAxesTest {
     @Test
     void aRimIsVerifiedWithoutHoldingAllItsPatches() {
         // 100,000 patches, which take 40 MB once they are read.
-        byte[] rim = Rims.join(Collections.nCopies(100, tallPiece().bytes()));
+        byte[] rim = HaloSupplements.join(Collections.nCopies(100, tallPiece().bytes()));
         MemoryAccount small = new MemoryAccount(8 << 20, bytes -> bytes, new CacheAllowance(new AtomicLong()));
 
         small.run(() -> Piece.verify(rim));
@@ -52,7 +52,8 @@ class LongAxesTest {
 
     private static WeakReference<GridExtents> cutDown(TallPiece piece) {
         Dataset dataset = piece.dataset();
-        Recut.to(piece.tile(), Piece.open(PieceBytes.of(piece.bytes())), dataset, dataset.halo(), Tiling.DEFAULT);
+        PieceSplitter.to(
+                piece.tile(), Piece.open(PieceBytes.of(piece.bytes())), dataset, dataset.halo(), Tiling.DEFAULT);
         return new WeakReference<>(
                 GridExtents.of((RectilinearGrid) dataset.schema().geometry()));
     }
@@ -63,13 +64,13 @@ class LongAxesTest {
         Schema schema = Scenario.schema(grid, Schema.Timing.INSTANTS, 1);
         Dataset dataset = new Dataset("tall", schema, Halo.DEFAULT, Map.of());
         List<TallPiece> pieces = new ArrayList<>();
-        Cutter cutter = new Cutter(
+        PieceCutter cutter = new PieceCutter(
                 dataset,
                 Tiling.DEFAULT,
                 16 << 20,
                 batch -> batch.pieces().forEach((tile, bytes) -> pieces.add(new TallPiece(dataset, tile, bytes))));
-        Values zeros = new Values.Doubles(new double[2 * ROWS], Packing.NONE);
-        cutter.add(ArraySource.ofGrid(schema, List.of(Unit.Step.at(0)), List.of(List.of(zeros))));
+        LayerValues zeros = new LayerValues.Doubles(new double[2 * ROWS], Packing.NONE);
+        cutter.add(ArraySource.ofGrid(schema, List.of(IngestUnit.Step.at(0)), List.of(List.of(zeros))));
         cutter.finish();
         return pieces.getFirst();
     }

@@ -21,7 +21,7 @@ import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.cells.ArraySource;
 import org.trixel.model.cells.CellSource;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.Schema;
@@ -80,7 +80,7 @@ class PieceMergerTest {
         List<CellSource> hours = IntStream.range(0, 96)
                 .<CellSource>mapToObj(hour -> ArraySource.ofGrid(
                         schema,
-                        List.of(Unit.Step.at(hour * HOUR_MILLIS)),
+                        List.of(IngestUnit.Step.at(hour * HOUR_MILLIS)),
                         List.of(List.of(RandomValues.of(random, 90 * 180), RandomValues.of(random, 90 * 180)))))
                 .toList();
         List<Batch> hourly = hours.stream()

@@ -3,8 +3,8 @@ package org.trixel.piece.cut;
 import java.util.Random;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Values;
 
 /** Fields of every kind that the encodings treat differently. */
 public final class RandomValues {
@@ -31,7 +31,7 @@ public final class RandomValues {
 
     private RandomValues() {}
 
-    public static Values of(Random random, int count) {
+    public static LayerValues of(Random random, int count) {
         DoubleSupplier next = kind(random);
         double zeros = new double[] {0, 0, 0.5, 0.87, 1}[random.nextInt(5)];
         double missing = new double[] {0, 0, 0.01, 0.5, 1}[random.nextInt(5)];
@@ -44,11 +44,11 @@ public final class RandomValues {
         }
         Packing packing = packing(random);
         if (random.nextBoolean()) {
-            return new Values.Doubles(stored, packing);
+            return new LayerValues.Doubles(stored, packing);
         }
         float[] narrow = new float[count];
         IntStream.range(0, count).forEach(cell -> narrow[cell] = (float) stored[cell]);
-        return new Values.Floats(narrow, packing);
+        return new LayerValues.Floats(narrow, packing);
     }
 
     private static DoubleSupplier kind(Random random) {

@@ -17,10 +17,10 @@ import org.trixel.mesh.Htm;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.cells.ArraySource;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
@@ -74,7 +74,7 @@ public record Scenario(Dataset dataset, Tiling tiling, long budgetBytes, List<Ce
 
     public List<Batch> cut() {
         List<Batch> batches = new ArrayList<>();
-        Cutter cutter = new Cutter(dataset, tiling, budgetBytes, batches::add);
+        PieceCutter cutter = new PieceCutter(dataset, tiling, budgetBytes, batches::add);
         sources.forEach(cutter::add);
         cutter.finish();
         return batches;
@@ -101,7 +101,7 @@ public record Scenario(Dataset dataset, Tiling tiling, long budgetBytes, List<Ce
     }
 
     boolean isLong(Cell cell) {
-        return cell.unit() instanceof Unit.Step step && step.isLong(tiling.bucketMillis());
+        return cell.unit() instanceof IngestUnit.Step step && step.isLong(tiling.bucketMillis());
     }
 
     Tile tileOf(int latitude, int longitude, long time) {
@@ -144,7 +144,7 @@ public record Scenario(Dataset dataset, Tiling tiling, long budgetBytes, List<Ce
 
     private static List<CellSource> curvilinear(Random random) {
         int count = pick(random, 1, 70, 3000);
-        Positions positions = positions(random, count, new long[0]);
+        CellPositions positions = positions(random, count, new long[0]);
         Schema schema =
                 schema(new Geometry.CurvilinearGrid(count, 1, ""), Schema.Timing.values()[random.nextInt(3)], 1);
         return files(random, schema).stream()
@@ -159,14 +159,14 @@ public record Scenario(Dataset dataset, Tiling tiling, long budgetBytes, List<Ce
         for (int file = 0; file < 2; file++) {
             int count = pick(random, 1, 70, 5000);
             long[] times = LongStream.generate(() -> time(random)).limit(count).toArray();
-            List<Unit> granule = List.of(new Unit.Granule("orbit-é" + file));
+            List<IngestUnit> granule = List.of(new IngestUnit.Granule("orbit-é" + file));
             sources.add(ArraySource.ofPoints(
                     schema, granule, positions(random, count, times), values(random, schema, granule, count)));
         }
         return sources;
     }
 
-    private static Positions positions(Random random, int count, long[] times) {
+    private static CellPositions positions(Random random, int count, long[] times) {
         int latitude = pick(random, -90, -45, 0, 20, 45, 90) * DEGREE;
         int longitude = pick(random, -180, 0, 45, 100) * DEGREE;
         int stride = pick(random, 0, 1, 10_000, DEGREE / 4, 5 * DEGREE);
@@ -174,24 +174,27 @@ public record Scenario(Dataset dataset, Tiling tiling, long budgetBytes, List<Ce
         int[] longitudes = new int[count];
         for (int cell = 0; cell < count; cell++) {
             latitudes[cell] = random.nextInt(50) == 0
-                    ? Positions.DROPPED
+                    ? CellPositions.DROPPED
                     : Math.clamp(latitude + random.nextLong(-20, 21) * stride, -90 * DEGREE, 90 * DEGREE);
             longitudes[cell] = Microdegrees.wrap(longitude + random.nextLong(-36, 37) * stride);
         }
-        return new Positions(latitudes, longitudes, times);
+        return new CellPositions(latitudes, longitudes, times);
     }
 
     /** The steps of each file, in no order. */
-    private static List<List<Unit>> files(Random random, Schema schema) {
+    private static List<List<IngestUnit>> files(Random random, Schema schema) {
         if (schema.isTimeless()) {
-            return List.of(List.of(Unit.Step.TIMELESS));
+            return List.of(List.of(IngestUnit.Step.TIMELESS));
         }
-        List<Unit> steps = new ArrayList<>();
+        List<IngestUnit> steps = new ArrayList<>();
         for (long time :
                 LongStream.generate(() -> time(random)).distinct().limit(5).toArray()) {
             TimeRange bounds = new TimeRange(
                     time - pick(random, 0, 1, 2) * DAY_MILLIS / 2, time + pick(random, 0, 6, 24, 744) * HOUR_MILLIS);
-            steps.add(schema.timing() == Schema.Timing.BOUNDED ? new Unit.Step(time, bounds) : Unit.Step.at(time));
+            steps.add(
+                    schema.timing() == Schema.Timing.BOUNDED
+                            ? new IngestUnit.Step(time, bounds)
+                            : IngestUnit.Step.at(time));
         }
         return List.of(steps.subList(0, 2), steps.subList(2, 5));
     }
@@ -200,7 +203,7 @@ public record Scenario(Dataset dataset, Tiling tiling, long budgetBytes, List<Ce
         return random.nextInt(-8, 9) * HOUR_MILLIS + pick(random, -1, 0, 0, 1);
     }
 
-    private static List<List<Values>> values(Random random, Schema schema, List<Unit> units, int cells) {
+    private static List<List<LayerValues>> values(Random random, Schema schema, List<IngestUnit> units, int cells) {
         return units.stream()
                 .map(_ -> Stream.generate(() -> RandomValues.of(random, cells))
                         .limit(schema.layerCount())

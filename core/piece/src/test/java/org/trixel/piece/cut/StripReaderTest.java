@@ -11,9 +11,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.FloatArrayPool;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.SpareFloats;
-import org.trixel.model.cells.Values;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
@@ -22,7 +22,7 @@ class StripReaderTest {
     private static final int ROWS = 2000;
     private static final int COLUMNS = 500;
 
-    private final SpareFloats spares = new SpareFloats();
+    private final FloatArrayPool spares = new FloatArrayPool();
     private final List<Integer> rowsRead = new ArrayList<>();
     private final AtomicInteger intact = new AtomicInteger();
     private int damagedRow = -1;
@@ -42,11 +42,11 @@ class StripReaderTest {
     }
 
     private void readAll() {
-        List<Strip> strips = IntStream.range(0, ROWS)
-                .mapToObj(row -> new Strip(new Band(row, 1), 0, 0))
+        List<RowStrip> strips = IntStream.range(0, ROWS)
+                .mapToObj(row -> new RowStrip(new SourceBand(row, 1), 0, 0))
                 .toList();
         StripReader reader = new StripReader(source(), 0, 0, strips);
-        Parallel.alongside(
+        ParallelLoop.alongside(
                 3,
                 ROWS * COLUMNS,
                 () -> reader.forEach((strip, values) -> {
@@ -65,7 +65,7 @@ class StripReaderTest {
                 (_, method, arguments) -> switch (method.getName()) {
                     case "read" -> read((int) arguments[2]);
                     case "recycle" -> {
-                        spares.take((Values) arguments[0]);
+                        spares.take((LayerValues) arguments[0]);
                         yield null;
                     }
                     case "columns" -> COLUMNS;
@@ -73,13 +73,13 @@ class StripReaderTest {
                 });
     }
 
-    private Values read(int row) {
+    private LayerValues read(int row) {
         rowsRead.add(row);
         if (row == damagedRow) {
             throw new TrixelException(ErrorCode.BAD_FILE, "Damaged.");
         }
         float[] values = spares.give(COLUMNS);
         Arrays.fill(values, row);
-        return new Values.Floats(values, Packing.NONE);
+        return new LayerValues.Floats(values, Packing.NONE);
     }
 }

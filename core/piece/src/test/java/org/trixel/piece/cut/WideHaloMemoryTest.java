@@ -18,11 +18,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.trixel.model.cells.ArraySource;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
@@ -70,7 +70,7 @@ class WideHaloMemoryTest {
         CellSource swath = swath(2, 100);
         Dataset dataset = new Dataset("data", swath.schema(), new Halo(2_000_000_000, 3 * DAY_MILLIS), Map.of());
         Map<Tile, List<Cell>> stored = new HashMap<>();
-        Cutter cutter = new Cutter(
+        PieceCutter cutter = new PieceCutter(
                 dataset,
                 Tiling.DEFAULT,
                 BUDGET_BYTES,
@@ -87,8 +87,8 @@ class WideHaloMemoryTest {
         assertThat(cutter.cells()).isEqualTo(200);
     }
 
-    private static Confinement confinedTo(long bytes) {
-        return new Confinement() {
+    private static CutterLimits confinedTo(long bytes) {
+        return new CutterLimits() {
             @Override
             public long bandBytes() {
                 return bytes;
@@ -113,8 +113,8 @@ class WideHaloMemoryTest {
 
     private static void cut(Halo halo, CellSource source) {
         Dataset dataset = new Dataset("data", source.schema(), halo, Map.of());
-        for (Confinement confinement : List.of(confinedTo(BUDGET_BYTES), Confinement.NONE)) {
-            Cutter cutter = new Cutter(dataset, Tiling.DEFAULT, BUDGET_BYTES, confinement, _ -> {});
+        for (CutterLimits cutterLimits : List.of(confinedTo(BUDGET_BYTES), CutterLimits.NONE)) {
+            PieceCutter cutter = new PieceCutter(dataset, Tiling.DEFAULT, BUDGET_BYTES, cutterLimits, _ -> {});
             cutter.add(source);
             cutter.finish();
             checkState(cutter.cells() == (long) source.rows() * source.columns(), "It owns %s cells", cutter.cells());
@@ -123,35 +123,36 @@ class WideHaloMemoryTest {
 
     private static CellSource grid() {
         Schema schema = Scenario.schema(Scenario.globe(90, 180), Schema.Timing.INSTANTS, LAYERS);
-        return ArraySource.ofGrid(schema, List.of(Unit.Step.at(0)), noise(90 * 180));
+        return ArraySource.ofGrid(schema, List.of(IngestUnit.Step.at(0)), noise(90 * 180));
     }
 
     private static CellSource curvilinear(int rows, int columns) {
-        Positions positions = scatter(rows * columns, 0);
-        return points(new Geometry.CurvilinearGrid(rows, columns, ""), Unit.Step.at(0), rows, columns, positions);
+        CellPositions positions = scatter(rows * columns, 0);
+        return points(new Geometry.CurvilinearGrid(rows, columns, ""), IngestUnit.Step.at(0), rows, columns, positions);
     }
 
     private static CellSource swath(int rows, int columns) {
-        Positions positions = scatter(rows * columns, rows * columns);
-        return points(new Geometry.Swath(), new Unit.Granule("granule"), rows, columns, positions);
+        CellPositions positions = scatter(rows * columns, rows * columns);
+        return points(new Geometry.Swath(), new IngestUnit.Granule("granule"), rows, columns, positions);
     }
 
-    private static CellSource points(Geometry geometry, Unit unit, int rows, int columns, Positions positions) {
+    private static CellSource points(
+            Geometry geometry, IngestUnit unit, int rows, int columns, CellPositions positions) {
         Schema schema = Scenario.schema(geometry, Schema.Timing.INSTANTS, LAYERS);
         return new ArraySource("memory", schema, List.of(unit), rows, columns, noise(rows * columns), positions);
     }
 
-    private static Positions scatter(int cells, int times) {
+    private static CellPositions scatter(int cells, int times) {
         Random random = new Random(1);
-        return new Positions(
+        return new CellPositions(
                 random.ints(cells, -QUARTER_TURN, QUARTER_TURN).toArray(),
                 random.ints(cells, -QUARTER_TURN, QUARTER_TURN).toArray(),
                 random.longs(times, DAY_MILLIS, 2 * DAY_MILLIS).toArray());
     }
 
     /** Values that do not compress. */
-    private static List<List<Values>> noise(int cells) {
-        Values layer = new Values.Doubles(new Random(1).doubles(cells).toArray(), Packing.NONE);
+    private static List<List<LayerValues>> noise(int cells) {
+        LayerValues layer = new LayerValues.Doubles(new Random(1).doubles(cells).toArray(), Packing.NONE);
         return List.of(Collections.nCopies(LAYERS, layer));
     }
 }

@@ -26,10 +26,10 @@ import net.jqwik.api.ShrinkingMode;
 import org.trixel.mesh.Htm;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.cells.ArraySource;
+import org.trixel.model.cells.CellPositions;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Accumulation;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
@@ -42,18 +42,18 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.DerivedPiece;
-import org.trixel.piece.Digest;
 import org.trixel.piece.EncodedPatch;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
+import org.trixel.piece.PatchDigest;
 import org.trixel.piece.PatchSlicer;
+import org.trixel.piece.PatchSteps;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceWriter;
 import org.trixel.piece.PointShape;
-import org.trixel.piece.Points;
-import org.trixel.piece.Steps;
-import org.trixel.piece.codec.bitmap.Cells;
+import org.trixel.piece.PointWriter;
+import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.value.FrameEncoder;
 import org.trixel.piece.codec.value.FrameSlicer;
 import org.trixel.piece.cut.Batch;
@@ -142,8 +142,8 @@ class PieceVerifierTest {
     void anAccumulationOfAnotherLengthIsRefused() {
         Schema bounded =
                 Scenario.schema(new RectilinearGrid(new int[] {1, 2}, new int[] {1, 2}), Schema.Timing.BOUNDED, 1);
-        List<Unit> step = List.of(new Unit.Step(6000, new TimeRange(0, 6000)));
-        List<Values> zeros = List.of(new Values.Floats(new float[4], Packing.NONE));
+        List<IngestUnit> step = List.of(new IngestUnit.Step(6000, new TimeRange(0, 6000)));
+        List<LayerValues> zeros = List.of(new LayerValues.Floats(new float[4], Packing.NONE));
         LongFunction<Scenario> sumsOver = millis -> new Scenario(
                 new Dataset(
                         "data",
@@ -175,7 +175,7 @@ class PieceVerifierTest {
     void aFalseDigestIsRefused() {
         EncodedPatch patch = points("a", 0);
         PointShape shape = (PointShape) patch.shape();
-        PointShape forged = new PointShape(shape.cellCount(), shape.extent(), shape.times(), new Digest(1, 2));
+        PointShape forged = new PointShape(shape.cellCount(), shape.extent(), shape.times(), new PatchDigest(1, 2));
         assertThat(assertRefused(track(new EncodedPatch(true, forged, patch.steps(), patch.blocks()))))
                 .contains("digest");
     }
@@ -202,10 +202,10 @@ class PieceVerifierTest {
                 Schema.Timing.INSTANTS,
                 1);
         for (long spacing : new long[] {1, 1_000_000}) {
-            List<Unit> steps = LongStream.range(0, Batch.MAX_UNITS + 1)
-                    .<Unit>mapToObj(step -> Unit.Step.at(step * spacing))
+            List<IngestUnit> steps = LongStream.range(0, Batch.MAX_UNITS + 1)
+                    .<IngestUnit>mapToObj(step -> IngestUnit.Step.at(step * spacing))
                     .toList();
-            List<Values> zeros = List.of(new Values.Floats(new float[4], Packing.NONE));
+            List<LayerValues> zeros = List.of(new LayerValues.Floats(new float[4], Packing.NONE));
             assertAccepted(new Scenario(
                     new Dataset("data", schema, Halo.NONE, Map.of()),
                     Tiling.DEFAULT,
@@ -275,14 +275,14 @@ class PieceVerifierTest {
     private static EncodedPatch points(String granule, long... indexesInFile) {
         int count = indexesInFile.length;
         int[] coordinates = IntStream.generate(() -> 1000).limit(count).toArray();
-        byte[] frame = new FrameEncoder(count).encode(new float[count], Cells.first(count));
-        return Points.encode(
-                        new Positions(coordinates, coordinates, new long[count]),
+        byte[] frame = new FrameEncoder(count).encode(new float[count], CellMask.first(count));
+        return PointWriter.encode(
+                        new CellPositions(coordinates, coordinates, new long[count]),
                         IntStream.range(0, count).toArray(),
                         cell -> indexesInFile[cell])
                 .toPatch(
                         true,
-                        new Steps(List.of(new Steps.Entry(0, new Unit.Granule(granule)))),
+                        new PatchSteps(List.of(new PatchSteps.Entry(0, new IngestUnit.Granule(granule)))),
                         List.of(FrameEncoder.seal(List.of(frame))));
     }
 
@@ -293,7 +293,7 @@ class PieceVerifierTest {
     private static long[] cellsOf(Patch patch) {
         return patch instanceof GridPatch grid
                 ? grid.rowMasks()
-                : Cells.first(patch.cellCount()).words();
+                : CellMask.first(patch.cellCount()).words();
     }
 
     private record Sample(Scenario scenario, Tile tile, byte[] bytes) {

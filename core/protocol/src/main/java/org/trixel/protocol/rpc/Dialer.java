@@ -4,7 +4,7 @@ import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 
-/** Opens the sockets under {@link Connection}s. */
+/** Opens the sockets under {@link NodeConnection}s. */
 public interface Dialer extends AutoCloseable {
 
     /** One socket, which connects whenever a call needs it. */

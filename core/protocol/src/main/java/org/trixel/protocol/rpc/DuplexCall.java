@@ -11,7 +11,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * The caller's end of a bidirectional streaming call, with blocking sends and receives. Like a {@link Connection}'s
+ * The caller's end of a bidirectional streaming call, with blocking sends and receives. Like a {@link NodeConnection}'s
  * other calls, it fails if the node stops answering pings. Closing it cancels the call. For one thread at a time.
  */
 public final class DuplexCall<Q, R> implements AutoCloseable {
@@ -61,7 +61,7 @@ public final class DuplexCall<Q, R> implements AutoCloseable {
     }
 
     private void awaitEvent() {
-        if (Waits.tryAcquire(events, Connection.QUIET)) {
+        if (InterruptibleWaits.tryAcquire(events, NodeConnection.QUIET)) {
             events.drainPermits();
         } else {
             whenQuiet.run();
@@ -89,7 +89,7 @@ public final class DuplexCall<Q, R> implements AutoCloseable {
         public void onClose(Status status, Metadata trailers) {
             ending = status.isOk()
                     ? new TrixelException(ErrorCode.INTERNAL, "Node %s ended a call too soon.", node)
-                    : Failures.decode(node, status, trailers);
+                    : RpcFailures.decode(node, status, trailers);
             events.release();
         }
     }

@@ -27,8 +27,8 @@ final class EagerChannel extends Dialer.Line {
     private @Nullable ManagedChannel watched;
 
     EagerChannel(NettyChannelBuilder builder) {
-        this.builder = builder.maxInboundMessageSize(Connection.LARGEST_MESSAGE_BYTES)
-                .maxInboundMetadataSize(Connection.LARGEST_HEADERS_BYTES)
+        this.builder = builder.maxInboundMessageSize(NodeConnection.LARGEST_MESSAGE_BYTES)
+                .maxInboundMetadataSize(NodeConnection.LARGEST_HEADERS_BYTES)
                 .keepAliveTime(15, TimeUnit.SECONDS)
                 .keepAliveTimeout(45, TimeUnit.SECONDS)
                 .idleTimeout(10, TimeUnit.MINUTES)
@@ -47,7 +47,7 @@ final class EagerChannel extends Dialer.Line {
             ManagedChannel connecting = current;
             watched = connecting;
             Thread.startVirtualThread(() -> {
-                Waits.sleep(LONGEST_CONNECT);
+                InterruptibleWaits.sleep(LONGEST_CONNECT);
                 replaceIfStuck(connecting);
             });
         }

@@ -69,7 +69,7 @@ public final class LocalHealth {
     private void sampleForEver() {
         while (true) {
             Stopwatch slept = new Stopwatch();
-            Waits.sleep(SAMPLING_PERIOD);
+            InterruptibleWaits.sleep(SAMPLING_PERIOD);
             timerWasLate(slept.elapsed().minus(SAMPLING_PERIOD));
         }
     }

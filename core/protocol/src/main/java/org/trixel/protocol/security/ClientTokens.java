@@ -12,27 +12,27 @@ import org.trixel.model.error.TrixelException;
  * @param token every client has it
  * @param loaderToken a bulk loader has this one too, which lets it cut and commit pieces itself
  */
-public record ClientTokens(Token token, Optional<Token> loaderToken) {
+public record ClientTokens(AccessToken token, Optional<AccessToken> loaderToken) {
     public static final String TOKEN_VARIABLE = "TRIXEL_TOKEN";
     public static final String LOADER_VARIABLE = "TRIXEL_LOADER_TOKEN";
 
     /** Without a loader's token. */
-    public static ClientTokens of(Token token) {
+    public static ClientTokens of(AccessToken token) {
         return new ClientTokens(token, Optional.empty());
     }
 
     /** An empty variable counts as unset. */
     public static ClientTokens fromEnvironment(Map<String, String> environment) {
         return new ClientTokens(
-                Token.parse(environment.getOrDefault(TOKEN_VARIABLE, "")),
+                AccessToken.parse(environment.getOrDefault(TOKEN_VARIABLE, "")),
                 Optional.ofNullable(environment.get(LOADER_VARIABLE))
                         .filter(text -> !text.isBlank())
                         .map(ClientTokens::parseLoaderToken));
     }
 
-    private static Token parseLoaderToken(String text) {
+    private static AccessToken parseLoaderToken(String text) {
         try {
-            return Token.parse(text);
+            return AccessToken.parse(text);
         } catch (TrixelException _) {
             throw new TrixelException(
                     ErrorCode.BAD_TOKEN,

@@ -21,7 +21,7 @@ public final class SealKey {
         hmac = Hashing.hmacSha256(secret);
     }
 
-    /** Reads what {@link Authority#issue} wrote. */
+    /** Reads what {@link CertificateAuthority#issue} wrote. */
     public static SealKey read(Path file) throws IOException {
         String text = Files.readString(file).strip();
         if (!text.matches("[0-9a-f]{64}")) {

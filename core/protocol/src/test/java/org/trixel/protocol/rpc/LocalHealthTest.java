@@ -39,11 +39,11 @@ class LocalHealthTest {
     void aProcessThatStarvesDuringAHandshakeWaitsLongerButNotForEver() throws IOException {
         Dialer dialer = Dialer.with(InsecureChannelCredentials.create());
         try (ServerSocket mute = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
-                Connection connection =
-                        new Connection("mute", "127.0.0.1", mute.getLocalPort(), dialer, this::starve, health)) {
+                NodeConnection connection =
+                        new NodeConnection("mute", "127.0.0.1", mute.getLocalPort(), dialer, this::starve, health)) {
             Stopwatch waited = new Stopwatch();
             CompletableFuture<Pong> ping = connection.ping();
-            assertThatThrownBy(() -> Waits.join(ping)).hasMessageContaining("Node mute does not answer");
+            assertThatThrownBy(() -> InterruptibleWaits.join(ping)).hasMessageContaining("Node mute does not answer");
             assertThat(waited.elapsed()).isGreaterThan(Duration.ofMillis(3500));
         }
     }

@@ -5,8 +5,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.trixel.catalog.peer.LocalNode;
-import org.trixel.catalog.peer.Writer;
+import org.trixel.catalog.peer.CatalogNodeContext;
+import org.trixel.catalog.peer.CommandWriter;
 import org.trixel.catalog.state.commands.ReserveQuotas;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
@@ -19,11 +19,11 @@ public final class DiskReporter {
     private static final Duration PAUSE = Duration.ofMillis(250);
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
 
-    private final LocalNode node;
-    private final Writer writer;
+    private final CatalogNodeContext node;
+    private final CommandWriter writer;
     private final File folder;
 
-    public DiskReporter(LocalNode node, Writer writer, Path folder) {
+    public DiskReporter(CatalogNodeContext node, CommandWriter writer, Path folder) {
         this.node = node;
         this.writer = writer;
         this.folder = folder.toFile();

@@ -13,8 +13,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.trixel.catalog.placement.Seat;
-import org.trixel.catalog.raft.Voter;
+import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.CopyStateRequest;
 import org.trixel.catalog.v1.DescribeRequest;
@@ -40,10 +40,10 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
         void run() throws Exception;
     }
 
-    private final LocalNode node;
+    private final CatalogNodeContext node;
     private final Executor threads;
 
-    public CatalogService(LocalNode node, Executor threads) {
+    public CatalogService(CatalogNodeContext node, Executor threads) {
         this.node = node;
         this.threads = threads;
     }
@@ -112,12 +112,13 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
     }
 
     private Description describe(DescribeRequest request) {
-        Identity identity = node.identity();
+        NodeIdentity identity = node.identity();
         Federation federation = node.federation();
         Optional<Founding> founding = identity.founding();
-        String seat = new Seat(request.getAsker().getNode(), request.getAsker().getDisk()).id();
+        String seat =
+                new VoterSeat(request.getAsker().getNode(), request.getAsker().getDisk()).id();
         long heard = node.voter()
-                .filter(Voter::isAlive)
+                .filter(RaftVoter::isAlive)
                 .map(voter -> voter.acknowledged().get(seat))
                 .orElse(-1L);
         Description.Builder description = Description.newBuilder()

@@ -4,7 +4,7 @@ import com.google.common.collect.Comparators;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.federation.Member;
-import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.IdleTimeout;
 
 /** Exponential backoff for one write, from a leader that keeps failing it. A new leader is tried at once. */
 final class LeaderBackoff {
@@ -13,7 +13,7 @@ final class LeaderBackoff {
 
     private @Nullable Member failing;
     private Duration pause = MIN_PAUSE;
-    private Patience rest = new Patience(Duration.ZERO);
+    private IdleTimeout rest = new IdleTimeout(Duration.ZERO);
 
     boolean allows(Member leader) {
         return !leader.equals(failing) || rest.isOver();
@@ -22,6 +22,6 @@ final class LeaderBackoff {
     void failed(Member leader) {
         pause = leader.equals(failing) ? Comparators.min(pause.multipliedBy(2), MAX_PAUSE) : MIN_PAUSE;
         failing = leader;
-        rest = new Patience(pause);
+        rest = new IdleTimeout(pause);
     }
 }

@@ -34,15 +34,15 @@ final class LogFetcher {
     /** @param leader as the source knows it; empty if it knows none */
     record Fetched(String leader, boolean broughtNews) {}
 
-    private final LocalNode node;
-    private final Peers peers;
+    private final CatalogNodeContext node;
+    private final CatalogPeerClient peers;
     /** A source that timed out, and is asked again, may only have had a large entry to send. It gets longer. */
     private final Map<Member, Duration> longerTimeouts = new HashMap<>();
 
     /** Only once, since a source may be unable to export its state, as on a full disk. */
     private boolean hasTriedToSkipLog;
 
-    LogFetcher(LocalNode node, Peers peers) {
+    LogFetcher(CatalogNodeContext node, CatalogPeerClient peers) {
         this.node = node;
         this.peers = peers;
     }

@@ -1,7 +1,7 @@
 package org.trixel.catalog.peer;
 
 import java.time.Duration;
-import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.IdleTimeout;
 
 /**
  * A leader's word that it means to give this node a seat. It lapses, since that leader may fall. A node that has stalled a
@@ -13,8 +13,8 @@ public final class SeatOffer {
     private static final int MAX_DOUBLINGS = 4;
 
     private final Duration firstBackoff;
-    private Patience term = new Patience(Duration.ZERO);
-    private Patience backoff = new Patience(Duration.ZERO);
+    private IdleTimeout term = new IdleTimeout(Duration.ZERO);
+    private IdleTimeout backoff = new IdleTimeout(Duration.ZERO);
     private int doublings;
 
     public SeatOffer(Duration firstBackoff) {
@@ -22,13 +22,13 @@ public final class SeatOffer {
     }
 
     synchronized void renew() {
-        term = new Patience(TERM);
+        term = new IdleTimeout(TERM);
     }
 
     /** A repeat changes nothing while the node declines. */
     synchronized void backOff() {
         if (!isDeclined()) {
-            backoff = new Patience(firstBackoff.multipliedBy(1L << doublings));
+            backoff = new IdleTimeout(firstBackoff.multipliedBy(1L << doublings));
             doublings = Math.min(doublings + 1, MAX_DOUBLINGS);
         }
     }
@@ -43,8 +43,8 @@ public final class SeatOffer {
 
     /** For a node that has its seat. */
     public synchronized void forget() {
-        term = new Patience(Duration.ZERO);
-        backoff = new Patience(Duration.ZERO);
+        term = new IdleTimeout(Duration.ZERO);
+        backoff = new IdleTimeout(Duration.ZERO);
         doublings = 0;
     }
 }

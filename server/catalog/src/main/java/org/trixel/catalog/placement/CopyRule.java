@@ -27,11 +27,11 @@ public final class CopyRule {
 
     /** The rule with which a federation starts. */
     public static CopyRule of(Federation founders) {
-        return of(SeatPlan.of(Voters.of(founders)));
+        return of(SeatPlan.of(InitialVoters.of(founders)));
     }
 
     static CopyRule of(SeatPlan plan) {
-        boolean spansSites = plan.seatsBySite().size() >= Voters.SITES;
+        boolean spansSites = plan.seatsBySite().size() >= InitialVoters.SITES;
         int left =
                 plan.seats() - (spansSites ? Collections.max(plan.seatsBySite().values()) : 0);
         return new CopyRule(spansSites, left - (plan.seats() / 2 + 1));

@@ -43,10 +43,11 @@ public record SeatPlan(Map<String, Integer> seatsBySite) {
         Map<String, Integer> room = new LinkedHashMap<>();
         federation
                 .active()
-                .forEach(member -> room.merge(member.site(), 1, (had, _) -> Math.min(Voters.SEATS_PER_SITE, had + 1)));
+                .forEach(member ->
+                        room.merge(member.site(), 1, (had, _) -> Math.min(InitialVoters.SEATS_PER_SITE, had + 1)));
         SeatPlan fullest = new SeatPlan(room.keySet().stream()
                 .sorted(Comparator.comparing((String site) -> -room.get(site)).thenComparing(site -> -seatsAt(site)))
-                .limit(Voters.SITES)
+                .limit(InitialVoters.SITES)
                 .collect(Collectors.toMap(site -> site, room::get)));
         boolean fits = seatsBySite.keySet().stream().allMatch(site -> room.getOrDefault(site, 0) >= seatsAt(site));
         boolean isStronger =

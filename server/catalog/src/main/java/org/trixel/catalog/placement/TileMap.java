@@ -22,7 +22,7 @@ import org.trixel.model.tile.Tiling;
 
 /**
  * Says which tiles there are and gives each its <i>holders</i>, for all datasets alike. It is a rule plus exceptions: a
- * tile of the {@link Tiling} falls into a slot by a fixed hash, a {@link Split} names its children's slots, and a table
+ * tile of the {@link Tiling} falls into a slot by a fixed hash, a {@link TileSplit} names its children's slots, and a table
  * lists each slot's holders. The tiles that jobs and ingests use are its <i>leaves</i>. Immutable.
  *
  * <p>A change is <i>pending</i> while its new places are being filled. Stored data is found by this map, so a change to
@@ -35,7 +35,7 @@ public final class TileMap {
     private final long index;
     private final List<List<Member>> holdersBySlot;
     private final SortedMap<Integer, List<Member>> moves;
-    private final Splits splits;
+    private final SplitIndex splits;
     private final Supplier<Map<Member, Long>> slotsKept =
             Suppliers.memoize(() -> Collections.unmodifiableMap(countSlotsKept()));
 
@@ -47,7 +47,7 @@ public final class TileMap {
             long index,
             List<List<Member>> holdersBySlot,
             SortedMap<Integer, List<Member>> moves,
-            Splits splits) {
+            SplitIndex splits) {
         this.federation = federation;
         this.index = index;
         this.holdersBySlot = holdersBySlot;
@@ -57,7 +57,8 @@ public final class TileMap {
 
     /** As it is when the federation is founded. */
     public static TileMap of(Federation founders) {
-        return new TileMap(founders, 0, FirstHolders.bySlot(founders), new TreeMap<>(), new Splits(founders.tiling()));
+        return new TileMap(
+                founders, 0, InitialPlacement.bySlot(founders), new TreeMap<>(), new SplitIndex(founders.tiling()));
     }
 
     /** Of the log entry that changed it last. */
@@ -80,7 +81,7 @@ public final class TileMap {
 
     /** Leaves out the smaller tiles that are not wanted, with all that they were split into. */
     public List<Tile> leaves(Tile tile, Predicate<Tile> wanted) {
-        Split split = splits.of(tile);
+        TileSplit split = splits.of(tile);
         return split == null || split.isPending()
                 ? List.of(tile)
                 : split.children().stream()
@@ -96,7 +97,7 @@ public final class TileMap {
 
     /** Whether it was a leaf once, and its children have taken its place. */
     public boolean isSplit(Tile tile) {
-        Split split = splits.of(tile);
+        TileSplit split = splits.of(tile);
         return split != null && !split.isPending();
     }
 
@@ -108,16 +109,16 @@ public final class TileMap {
                 .toList();
     }
 
-    public Optional<Split> splitOf(Tile tile) {
+    public Optional<TileSplit> splitOf(Tile tile) {
         return Optional.ofNullable(splits.of(tile));
     }
 
     /** In order of their tiles, as are the {@link #splits}. */
-    public List<Split> pendingSplits() {
+    public List<TileSplit> pendingSplits() {
         return splits.pending();
     }
 
-    public Stream<Split> splits() {
+    public Stream<TileSplit> splits() {
         return splits.all();
     }
 
@@ -171,7 +172,7 @@ public final class TileMap {
 
     /** A tile's leaves, and the children of those whose split is pending. */
     public Stream<Tile> leavesNowAndNext(Tile tile) {
-        Split split = splits.of(tile);
+        TileSplit split = splits.of(tile);
         if (split == null) {
             return Stream.of(tile);
         }
@@ -234,7 +235,7 @@ public final class TileMap {
         return new TileMap(federation, index, holdersBySlot, pending, splits);
     }
 
-    public TileMap withSplits(Collection<Split> added, Collection<Tile> removed) {
+    public TileMap withSplits(Collection<TileSplit> added, Collection<Tile> removed) {
         return new TileMap(federation, index, holdersBySlot, moves, splits.with(added, removed));
     }
 
@@ -250,7 +251,7 @@ public final class TileMap {
         int slot = Math.floorMod(first + tile.trixel().id(), SLOTS);
         boolean isPending = false;
         List<Tile> above = new ArrayList<>(0);
-        for (Split split = splits.of(tile); split != null; split = splits.of(tile)) {
+        for (TileSplit split = splits.of(tile); split != null; split = splits.of(tile)) {
             int child = split.indexOf(target);
             if (child < 0) {
                 break;

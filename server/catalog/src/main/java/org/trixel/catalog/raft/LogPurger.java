@@ -7,11 +7,11 @@ import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorage;
 
 /**
- * Log compaction by entries and by bytes, which keeps a voter's log within about twice its {@link Retention}. It waits
+ * Log compaction by entries and by bytes, which keeps a voter's log within about twice its {@link LogRetention}. It waits
  * for no other voter, since a dead one must not make the log grow for ever. For the thread that applies entries.
  */
 final class LogPurger {
-    private final Retention retention;
+    private final LogRetention retention;
     private final RaftStorage storage;
     private long entriesSincePurge;
     private long bytesSincePurge;
@@ -19,7 +19,7 @@ final class LogPurger {
     /** A voter that is restarted often would otherwise never count far enough. */
     private boolean isJustStarted = true;
 
-    LogPurger(Retention retention, RaftStorage storage) {
+    LogPurger(LogRetention retention, RaftStorage storage) {
         this.retention = retention;
         this.storage = storage;
     }

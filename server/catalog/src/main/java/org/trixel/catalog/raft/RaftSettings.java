@@ -16,19 +16,19 @@ import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
-import org.trixel.catalog.placement.Seat;
-import org.trixel.catalog.placement.Voters;
+import org.trixel.catalog.placement.InitialVoters;
+import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.workarounds.AddresseeGuard;
-import org.trixel.catalog.raft.workarounds.Backtrack;
 import org.trixel.catalog.raft.workarounds.CommitIndexGuard;
+import org.trixel.catalog.raft.workarounds.FastLogBacktracking;
 import org.trixel.catalog.raft.workarounds.HandshakeLimit;
-import org.trixel.catalog.raft.workarounds.PreVoteMemory;
-import org.trixel.catalog.raft.workarounds.Turnstile;
-import org.trixel.catalog.state.tables.Proposals;
+import org.trixel.catalog.raft.workarounds.PreVoteCache;
+import org.trixel.catalog.raft.workarounds.SerialRpcInterceptor;
+import org.trixel.catalog.state.tables.ProposalCodec;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
-import org.trixel.protocol.security.Credentials;
+import org.trixel.protocol.security.NodeCredentials;
 
 /**
  * How a node runs Ratis. Whatever is not set here keeps its default: the log is synced, and commits are logged.
@@ -36,20 +36,20 @@ import org.trixel.protocol.security.Credentials;
  * @param longestSilence after which a voter's seat passes to another node of its site
  */
 public record RaftSettings(
-        Configured configured,
+        SeedMembers seedMembers,
         Member self,
-        Credentials credentials,
+        NodeCredentials credentials,
         String bindAddress,
-        Retention retention,
+        LogRetention retention,
         Duration longestSilence,
         LocalHealth health) {
     /** Longer than a restart takes, so that one moves no seat. */
     public static final Duration LONGEST_SILENCE = Duration.ofSeconds(30);
 
     /** A proposal and its stamps. */
-    static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf(Proposals.MOST_PACKED_BYTES + (64 << 10));
+    static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf(ProposalCodec.MOST_PACKED_BYTES + (64 << 10));
 
-    static RaftPeer peer(Seat seat, Federation federation) {
+    static RaftPeer peer(VoterSeat seat, Federation federation) {
         Member member = federation.member(seat.node());
         return RaftPeer.newBuilder()
                 .setId(seat.id())
@@ -58,7 +58,7 @@ public record RaftSettings(
                 .build();
     }
 
-    Parameters parameters(Seat seat, ReplicaFeeder feeder) {
+    Parameters parameters(VoterSeat seat, RatisStateMachine feeder) {
         Parameters parameters = new Parameters();
         parameters.put(PacedRpcType.HEALTH_PARAMETER, health, LocalHealth.class);
         GrpcConfigKeys.TLS.setConf(
@@ -71,10 +71,10 @@ public record RaftSettings(
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
                 (server, _) -> server.channelFactory(HandshakeLimit::newServerChannel)
-                        .intercept(new PreVoteMemory(feeder::division))
-                        .intercept(new Backtrack(feeder::log))
+                        .intercept(new PreVoteCache(feeder::division))
+                        .intercept(new FastLogBacktracking(feeder::log))
                         .intercept(new CommitIndexGuard())
-                        .intercept(new Turnstile(feeder::log, feeder.data()))
+                        .intercept(new SerialRpcInterceptor(feeder::log, feeder.data()))
                         .intercept(new AddresseeGuard(seat)));
         return parameters;
     }
@@ -109,8 +109,8 @@ public record RaftSettings(
         Rpc.setTimeoutMin(properties, millis(1000));
         Rpc.setTimeoutMax(properties, millis(2000));
         // Until a leader is first heard of. Standing early is harmless, since a pre-vote comes first.
-        boolean alone = Voters.of(configured.founders()).size() == 1
-                && configured.joined().isEmpty();
+        boolean alone = InitialVoters.of(seedMembers.founders()).size() == 1
+                && seedMembers.joined().isEmpty();
         Rpc.setFirstElectionTimeoutMin(properties, millis(alone ? 10 : 400));
         Rpc.setFirstElectionTimeoutMax(properties, millis(alone ? 20 : 1500));
         // A leader that lost its majority may have the longest log, and so be the only one that can win.

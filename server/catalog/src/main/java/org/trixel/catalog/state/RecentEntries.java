@@ -4,9 +4,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.trixel.catalog.state.tables.Table;
-import org.trixel.catalog.store.Changes;
-import org.trixel.catalog.store.Store;
+import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.v1.Entry;
 
 /** The latest entries that a replica has applied, kept for its followers. They are bounded in number and in bytes. */
@@ -16,29 +16,29 @@ public final class RecentEntries {
 
     private static final int MAX_BYTES_AT_ONCE = 1 << 20;
 
-    private final Store store;
+    private final KeyValueStore store;
     private final long maxEntries;
 
-    RecentEntries(Store store, long maxEntries) {
+    RecentEntries(KeyValueStore store, long maxEntries) {
         this.store = store;
         this.maxEntries = maxEntries;
     }
 
     /** Drops the oldest to make room. The newest is kept whatever its size. */
-    void add(Changes changes, Entry entry) {
+    void add(PendingWrites pendingWrites, Entry entry) {
         long newest = entry.getIndex();
         // Only an empty store lacks the row. A copied state has its source's, with the entries.
-        Optional<ByteBuffer> extent = store.get(Table.RECENT_EXTENT.key).map(ByteBuffer::wrap);
+        Optional<ByteBuffer> extent = store.get(CatalogTable.RECENT_EXTENT.key).map(ByteBuffer::wrap);
         long oldest = extent.map(row -> row.getLong(0)).orElse(newest);
         long bytes = extent.map(row -> row.getLong(Long.BYTES)).orElse(0L);
         long maxBytes = maxEntries * MAX_MEAN_BYTES - entry.getSerializedSize();
         for (; oldest < newest && (newest - oldest >= maxEntries || bytes > maxBytes); oldest++) {
             bytes -= bytesOf(oldest);
-            changes.remove(Table.RECENT_ENTRIES.key.and(oldest));
+            pendingWrites.remove(CatalogTable.RECENT_ENTRIES.key.and(oldest));
         }
-        changes.put(Table.RECENT_ENTRIES.key.and(newest), entry);
-        changes.put(
-                Table.RECENT_EXTENT.key,
+        pendingWrites.put(CatalogTable.RECENT_ENTRIES.key.and(newest), entry);
+        pendingWrites.put(
+                CatalogTable.RECENT_EXTENT.key,
                 ByteBuffer.allocate(2 * Long.BYTES)
                         .putLong(oldest)
                         .putLong(bytes + entry.getSerializedSize())
@@ -49,7 +49,7 @@ public final class RecentEntries {
     List<Entry> between(long first, long last) {
         List<Entry> entries = new ArrayList<>();
         for (long next = first, bytes = 0; next <= last && bytes < MAX_BYTES_AT_ONCE; next++) {
-            Optional<Entry> entry = store.get(Table.RECENT_ENTRIES.key.and(next), Entry.parser());
+            Optional<Entry> entry = store.get(CatalogTable.RECENT_ENTRIES.key.and(next), Entry.parser());
             if (entry.isEmpty()) {
                 break;
             }
@@ -60,7 +60,7 @@ public final class RecentEntries {
     }
 
     private long bytesOf(long index) {
-        return store.get(Table.RECENT_ENTRIES.key.and(index))
+        return store.get(CatalogTable.RECENT_ENTRIES.key.and(index))
                 .map(row -> row.length)
                 .orElse(0);
     }

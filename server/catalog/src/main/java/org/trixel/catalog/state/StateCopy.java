@@ -3,21 +3,21 @@ package org.trixel.catalog.state;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.util.function.Consumer;
-import org.trixel.catalog.state.tables.Format;
-import org.trixel.catalog.state.tables.Table;
-import org.trixel.catalog.store.Store;
+import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.StateFormat;
+import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.StatePage;
 
 /** Another node's whole state, gathered beside the store so that a transfer which breaks off changes nothing. */
 public final class StateCopy implements AutoCloseable {
-    private final Store.Replacement replacement;
+    private final KeyValueStore.Replacement replacement;
 
-    StateCopy(Store store) {
+    StateCopy(KeyValueStore store) {
         this.replacement = store.beginReplacement();
     }
 
-    static void export(Store store, Consumer<StatePage> pages) throws IOException {
+    static void export(KeyValueStore store, Consumer<StatePage> pages) throws IOException {
         store.export((file, part) -> pages.accept(StatePage.newBuilder()
                 .setFile(file)
                 .setPart(UnsafeByteOperations.unsafeWrap(part))
@@ -30,9 +30,10 @@ public final class StateCopy implements AutoCloseable {
 
     /** Checks the whole copy, and returns its index. */
     long finish() throws IOException {
-        Head head = Head.parseFrom(
-                replacement.finish(Table.HEAD.key).orElseThrow(() -> new IOException("The copied state is empty")));
-        Format.check(head);
+        Head head = Head.parseFrom(replacement
+                .finish(CatalogTable.HEAD.key)
+                .orElseThrow(() -> new IOException("The copied state is empty")));
+        StateFormat.check(head);
         return head.getIndex();
     }
 

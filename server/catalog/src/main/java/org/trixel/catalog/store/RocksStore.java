@@ -28,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A store in RocksDB. */
-public final class RocksStore implements Store {
+public final class RocksStore implements KeyValueStore {
     private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
     private static final int WRITE_BUFFER_BYTES = 16 << 20;
     private static final long SPARE_BYTES_TO_OPEN = 1 << 20;
@@ -98,15 +98,15 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public Optional<byte[]> get(Key key) {
+    public Optional<byte[]> get(StoreKey key) {
         return Optional.ofNullable(whileOpen(() -> database.get(key.bytes())));
     }
 
     @Override
-    public void scan(Key from, Key to, Visitor visitor) {
+    public void scan(StoreKey from, StoreKey to, Visitor visitor) {
         iterate(from, to, rows -> {
             rows.seekToFirst();
-            while (rows.isValid() && visitor.visit(Key.of(rows.key()), rows.value())) {
+            while (rows.isValid() && visitor.visit(StoreKey.of(rows.key()), rows.value())) {
                 rows.next();
             }
             return Optional.empty();
@@ -114,27 +114,27 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public Optional<Key> firstKey(Key prefix) {
+    public Optional<StoreKey> firstKey(StoreKey prefix) {
         return iterate(prefix, prefix.end(), rows -> {
             rows.seekToFirst();
-            return rows.isValid() ? Optional.of(Key.of(rows.key())) : Optional.empty();
+            return rows.isValid() ? Optional.of(StoreKey.of(rows.key())) : Optional.empty();
         });
     }
 
     @Override
-    public Optional<Key> lastKey(Key prefix) {
+    public Optional<StoreKey> lastKey(StoreKey prefix) {
         return iterate(prefix, prefix.end(), rows -> {
             rows.seekToLast();
-            return rows.isValid() ? Optional.of(Key.of(rows.key())) : Optional.empty();
+            return rows.isValid() ? Optional.of(StoreKey.of(rows.key())) : Optional.empty();
         });
     }
 
     @Override
-    public void write(Changes changes) {
+    public void write(PendingWrites pendingWrites) {
         whileOpen(() -> {
             try (WriteBatch batch = new WriteBatch();
                     WriteOptions unsynced = new WriteOptions()) {
-                for (Changes.Change change : changes.list()) {
+                for (PendingWrites.Change change : pendingWrites.list()) {
                     if (change.value() == null) {
                         batch.delete(change.key().bytes());
                     } else {
@@ -159,7 +159,7 @@ public final class RocksStore implements Store {
     /** The tables of a checkpoint are links to the database's own, so it takes next to no time or room. */
     @Override
     public void export(FileSink sink) throws IOException {
-        try (Transfer transfer = newTransfer()) {
+        try (StoreTransfer transfer = newTransfer()) {
             whileOpen(() -> {
                 try (Checkpoint checkpoint = Checkpoint.create(database)) {
                     checkpoint.createCheckpoint(transfer.folder().toString());
@@ -172,7 +172,7 @@ public final class RocksStore implements Store {
 
     @Override
     public Replacement beginReplacement() {
-        Transfer transfer = newTransfer();
+        StoreTransfer transfer = newTransfer();
         return new Replacement() {
             @Override
             public void append(String file, byte[] part) throws IOException {
@@ -180,7 +180,7 @@ public final class RocksStore implements Store {
             }
 
             @Override
-            public Optional<byte[]> finish(Key row) throws IOException {
+            public Optional<byte[]> finish(StoreKey row) throws IOException {
                 return transfer.finish(row);
             }
 
@@ -196,11 +196,11 @@ public final class RocksStore implements Store {
         };
     }
 
-    private Transfer newTransfer() {
-        return whileOpen(() -> new Transfer(new StoreFolder(folder).newTransfer()));
+    private StoreTransfer newTransfer() {
+        return whileOpen(() -> new StoreTransfer(new StoreFolder(folder).newTransfer()));
     }
 
-    private void replaceWith(Transfer transfer) {
+    private void replaceWith(StoreTransfer transfer) {
         use.writeLock().lock();
         try {
             if (!options.isOwningHandle()) {
@@ -272,7 +272,7 @@ public final class RocksStore implements Store {
         }
     }
 
-    private <T> T iterate(Key from, Key to, Function<RocksIterator, T> walk) {
+    private <T> T iterate(StoreKey from, StoreKey to, Function<RocksIterator, T> walk) {
         return whileOpen(() -> {
             try (Slice lower = new Slice(from.bytes());
                     Slice upper = new Slice(to.bytes());

@@ -6,7 +6,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.trixel.catalog.placement.CopyRule;
 import org.trixel.catalog.placement.SeatPlan;
-import org.trixel.catalog.placement.Splitting;
+import org.trixel.catalog.placement.SplitSettings;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.federation.Federation;
@@ -65,7 +65,7 @@ public interface CatalogView {
 
     CopyRule copyRule();
 
-    Splitting splitting();
+    SplitSettings splitting();
 
     /**
      * The batches committed at or before a snapshot that have a unit visible at it, and whose times overlap a range;
@@ -94,7 +94,7 @@ public interface CatalogView {
      * Of the first buckets that lie wholly within a range, in order. There is none for a swath, or for a bucket that is empty
      * or has changed since the snapshot: ask for its {@link #batches}. Fails as that does.
      */
-    List<Outline> outlines(String dataset, TimeRange times, long snapshot, int limit);
+    List<BucketStatistics> outlines(String dataset, TimeRange times, long snapshot, int limit);
 
     /**
      * The ingests that follow a serial, in order, whether or not they have been replaced since. Deletes, and ingests of no

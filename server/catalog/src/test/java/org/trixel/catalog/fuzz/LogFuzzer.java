@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
 import org.trixel.catalog.v1.Command;
-import org.trixel.testing.Search;
+import org.trixel.testing.RandomSearch;
 
 /**
  * Structure-aware fuzzing of the catalog's state machine. It mutates valid commands of every kind, and puts them straight
@@ -44,7 +44,7 @@ final class LogFuzzer {
         LogFuzzer fuzzer = new LogFuzzer(Path.of(arguments[1]));
         switch (Strategy.valueOf(arguments[0])) {
             case PAIRS -> ValidCommands.ALL.keySet().forEach(fuzzer::enlargePairs);
-            case HISTORIES -> Search.seeds(8).forEach(fuzzer::playHistory);
+            case HISTORIES -> RandomSearch.seeds(8).forEach(fuzzer::playHistory);
         }
         System.out.printf("%d accepted, %d refused%n", fuzzer.accepted, fuzzer.refused);
         assertThat(Math.min(fuzzer.accepted, fuzzer.refused))

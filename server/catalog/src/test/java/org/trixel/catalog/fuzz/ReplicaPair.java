@@ -17,11 +17,11 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.trixel.catalog.Samples;
-import org.trixel.catalog.state.Replica;
-import org.trixel.catalog.store.Changes;
-import org.trixel.catalog.store.Key;
+import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.RocksStore;
-import org.trixel.catalog.store.Store;
+import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Proposal;
@@ -46,10 +46,10 @@ final class ReplicaPair implements AutoCloseable {
     private static final Federation FEDERATION = Samples.federation(5, 5, 5);
 
     private final Path folder;
-    private final Store store;
-    private final Replica replica;
-    private Store secondStore;
-    private Replica second;
+    private final KeyValueStore store;
+    private final CatalogReplica replica;
+    private KeyValueStore secondStore;
+    private CatalogReplica second;
     private long writtenBytes;
 
     ReplicaPair(Path folder) {
@@ -64,7 +64,7 @@ final class ReplicaPair implements AutoCloseable {
         return replica.view();
     }
 
-    Replica replica() {
+    CatalogReplica replica() {
         return replica;
     }
 
@@ -126,11 +126,11 @@ final class ReplicaPair implements AutoCloseable {
         second = open(secondStore);
     }
 
-    private static Replica open(Store store) {
-        return new Replica(store, FEDERATION, 2, () -> {});
+    private static CatalogReplica open(KeyValueStore store) {
+        return new CatalogReplica(store, FEDERATION, 2, () -> {});
     }
 
-    private static Object outcomeAt(Replica replica, Entry entry) {
+    private static Object outcomeAt(CatalogReplica replica, Entry entry) {
         CompletableFuture<Long> outcome = replica.expect(entry.getProposal());
         replica.apply(entry);
         return outcome.isCompletedExceptionally()
@@ -138,10 +138,10 @@ final class ReplicaPair implements AutoCloseable {
                 : outcome.resultNow();
     }
 
-    private Store countingWrites(Store real) {
-        return Reflection.newProxy(Store.class, (_, method, arguments) -> {
+    private KeyValueStore countingWrites(KeyValueStore real) {
+        return Reflection.newProxy(KeyValueStore.class, (_, method, arguments) -> {
             if (method.getName().equals("write")) {
-                for (Changes.Change change : ((Changes) arguments[0]).list()) {
+                for (PendingWrites.Change change : ((PendingWrites) arguments[0]).list()) {
                     writtenBytes += change.key().length() + (change.value() == null ? 0 : change.value().length);
                 }
             }
@@ -153,9 +153,9 @@ final class ReplicaPair implements AutoCloseable {
         });
     }
 
-    private static HashCode digest(Store store) {
+    private static HashCode digest(KeyValueStore store) {
         Hasher hasher = Hashing.murmur3_128().newHasher();
-        store.scan(Key.of((byte) 0), Key.of(Byte.MAX_VALUE), (key, value) -> {
+        store.scan(StoreKey.of((byte) 0), StoreKey.of(Byte.MAX_VALUE), (key, value) -> {
             hasher.putBytes(key.toByteString().asReadOnlyByteBuffer()).putBytes(value);
             return true;
         });

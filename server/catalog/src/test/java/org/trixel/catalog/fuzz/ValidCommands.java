@@ -16,9 +16,9 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.trixel.catalog.LoggedCatalog;
 import org.trixel.catalog.Samples;
-import org.trixel.catalog.placement.Split;
-import org.trixel.catalog.placement.Splitting;
+import org.trixel.catalog.placement.SplitSettings;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.placement.TileSplit;
 import org.trixel.catalog.state.tables.StoredMap;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.MemberRecord;
@@ -65,7 +65,7 @@ final class ValidCommands {
                     .put("finish widening", (it, command) -> command.setFinishWidening(it.widen()))
                     .put("confirm", ValidCommands::confirm)
                     .put("retain", ValidCommands::retain)
-                    .put("splitting", (_, command) -> command.setSplitting(Splitting.DEFAULT.encode()))
+                    .put("splitting", (_, command) -> command.setSplitting(SplitSettings.DEFAULT.encode()))
                     .put(
                             "compaction",
                             (_, command) -> command.getConfigureCompactionBuilder()
@@ -241,7 +241,7 @@ final class ValidCommands {
         int slot = view.tileMap().slotOf(tile);
         command.getBeginBuilder()
                 .setMapIndex(view.tileMap().index())
-                .addSplits(StoredMap.encode(new Split(tile, 1, 1, Collections.nCopies(4, slot), true)))
+                .addSplits(StoredMap.encode(new TileSplit(tile, 1, 1, Collections.nCopies(4, slot), true)))
                 .addMoves(StoredMap.encode(slot, view.tileMap().holdersOfSlot((slot + 1) % TileMap.SLOTS)));
     }
 

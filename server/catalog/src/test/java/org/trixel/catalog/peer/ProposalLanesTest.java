@@ -13,7 +13,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.trixel.catalog.state.tables.Proposals;
+import org.trixel.catalog.state.tables.ProposalCodec;
 import org.trixel.catalog.v1.CostClass;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.ProposeReply;
@@ -58,7 +58,7 @@ class ProposalLanesTest {
 
     @Test
     void waitingProposalsAreBoundedByTheirBytes() {
-        ByteString largest = ByteString.copyFrom(new byte[Proposals.MOST_PACKED_BYTES]);
+        ByteString largest = ByteString.copyFrom(new byte[ProposalCodec.MOST_PACKED_BYTES]);
         int room = (int) (ProposalQueue.MAX_WAITING_BYTES / largest.size());
         var replies = submit(CostClass.LARGE, 1 + room + 1, largest);
         assertThat(replies.getLast()).isCompletedExceptionally();

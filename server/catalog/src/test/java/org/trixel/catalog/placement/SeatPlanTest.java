@@ -26,7 +26,7 @@ class SeatPlanTest {
             3     | 2       | {a=2}           | false
             """)
     void seatsChangeOnlyToKeepOrStrengthenTheRule(String founders, String active, String seats, boolean isKept) {
-        SeatPlan plan = SeatPlan.of(Voters.of(federation(founders)));
+        SeatPlan plan = SeatPlan.of(InitialVoters.of(federation(founders)));
         assertThat(plan.next(federation(active)).seatsBySite()).hasToString(seats);
         assertThat(plan.canBeKeptBy(federation(active))).isEqualTo(isKept);
     }

@@ -13,12 +13,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.catalog.Samples;
+import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.TileMap;
-import org.trixel.catalog.placement.Voters;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
-import org.trixel.model.federation.Standing;
+import org.trixel.model.federation.MemberSettings;
 
 /** A tile map whose members change, and whose moves are switched as soon as they are planned. */
 final class Growing {
@@ -38,7 +38,7 @@ final class Growing {
     Growing(int... nodesBySite) {
         Federation founders = Samples.federation(nodesBySite);
         map = TileMap.of(founders);
-        seats = SeatPlan.of(Voters.of(founders));
+        seats = SeatPlan.of(InitialVoters.of(founders));
     }
 
     Federation federation() {
@@ -49,13 +49,13 @@ final class Growing {
         for (int added = 0; added < count; added++) {
             String name = site + (federation().membersAt(site).size() + 1);
             map = map.withFederation(
-                    federation().with(new Member(name, site, name, 1, 2), new Standing(weight, false)));
+                    federation().with(new Member(name, site, name, 1, 2), new MemberSettings(weight, false)));
         }
         return this;
     }
 
     Growing restand(String name, double weight, boolean draining) {
-        map = map.withFederation(federation().with(federation().member(name), new Standing(weight, draining)));
+        map = map.withFederation(federation().with(federation().member(name), new MemberSettings(weight, draining)));
         return this;
     }
 
@@ -85,7 +85,7 @@ final class Growing {
     }
 
     Map<Integer, List<Member>> nextRound() {
-        return Rebalancing.nextRound(map, new Rebalancing.Terms(seats, isAble, mostArriving));
+        return RebalancePlanner.nextRound(map, new RebalancePlanner.Terms(seats, isAble, mostArriving));
     }
 
     Stream<List<Member>> table() {
@@ -114,7 +114,7 @@ final class Growing {
         assertThat(Set.copyOf(next)).hasSameSizeAs(next);
         assertThat(seats.copyRule().isMet(next.stream().filter(isAble).toList()))
                 .isTrue();
-        for (Member node : Round.absentFrom(before, next)) {
+        for (Member node : RebalanceRound.absentFrom(before, next)) {
             arriving.merge(node, 1, Integer::sum);
             copies++;
             copiesAcrossSites += before.stream().anyMatch(old -> old.site().equals(node.site())) ? 0 : 1;

@@ -21,9 +21,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.Samples;
 import org.trixel.catalog.state.queries.StateView;
-import org.trixel.catalog.state.tables.Format;
-import org.trixel.catalog.state.tables.Table;
-import org.trixel.catalog.store.Changes;
+import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.StateFormat;
+import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.RocksStore;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
@@ -43,15 +43,15 @@ class CollectionTest {
     Path folder;
 
     private TestLog log;
-    private Keeping keeping;
-    private Custody custody;
+    private RetentionRegistry retentionRegistry;
+    private IngestRegistry ingestRegistry;
 
     @BeforeEach
     void start() {
         log = new TestLog(folder.resolve("log"));
-        Custody.Log writer = (command, _) -> log.append(command.toBuilder());
-        keeping = log.replica.keeping(writer);
-        custody = log.replica.custody(writer);
+        IngestRegistry.Log writer = (command, _) -> log.append(command.toBuilder());
+        retentionRegistry = log.replica.keeping(writer);
+        ingestRegistry = log.replica.custody(writer);
     }
 
     @AfterEach
@@ -67,13 +67,13 @@ class CollectionTest {
 
         pass(Duration.ofDays(7).minusMinutes(10));
         assertThat(rainAt(first)).hasSize(1);
-        keeping.check(pinned("early", first));
+        retentionRegistry.check(pinned("early", first));
 
         pass(Duration.ofMinutes(10));
-        assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> keeping.check(pinned("late", first)));
+        assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> retentionRegistry.check(pinned("late", first)));
         assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> rainAt(first));
         assertThat(allBatches()).extracting(StoredBatch::version).containsExactly(second);
-        assertThat(keeping.isWaiting()).isFalse();
+        assertThat(retentionRegistry.isWaiting()).isFalse();
     }
 
     @Test
@@ -114,7 +114,7 @@ class CollectionTest {
         log.commit(steps(log.view, 0));
         for (int hour = 0; hour < 5; hour++) {
             pass(HOUR_LONG);
-            keeping.renew(List.of("long", "unknown"), WAIT);
+            retentionRegistry.renew(List.of("long", "unknown"), WAIT);
         }
 
         pass(HOUR_LONG);
@@ -122,7 +122,7 @@ class CollectionTest {
 
         pass(HOUR_LONG);
         assertThat(log.view.job("long")).isEmpty();
-        assertThat(rowsOf(Table.JOBS, Table.JOB_AGES, Table.JOB_RENEWALS, Table.PINS))
+        assertThat(rowsOf(CatalogTable.JOBS, CatalogTable.JOB_AGES, CatalogTable.JOB_RENEWALS, CatalogTable.PINS))
                 .isZero();
     }
 
@@ -134,10 +134,11 @@ class CollectionTest {
         JobRecord repeat = pinned("late", log.commit(steps(log.view, 0)));
 
         assertThat(confirm(repeat)).isFalse();
-        assertRefused(ErrorCode.UNKNOWN_JOB, () -> keeping.check(repeat));
+        assertRefused(ErrorCode.UNKNOWN_JOB, () -> retentionRegistry.check(repeat));
 
         pass(Duration.ofHours(13));
-        assertThat(rowsOf(Table.SPENT_JOB_IDS, Table.SPENT_JOB_AGES)).isZero();
+        assertThat(rowsOf(CatalogTable.SPENT_JOB_IDS, CatalogTable.SPENT_JOB_AGES))
+                .isZero();
     }
 
     @Test
@@ -148,7 +149,7 @@ class CollectionTest {
         keep(HOUR_LONG, Duration.ofSeconds(1));
         log.leaderMillis += 4000;
         collectAll();
-        keeping.renew(List.of("running"), WAIT);
+        retentionRegistry.renew(List.of("running"), WAIT);
         log.leaderMillis += 2000;
         collectAll();
 
@@ -177,18 +178,23 @@ class CollectionTest {
         IngestManifest.Builder manifest = steps(log.view, 0, 1);
         long version = log.commit(manifest);
         UUID ingest = UUID.fromString(manifest.getIngest());
-        Custody.Committed committed = (Custody.Committed) custody.fateOf(ingest);
+        IngestRegistry.Committed committed = (IngestRegistry.Committed) ingestRegistry.fateOf(ingest);
 
         log.delete(deleteHours(0, 1));
         pass(Duration.ofHours(2));
-        assertThat(custody.datasetOf(committed, 0)).hasValue("rain");
+        assertThat(ingestRegistry.datasetOf(committed, 0)).hasValue("rain");
 
         log.delete(deleteHours(1, 2));
         pass(Duration.ofHours(2));
-        assertThat(custody.datasetOf(committed, 0)).isEmpty();
+        assertThat(ingestRegistry.datasetOf(committed, 0)).isEmpty();
         assertThat(released).containsExactly(ingest);
         assertThat(log.commit(manifest)).isEqualTo(version);
-        assertThat(rowsOf(Table.BATCHES, Table.TIMES, Table.UNITS, Table.HIDDEN_BATCHES, Table.VERSION_AGES))
+        assertThat(rowsOf(
+                        CatalogTable.BATCHES,
+                        CatalogTable.TIMES,
+                        CatalogTable.UNITS,
+                        CatalogTable.HIDDEN_BATCHES,
+                        CatalogTable.VERSION_AGES))
                 .isZero();
     }
 
@@ -209,9 +215,9 @@ class CollectionTest {
         log.delete(deleteHours(0, 2500));
         log.leaderMillis += Duration.ofMinutes(2).toMillis();
 
-        assertThat(keeping.collect(WAIT)).isTrue();
+        assertThat(retentionRegistry.collect(WAIT)).isTrue();
         assertThat(allBatches()).isNotEmpty();
-        assertThat(keeping.isWaiting()).isTrue();
+        assertThat(retentionRegistry.isWaiting()).isTrue();
 
         collectAll();
         assertThat(allBatches()).isEmpty();
@@ -220,12 +226,12 @@ class CollectionTest {
     @Test
     void aLateRepeatOfAChangeOfRetentionDoesNotUndoALaterOne() {
         RetentionPolicy brief = new RetentionPolicy(HOUR_LONG, HOUR_LONG);
-        keeping.retain(brief, 0, WAIT);
-        keeping.retain(brief, 0, WAIT);
-        keeping.retain(RetentionPolicy.DEFAULT, 1, WAIT);
+        retentionRegistry.retain(brief, 0, WAIT);
+        retentionRegistry.retain(brief, 0, WAIT);
+        retentionRegistry.retain(RetentionPolicy.DEFAULT, 1, WAIT);
 
-        assertRefused(ErrorCode.BAD_ARGUMENT, () -> keeping.retain(brief, 0, WAIT));
-        assertThat(keeping.state().policy()).isEqualTo(RetentionPolicy.DEFAULT);
+        assertRefused(ErrorCode.BAD_ARGUMENT, () -> retentionRegistry.retain(brief, 0, WAIT));
+        assertThat(retentionRegistry.state().policy()).isEqualTo(RetentionPolicy.DEFAULT);
     }
 
     @Test
@@ -233,14 +239,14 @@ class CollectionTest {
         UUID drop = UUID.randomUUID();
         Command.Builder delete = Command.newBuilder().setDelete(Samples.deleteHours(0, 1));
         assertRefused(ErrorCode.DATASET_EXISTS, () -> log.create("rival", RAIN));
-        keeping.drop(UUID.randomUUID(), "rain", log.view.version(), WAIT);
+        retentionRegistry.drop(UUID.randomUUID(), "rain", log.view.version(), WAIT);
         assertRefused(ErrorCode.DATASET_EXISTS, () -> log.create("rival", RAIN));
         assertRefused(ErrorCode.UNKNOWN_DATASET, () -> log.append(delete));
-        assertRefused(ErrorCode.UNKNOWN_DATASET, () -> keeping.drop(drop, "rain", log.view.version(), WAIT));
+        assertRefused(ErrorCode.UNKNOWN_DATASET, () -> retentionRegistry.drop(drop, "rain", log.view.version(), WAIT));
 
         log.create("second", RAIN);
         assertRefused(ErrorCode.UNKNOWN_DATASET, () -> log.append(delete));
-        assertRefused(ErrorCode.UNKNOWN_DATASET, () -> keeping.drop(drop, "rain", log.view.version(), WAIT));
+        assertRefused(ErrorCode.UNKNOWN_DATASET, () -> retentionRegistry.drop(drop, "rain", log.view.version(), WAIT));
         assertThat(log.view.dataset("rain")).isPresent();
     }
 
@@ -248,7 +254,7 @@ class CollectionTest {
     void aDroppedDatasetIsKeptForItsJobsAloneAndThenLeavesNoRows() {
         long version = log.commit(manyBatches(2500));
         log.confirm("before");
-        keeping.drop(UUID.randomUUID(), "rain", log.view.version(), WAIT);
+        retentionRegistry.drop(UUID.randomUUID(), "rain", log.view.version(), WAIT);
 
         assertThat(log.view.dataset("rain")).isEmpty();
         log.confirm("after");
@@ -260,7 +266,12 @@ class CollectionTest {
         pass(Duration.ofHours(3));
         assertRefused(ErrorCode.UNKNOWN_DATASET, () -> rainAt(version));
         assertThat(log.view.datasetById("rain")).isEmpty();
-        assertThat(rowsOf(Table.BATCHES, Table.TIMES, Table.UNITS, Table.OUTLINES, Table.TOTALS))
+        assertThat(rowsOf(
+                        CatalogTable.BATCHES,
+                        CatalogTable.TIMES,
+                        CatalogTable.UNITS,
+                        CatalogTable.OUTLINES,
+                        CatalogTable.TOTALS))
                 .isZero();
     }
 
@@ -271,7 +282,7 @@ class CollectionTest {
         IngestManifest.Builder inFlight = steps(log.view, 1);
         log.confirm("keeps the old one");
         UUID request = UUID.randomUUID();
-        long dropped = keeping.drop(request, "rain", log.view.version(), WAIT);
+        long dropped = retentionRegistry.drop(request, "rain", log.view.version(), WAIT);
         log.create("first", RAIN);
         assertThat(log.view.dataset("rain")).as("a late repeat of its creation").isEmpty();
 
@@ -280,10 +291,11 @@ class CollectionTest {
 
         assertRefused(ErrorCode.UNKNOWN_DATASET, () -> log.commit(inFlight));
         assertThat(log.commit(done)).isEqualTo(before);
-        assertThat(keeping.drop(request, "rain", log.view.version(), WAIT)).isEqualTo(dropped);
+        assertThat(retentionRegistry.drop(request, "rain", log.view.version(), WAIT))
+                .isEqualTo(dropped);
         assertThat(log.view.summary("rain").units()).isZero();
         JobRecord.Builder ofNew = pinned("job", before).toBuilder().setDatasets(0, again.id());
-        assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> keeping.check(ofNew.build()));
+        assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> retentionRegistry.check(ofNew.build()));
 
         long after = log.commit(steps(log.view, 0).setDataset(again.id()));
         assertThat(rainAt(before)).hasSize(1);
@@ -301,7 +313,7 @@ class CollectionTest {
             keep(HOUR_LONG, HOUR_LONG);
             long first = log.commit(steps(log.view, 0));
             log.delete(deleteHours(0, 1));
-            Replica replica = new Replica(store, log.federation, 100, () -> {});
+            CatalogReplica replica = new CatalogReplica(store, log.federation, 100, () -> {});
             log.entries.forEach(replica::apply);
             StateView behind = new StateView(store, log.federation);
 
@@ -317,18 +329,19 @@ class CollectionTest {
     void aStateOfAnotherFormatIsNotOpened() {
         Path other = folder.resolve("other");
         try (RocksStore store = new RocksStore(other.resolve("state"))) {
-            Changes changes = new Changes();
-            changes.put(
-                    Table.HEAD.key,
-                    Head.newBuilder().setFormat(Format.CURRENT + 1).build());
-            store.write(changes);
+            PendingWrites pendingWrites = new PendingWrites();
+            pendingWrites.put(
+                    CatalogTable.HEAD.key,
+                    Head.newBuilder().setFormat(StateFormat.CURRENT + 1).build());
+            store.write(pendingWrites);
         }
 
-        assertRefused(ErrorCode.BAD_ARGUMENT, () -> new Replica(other, log.federation, 100, () -> {}));
+        assertRefused(ErrorCode.BAD_ARGUMENT, () -> new CatalogReplica(other, log.federation, 100, () -> {}));
     }
 
     private void keep(Duration versions, Duration jobs) {
-        keeping.retain(new RetentionPolicy(versions, jobs), keeping.state().changes(), WAIT);
+        retentionRegistry.retain(
+                new RetentionPolicy(versions, jobs), retentionRegistry.state().changes(), WAIT);
     }
 
     private void pass(Duration time) {
@@ -339,7 +352,7 @@ class CollectionTest {
     }
 
     private void collectAll() {
-        for (int entry = 0; keeping.collect(WAIT); entry++) {
+        for (int entry = 0; retentionRegistry.collect(WAIT); entry++) {
             assertThat(entry).isLessThan(20);
         }
     }
@@ -378,7 +391,7 @@ class CollectionTest {
 
     private List<UUID> listen() {
         List<UUID> released = new ArrayList<>();
-        custody.listen(new Custody.Listener() {
+        ingestRegistry.listen(new IngestRegistry.Listener() {
             @Override
             public void released(UUID ingest) {
                 released.add(ingest);
@@ -390,8 +403,8 @@ class CollectionTest {
         return released;
     }
 
-    private long rowsOf(Table... tables) {
-        List<Table> found = new ArrayList<>();
+    private long rowsOf(CatalogTable... tables) {
+        List<CatalogTable> found = new ArrayList<>();
         List.of(tables).forEach(table -> log.store.scan(table.key, table.key.end(), (_, _) -> found.add(table)));
         return found.size();
     }

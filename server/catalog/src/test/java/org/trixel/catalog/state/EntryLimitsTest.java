@@ -24,10 +24,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.catalog.LoneCatalog;
 import org.trixel.catalog.Samples;
-import org.trixel.catalog.placement.Split;
-import org.trixel.catalog.state.commands.Jobs;
+import org.trixel.catalog.placement.TileSplit;
+import org.trixel.catalog.state.commands.JobCommands;
 import org.trixel.catalog.state.tables.CommandLimits;
-import org.trixel.catalog.state.tables.Proposals;
+import org.trixel.catalog.state.tables.ProposalCodec;
 import org.trixel.catalog.state.tables.StoredMap;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
@@ -78,7 +78,7 @@ class EntryLimitsTest {
                                 .addAllReceipts(Collections.nCopies(6_000_000, Receipt.getDefaultInstance()))));
         for (IngestManifest.Builder manifest : manifests) {
             Command command = Command.newBuilder().setCommit(manifest).build();
-            assertRefused(ErrorCode.LIMIT_EXCEEDED, () -> Proposals.pack(command));
+            assertRefused(ErrorCode.LIMIT_EXCEEDED, () -> ProposalCodec.pack(command));
             assertRefused(
                     ErrorCode.LIMIT_EXCEEDED,
                     () -> log.append(Proposal.newBuilder()
@@ -137,7 +137,7 @@ class EntryLimitsTest {
                             Duration.ZERO));
             catalog.create(UUID.randomUUID(), Samples.RAIN, Duration.ZERO);
             IngestManifest.Builder manifest = Samples.manifest(Samples.RAIN);
-            for (int bytes = 0, first = 0; bytes < Proposals.MOST_BYTES * 0.97; first += 20) {
+            for (int bytes = 0, first = 0; bytes < ProposalCodec.MOST_BYTES * 0.97; first += 20) {
                 TimeRange times = new TimeRange(first * HOUR, (first + 19) * HOUR + 1);
                 List<Tile> tiles = Tiling.DEFAULT.bucketsOver(times.widenedBy(HOUR)).stream()
                         .flatMap(bucket -> Trixel.all(2).stream().map(trixel -> new Tile(trixel, bucket)))
@@ -167,11 +167,11 @@ class EntryLimitsTest {
             log.append(confirm);
         }
         Head full = log.replica.head().toBuilder()
-                .setBytesOfLargeJobs(Jobs.MAX_BYTES_OF_LARGE_JOBS)
+                .setBytesOfLargeJobs(JobCommands.MAX_BYTES_OF_LARGE_JOBS)
                 .build();
         Map<String, Dataset> datasets = Map.of("rain", Samples.RAIN);
-        assertRefused(ErrorCode.LIMIT_EXCEEDED, () -> Jobs.check(log.store, full, datasets, large));
-        Jobs.check(log.store, full, datasets, Samples.job("small"));
+        assertRefused(ErrorCode.LIMIT_EXCEEDED, () -> JobCommands.check(log.store, full, datasets, large));
+        JobCommands.check(log.store, full, datasets, Samples.job("small"));
         assertThat(log.replica.head().getBytesOfLargeJobs()).isGreaterThan(900 << 20);
 
         for (int entry = 0; entry < 200; entry++) {
@@ -186,7 +186,7 @@ class EntryLimitsTest {
         Tile base = Samples.tile(0);
         Command.Builder switchOver = begin(List.of(base));
         log.append(switchOver);
-        List<Tile> children = Split.childrenOf(base, 4, 1);
+        List<Tile> children = TileSplit.childrenOf(base, 4, 1);
 
         begin(children.subList(0, 60));
         assertRefused(ErrorCode.LIMIT_EXCEEDED, () -> begin(children.subList(60, 70)));
@@ -236,7 +236,7 @@ class EntryLimitsTest {
         begin.getBeginBuilder().setMapIndex(log.view.tileMap().index());
         for (Tile tile : tiles) {
             begin.getBeginBuilder()
-                    .addSplits(StoredMap.encode(new Split(tile, 4, 1, Collections.nCopies(256, 0), true)));
+                    .addSplits(StoredMap.encode(new TileSplit(tile, 4, 1, Collections.nCopies(256, 0), true)));
             switchOver.getSwitchOverBuilder().getChangesBuilder().addTiles(ModelWire.encode(tile));
         }
         log.append(begin);

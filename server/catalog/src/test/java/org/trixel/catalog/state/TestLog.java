@@ -7,9 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.trixel.catalog.LoggedCatalog;
 import org.trixel.catalog.Samples;
-import org.trixel.catalog.state.tables.Proposals;
+import org.trixel.catalog.state.tables.ProposalCodec;
+import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.RocksStore;
-import org.trixel.catalog.store.Store;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Proposal;
@@ -26,8 +26,8 @@ import org.trixel.protocol.v1.IngestManifest;
 /** A replica that is fed by hand, with no Raft. It starts with every disk registered and the sample datasets. */
 public final class TestLog implements AutoCloseable {
     public final Federation federation = Samples.federation(5, 5, 5);
-    final Store store;
-    public final Replica replica;
+    final KeyValueStore store;
+    public final CatalogReplica replica;
     public final CatalogView view;
     final List<Entry> entries = new ArrayList<>();
     public long term = 1;
@@ -35,7 +35,7 @@ public final class TestLog implements AutoCloseable {
 
     public TestLog(Path folder) {
         store = new RocksStore(folder.resolve("state"));
-        replica = new Replica(store, federation, 100, () -> {});
+        replica = new CatalogReplica(store, federation, 100, () -> {});
         view = replica.view();
         federation.members().forEach(member -> register(member.name(), "disk-" + member, 1, 0));
         for (Dataset dataset : List.of(Samples.RAIN, Samples.SWATH, Samples.LAND)) {
@@ -58,7 +58,7 @@ public final class TestLog implements AutoCloseable {
     }
 
     public long append(Command.Builder command) {
-        return append(Proposals.pack(command.build()));
+        return append(ProposalCodec.pack(command.build()));
     }
 
     public void create(String request, Dataset dataset) {

@@ -28,7 +28,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.IngestManifest;
-import org.trixel.testing.Search;
+import org.trixel.testing.RandomSearch;
 
 /** What each snapshot holds. */
 class VisibilityTest {
@@ -38,7 +38,7 @@ class VisibilityTest {
     Path folder;
 
     static IntStream seeds() {
-        return Search.seeds(3);
+        return RandomSearch.seeds(3);
     }
 
     /** The model is a plain map for each version, from a step to the version that wrote it. */
@@ -105,7 +105,7 @@ class VisibilityTest {
 
     @Test
     void aSwathsSummarySpansItsLiveGranulesWhateverTheirLengths() {
-        Random random = Search.random();
+        Random random = RandomSearch.random();
         Map<String, TimeRange> live = new HashMap<>();
         try (TestLog log = new TestLog(folder)) {
             for (int round = 0; round < 400; round++) {

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
-import org.trixel.node.rpc.Network;
-import org.trixel.protocol.rpc.Crew;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.Crash;
 import org.trixel.protocol.v1.Crashes;
 import org.trixel.protocol.v1.PeersGrpc;
@@ -17,11 +17,11 @@ public final class CrashGossip {
     private static final int MAX_ANNOUNCEMENTS = 6;
     private static final Duration BETWEEN_ANNOUNCEMENTS = Duration.ofSeconds(10);
 
-    private final Network network;
+    private final PeerNetwork network;
     private final Supplier<List<Member>> members;
     private final CrashGuard guard;
 
-    public CrashGossip(Network network, Supplier<List<Member>> members, CrashGuard guard) {
+    public CrashGossip(PeerNetwork network, Supplier<List<Member>> members, CrashGuard guard) {
         this.network = network;
         this.members = members;
         this.guard = guard;
@@ -46,14 +46,14 @@ public final class CrashGossip {
         Thread.startVirtualThread(() -> {
             for (int round = 0; round < MAX_ANNOUNCEMENTS; round++) {
                 tellAll();
-                Waits.sleep(BETWEEN_ANNOUNCEMENTS);
+                InterruptibleWaits.sleep(BETWEEN_ANNOUNCEMENTS);
             }
         });
     }
 
     private void tellAll() {
         Crashes news = known();
-        Crew.forEach(members.get(), node -> {
+        TaskGroup.forEach(members.get(), node -> {
             try {
                 guard.learn(network.call(node, PeersGrpc.getShareCrashesMethod(), news)
                         .getCrashesList());

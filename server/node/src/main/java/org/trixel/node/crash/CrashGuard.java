@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.node.CrashReporter;
-import org.trixel.node.rpc.Routes;
+import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.Crash;
 
@@ -56,7 +56,7 @@ public final class CrashGuard {
     }
 
     /** @param jobOf gives what names a request's job at every node */
-    public <Q, R> Routes.Handler<Q, R> guard(Function<Q, String> jobOf, Routes.Handler<Q, R> handler) {
+    public <Q, R> RpcRoutes.Handler<Q, R> guard(Function<Q, String> jobOf, RpcRoutes.Handler<Q, R> handler) {
         return (caller, request, replies) -> run(jobOf.apply(request), () -> handler.handle(caller, request, replies));
     }
 

@@ -26,7 +26,7 @@ public final class LocalPieces {
     private static final int MAX_BYTES_VERIFIED_WHOLE = 1 << 20;
 
     private final PieceStore store;
-    private final KnownPieces known = new KnownPieces();
+    private final PieceHeaderCache known = new PieceHeaderCache();
     private final List<Runnable> lossListeners = new CopyOnWriteArrayList<>();
 
     public LocalPieces(PieceStore store) {

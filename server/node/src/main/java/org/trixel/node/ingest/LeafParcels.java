@@ -11,10 +11,10 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
-import org.trixel.node.scheduler.memory.PieceWork;
+import org.trixel.node.scheduler.memory.PieceTaskRunner;
 import org.trixel.piece.Piece;
 import org.trixel.piece.cut.HaloCost;
-import org.trixel.piece.cut.Recut;
+import org.trixel.piece.cut.PieceSplitter;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.Parcel;
 import org.trixel.protocol.v1.ReplicateRequest;
@@ -51,12 +51,12 @@ final class LeafParcels {
     }
 
     private final TileMap map;
-    private final PieceWork work;
+    private final PieceTaskRunner work;
     private final Parcel parcel;
     private final Halo halo;
     private Position position = Position.startOf(0);
 
-    LeafParcels(TileMap map, PieceWork work, ReplicateRequest request) {
+    LeafParcels(TileMap map, PieceTaskRunner work, ReplicateRequest request) {
         this.map = map;
         this.work = work;
         this.parcel = request.getParcel();
@@ -107,7 +107,7 @@ final class LeafParcels {
                 leaves.stream().skip(from.leaf()).limit(from.maxLeaves()).toList();
         Piece source = Piece.open(new ReceivedBytes(whole.getPiece()));
         List<TilePiece> pieces = new ArrayList<>();
-        Recut.toFirstThatFit(targets, source, dataset, halo, map.tiling())
+        PieceSplitter.toFirstThatFit(targets, source, dataset, halo, map.tiling())
                 .forEach((leaf, piece) -> pieces.add(TilePiece.newBuilder()
                         .setTile(ModelWire.encode(leaf))
                         .setPiece(UnsafeByteOperations.unsafeWrap(piece))

@@ -3,14 +3,14 @@ package org.trixel.node.ingest;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.trixel.catalog.Catalog;
-import org.trixel.catalog.state.Custody;
+import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.BatchId;
-import org.trixel.node.data.Datasets;
-import org.trixel.node.scheduler.Cpu;
+import org.trixel.node.data.DatasetLookup;
+import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.piece.verify.BatchContents;
 import org.trixel.piece.verify.PieceVerifier;
@@ -25,24 +25,24 @@ import org.trixel.protocol.v1.ReplicateRequest;
 import org.trixel.protocol.v1.SealList;
 
 /**
- * Stands between bulk loaders, which cut their own pieces, and the {@link Replicator} and {@link Committer}, which trust
+ * Stands between bulk loaders, which cut their own pieces, and the {@link ParcelReplicator} and {@link IngestCommitter}, which trust
  * their callers. Each parcel is verified once, here, and what was found is sealed for the commit. Thread-safe.
  */
 public final class LoaderService {
     private final Catalog catalog;
-    private final Datasets datasets;
-    private final Replicator replicator;
-    private final Cpu cpu;
-    private final Seals seals;
+    private final DatasetLookup datasets;
+    private final ParcelReplicator replicator;
+    private final CpuScheduler cpu;
+    private final SealSigner seals;
     private final ParcelVerifier verifier;
     private final ParentBudget.Child memory;
 
     public LoaderService(
             Catalog catalog,
-            Datasets datasets,
+            DatasetLookup datasets,
             ParcelVerifier verifier,
-            Replicator replicator,
-            Cpu cpu,
+            ParcelReplicator replicator,
+            CpuScheduler cpu,
             ParentBudget parent,
             SealKey key) {
         this.catalog = catalog;
@@ -50,7 +50,7 @@ public final class LoaderService {
         this.replicator = replicator;
         this.cpu = cpu;
         this.memory = parent.newChild(ParentBudget.Role.WORKER, 0);
-        this.seals = new Seals(key);
+        this.seals = new SealSigner(key);
         this.verifier = verifier;
     }
 
@@ -62,7 +62,7 @@ public final class LoaderService {
             throw new TrixelException(ErrorCode.BAD_PIECE, "A parcel has no piece. %s", PieceVerifier.REMEDY);
         }
         // Holders refuse this too, but one that lacks the piece may not have heard of the commit yet.
-        if (catalog.custody().fateOf(batch.ingest()) instanceof Custody.Committed) {
+        if (catalog.custody().fateOf(batch.ingest()) instanceof IngestRegistry.Committed) {
             throw WriteOnceStore.committedAlready(batch);
         }
         BatchContents contents = verifier.verify(parcel, datasetOf(request.getCut(), timeout), request.getCut());
@@ -84,7 +84,7 @@ public final class LoaderService {
         return merged.build();
     }
 
-    /** Gives the {@link Committer} a loader's manifest. Seals swell tenfold when parsed, and are charged meanwhile. */
+    /** Gives the {@link IngestCommitter} a loader's manifest. Seals swell tenfold when parsed, and are charged meanwhile. */
     public void withManifest(CommitRequest request, Consumer<IngestManifest> commit) {
         IngestManifest given = request.getManifest();
         Dataset dataset = datasets.requireById(given.getDataset(), Duration.ofMillis(request.getTimeoutMillis()));

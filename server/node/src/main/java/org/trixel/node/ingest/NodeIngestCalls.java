@@ -17,14 +17,19 @@ final class NodeIngestCalls implements IngestCalls {
     private static final Duration MIN_WAIT = Duration.ofSeconds(4);
 
     private final Catalog catalog;
-    private final Replicator replicator;
-    private final Committer committer;
+    private final ParcelReplicator replicator;
+    private final IngestCommitter committer;
     private final LocalHealth health;
     private final Duration timeout;
     private final Stopwatch age = new Stopwatch();
     private long seenVersion;
 
-    NodeIngestCalls(Catalog catalog, Replicator replicator, Committer committer, LocalHealth health, Duration timeout) {
+    NodeIngestCalls(
+            Catalog catalog,
+            ParcelReplicator replicator,
+            IngestCommitter committer,
+            LocalHealth health,
+            Duration timeout) {
         this.health = health;
         this.catalog = catalog;
         this.replicator = replicator;

@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.node.rpc.Duplex;
+import org.trixel.node.rpc.DuplexStream;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.IngestRequest;
 
@@ -23,11 +23,11 @@ final class PacedRequests {
     private static final Duration MAX_SILENCE = Duration.ofMinutes(10);
     private static final Duration POLL_PERIOD = Duration.ofMillis(500);
 
-    private final Duplex<IngestRequest, ?> call;
+    private final DuplexStream<IngestRequest, ?> call;
     private final BooleanSupplier isContended;
     private long creditNanos = MAX_CREDIT.toNanos();
 
-    PacedRequests(Duplex<IngestRequest, ?> call, BooleanSupplier isContended) {
+    PacedRequests(DuplexStream<IngestRequest, ?> call, BooleanSupplier isContended) {
         this.call = call;
         this.isContended = isContended;
     }

@@ -6,13 +6,13 @@ import java.util.concurrent.Semaphore;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.tile.Tiling;
-import org.trixel.node.scheduler.Cpu;
+import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.piece.cut.CellOwners;
 import org.trixel.piece.verify.BatchContents;
 import org.trixel.piece.verify.PieceVerifier;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.CutProto;
 import org.trixel.protocol.v1.Parcel;
 import org.trixel.protocol.v1.TilePiece;
@@ -25,7 +25,7 @@ public final class ParcelVerifier {
     private static final int REHEARSED_BYTES = 8 << 20;
 
     private final Tiling tiling;
-    private final Cpu cpu;
+    private final CpuScheduler cpu;
     private final CellOwners owners;
     private final ParentBudget.Child memory;
 
@@ -33,7 +33,7 @@ public final class ParcelVerifier {
     private final Semaphore verifiers =
             new Semaphore(Math.clamp(HEAP_BYTES / 7 / PieceVerifier.MAX_HEAP_BYTES, 1, Integer.MAX_VALUE), true);
 
-    public ParcelVerifier(Tiling tiling, Cpu cpu, ParentBudget parent) {
+    public ParcelVerifier(Tiling tiling, CpuScheduler cpu, ParentBudget parent) {
         this.tiling = tiling;
         this.cpu = cpu;
         this.owners = new CellOwners(tiling.level(), HEAP_BYTES / 48);
@@ -41,7 +41,7 @@ public final class ParcelVerifier {
     }
 
     BatchContents verify(Parcel parcel, Dataset dataset, CutProto cut) {
-        Waits.acquire(verifiers, 1);
+        InterruptibleWaits.acquire(verifiers, 1);
         try (ParentBudget.Lease lease = memory.newLease()) {
             lease.grow(maxHeapBytes(parcel, dataset));
             return cpu.compute(cpu.verification(), () -> verifyPieces(parcel, dataset, cut));

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.verify.BatchContents;
@@ -33,14 +33,14 @@ final class SealStatementBuilder {
     }
 
     /** The unit whose index is at this place in the statement's manifest. */
-    static Unit unitAt(SealStatement statement, int place) {
+    static IngestUnit unitAt(SealStatement statement, int place) {
         if (statement.getGranulesCount() > 0) {
-            return new Unit.Granule(statement.getGranules(place));
+            return new IngestUnit.Granule(statement.getGranules(place));
         }
         long time = statement.getSteps(place);
         return statement.getBoundsCount() == 0
-                ? Unit.Step.at(time)
-                : new Unit.Step(
+                ? IngestUnit.Step.at(time)
+                : new IngestUnit.Step(
                         time,
                         new TimeRange(
                                 time + statement.getBounds(2 * place), time + statement.getBounds(2 * place + 1)));
@@ -57,7 +57,7 @@ final class SealStatementBuilder {
     /** Refuses one that shares a tile with those before, or contradicts them. */
     void add(SealStatement statement) {
         if (!statement.getCut().equals(cut)) {
-            throw Seals.refusal("the parcels of one batch were cut for different datasets or halos");
+            throw SealSigner.refusal("the parcels of one batch were cut for different datasets or halos");
         }
         BatchManifest part = statement.getManifest();
         TileSetWire.decode(part.getFootprint()).forEach(contents::addTile);
@@ -73,10 +73,10 @@ final class SealStatementBuilder {
 
     SealStatement build() {
         SealStatement.Builder statement = SealStatement.newBuilder().setCut(cut).setManifest(manifest());
-        for (Unit unit : contents.units().values()) {
+        for (IngestUnit unit : contents.units().values()) {
             switch (unit) {
-                case Unit.Granule(String name) -> statement.addGranules(name);
-                case Unit.Step(long time, TimeRange bounds) ->
+                case IngestUnit.Granule(String name) -> statement.addGranules(name);
+                case IngestUnit.Step(long time, TimeRange bounds) ->
                     statement.addSteps(time).addBounds(bounds.start() - time).addBounds(bounds.end() - time);
             }
         }

@@ -4,7 +4,7 @@ import com.google.common.math.LongMath;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -33,9 +33,9 @@ final class SealedManifest {
         this.manifest = given.toBuilder();
     }
 
-    static IngestManifest complete(IngestManifest given, List<Seal> sealed, Seals seals, Dataset dataset) {
+    static IngestManifest complete(IngestManifest given, List<Seal> sealed, SealSigner seals, Dataset dataset) {
         if (given.getBatchesCount() > 0) {
-            throw Seals.refusal("its manifest describes batches, which only the nodes' seals may do");
+            throw SealSigner.refusal("its manifest describes batches, which only the nodes' seals may do");
         }
         SealedManifest whole = new SealedManifest(given);
         seals.open(sealed, whole::add);
@@ -45,14 +45,14 @@ final class SealedManifest {
 
     private void add(BatchId batch, SealStatement statement) {
         if (!batch.ingest().toString().equals(given.getIngest())) {
-            throw Seals.refusal("a seal is of another ingest");
+            throw SealSigner.refusal("a seal is of another ingest");
         }
         if (batch.number() != manifest.getBatchesCount()) {
-            throw Seals.refusal("it has no seal for batch " + manifest.getBatchesCount());
+            throw SealSigner.refusal("it has no seal for batch " + manifest.getBatchesCount());
         }
         if (!statement.getCut().getDataset().equals(given.getDataset())
                 || !ModelWire.decode(statement.getCut().getHalo()).equals(ModelWire.decode(given.getHalo()))) {
-            throw Seals.refusal("its pieces were cut for another dataset, or with another halo, than it says");
+            throw SealSigner.refusal("its pieces were cut for another dataset, or with another halo, than it says");
         }
         for (int place = 0; place < statement.getManifest().getUnitsCount(); place++) {
             checkUnit(statement.getManifest().getUnits(place), SealStatementBuilder.unitAt(statement, place));
@@ -61,17 +61,17 @@ final class SealedManifest {
         manifest.addBatches(statement.getManifest());
     }
 
-    private void checkUnit(int index, Unit unit) {
+    private void checkUnit(int index, IngestUnit unit) {
         boolean agrees = switch (unit) {
-            case Unit.Granule(String name) ->
+            case IngestUnit.Granule(String name) ->
                 index < given.getGranulesCount() && given.getGranules(index).equals(name);
-            case Unit.Step step ->
+            case IngestUnit.Step step ->
                 index < given.getStepsCount()
                         && given.getSteps(index) == step.time()
                         && bounds.computeIfAbsent(index, _ -> step.bounds()).equals(step.bounds());
         };
         if (!agrees) {
-            throw Seals.refusal(
+            throw SealSigner.refusal(
                     "a piece has %s as unit %d, unlike the manifest or another piece".formatted(unit, index));
         }
     }
@@ -88,7 +88,8 @@ final class SealedManifest {
             case Geometry.Swath _ -> true;
         };
         if (!addsUp) {
-            throw Seals.refusal("its pieces own %d cells, which is not its grid at %d steps".formatted(cells, steps));
+            throw SealSigner.refusal(
+                    "its pieces own %d cells, which is not its grid at %d steps".formatted(cells, steps));
         }
     }
 }

@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
-import org.trixel.catalog.state.Custody;
+import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -16,11 +16,11 @@ import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.data.LocalPieces;
-import org.trixel.node.rpc.Network;
-import org.trixel.node.scheduler.FairQueue;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.scheduler.FairSemaphore;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
-import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.Parcel;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Receipt;
@@ -32,30 +32,30 @@ import org.trixel.protocol.v1.TilePiece;
 public final class SiteRelay {
     private static final Logger LOG = LoggerFactory.getLogger(SiteRelay.class);
 
-    private final Network network;
+    private final PeerNetwork network;
     private final Catalog catalog;
     private final WriteOnceStore pieces;
-    private final FairQueue outgoingKibibytes;
+    private final FairSemaphore outgoingKibibytes;
 
     /** @param maxOutgoingBytes on their way to holders at once, for all parcels together */
-    public SiteRelay(Network network, Catalog catalog, LocalPieces pieces, long maxOutgoingBytes) {
-        this.outgoingKibibytes = new FairQueue(Ints.saturatedCast(maxOutgoingBytes >> 10));
+    public SiteRelay(PeerNetwork network, Catalog catalog, LocalPieces pieces, long maxOutgoingBytes) {
+        this.outgoingKibibytes = new FairSemaphore(Ints.saturatedCast(maxOutgoingBytes >> 10));
         this.network = network;
         this.catalog = catalog;
-        this.pieces =
-                new WriteOnceStore(pieces, ingest -> catalog.custody().fateOf(ingest) instanceof Custody.Committed);
+        this.pieces = new WriteOnceStore(
+                pieces, ingest -> catalog.custody().fateOf(ingest) instanceof IngestRegistry.Committed);
     }
 
     /** Makes as many of the copies as the site can. The sender judges whether that is enough. */
     public Receipts relay(RelayRequest request) {
-        Copies copies = new Copies(catalog.view());
+        ParcelReceipts parcelReceipts = new ParcelReceipts(catalog.view());
         Set<Member> failed = ConcurrentHashMap.newKeySet();
-        for (var shares = shares(request, copies, failed);
+        for (var shares = shares(request, parcelReceipts, failed);
                 !shares.isEmpty();
-                shares = shares(request, copies, failed)) {
-            Crew.forEach(shares.entrySet(), share -> {
+                shares = shares(request, parcelReceipts, failed)) {
+            TaskGroup.forEach(shares.entrySet(), share -> {
                 try {
-                    copies.add(send(share.getKey(), share.getValue().build()));
+                    parcelReceipts.add(send(share.getKey(), share.getValue().build()));
                 } catch (TrixelException e) {
                     if (e.code() == ErrorCode.BAD_PIECE) {
                         // The holder has other bytes for a piece. With a stand-in, the replicas would differ.
@@ -65,29 +65,30 @@ public final class SiteRelay {
                     LOG.info("Node {} did not store its pieces: {}", share.getKey(), e.getMessage());
                     failed.add(share.getKey());
                     if (e.code() == ErrorCode.DISK_FULL) {
-                        copies.noteFull(share.getKey().name());
+                        parcelReceipts.noteFull(share.getKey().name());
                     }
                 }
             });
         }
-        return copies.receipts();
+        return parcelReceipts.receipts();
     }
 
     /** Each call has its own copy of its bytes until the holder has read them, and a timeless piece goes to every node. */
     private Receipt send(Member holder, Parcel share) {
         int kibibytes = Math.clamp(share.getSerializedSize() >> 10, 1, outgoingKibibytes.capacity());
-        try (FairQueue.Ticket room = outgoingKibibytes.join(share.getBatch().getIngest(), kibibytes)) {
+        try (FairSemaphore.Ticket room = outgoingKibibytes.join(share.getBatch().getIngest(), kibibytes)) {
             room.await();
             return network.call(holder, PeersGrpc.getStoreMethod(), share);
         }
     }
 
-    private Map<Member, Parcel.Builder> shares(RelayRequest request, Copies copies, Set<Member> failed) {
+    private Map<Member, Parcel.Builder> shares(
+            RelayRequest request, ParcelReceipts parcelReceipts, Set<Member> failed) {
         Map<Member, Parcel.Builder> shares = new LinkedHashMap<>();
         for (int index = 0; index < request.getCopiesCount(); index++) {
             TilePiece piece = request.getParcel().getPieces(index);
             Tile tile = ModelWire.decode(piece.getTile());
-            Set<Member> have = copies.of(tile);
+            Set<Member> have = parcelReceipts.of(tile);
             catalog.view().tileMap().candidates(tile, network.self().site()).stream()
                     .filter(node -> !have.contains(node) && !failed.contains(node) && !network.isSuspect(node))
                     .limit(Math.max(0, request.getCopies(index) - have.size()))

@@ -5,16 +5,16 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
-import org.trixel.ingest.Upload;
+import org.trixel.ingest.IngestPipeline;
 import org.trixel.ingest.slab.SlabSource;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.node.data.Datasets;
-import org.trixel.node.rpc.Duplex;
-import org.trixel.node.scheduler.Cpu;
+import org.trixel.node.data.DatasetLookup;
+import org.trixel.node.rpc.DuplexStream;
+import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.IngestMemory;
-import org.trixel.piece.cut.Confinement;
+import org.trixel.piece.cut.CutterLimits;
 import org.trixel.piece.cut.HaloCost;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.v1.Committed;
@@ -32,20 +32,20 @@ public final class StreamingIngestService {
     private static final Duration START_WAIT = Duration.ofSeconds(20);
 
     private final Catalog catalog;
-    private final Datasets datasets;
-    private final Replicator replicator;
-    private final Committer committer;
-    private final Cpu cpu;
+    private final DatasetLookup datasets;
+    private final ParcelReplicator replicator;
+    private final IngestCommitter committer;
+    private final CpuScheduler cpu;
     private final IngestMemory memory;
     private final LocalHealth health;
     private final Duration renewalPeriod;
 
     public StreamingIngestService(
             Catalog catalog,
-            Datasets datasets,
-            Replicator replicator,
-            Committer committer,
-            Cpu cpu,
+            DatasetLookup datasets,
+            ParcelReplicator replicator,
+            IngestCommitter committer,
+            CpuScheduler cpu,
             IngestMemory memory,
             LocalHealth health,
             Duration renewalPeriod) {
@@ -59,7 +59,7 @@ public final class StreamingIngestService {
         this.renewalPeriod = renewalPeriod;
     }
 
-    public void serve(Duplex<IngestRequest, IngestReply> call) {
+    public void serve(DuplexStream<IngestRequest, IngestReply> call) {
         IngestRequest first = call.poll(START_WAIT)
                 .orElseThrow(() -> new TrixelException(ErrorCode.NODE_UNREACHABLE, "An ingest did not start in time."));
         IngestRequest.Start start = expect(first, StepCase.START).getStart();
@@ -90,21 +90,22 @@ public final class StreamingIngestService {
     }
 
     private Committed attempt(
-            IngestRequest.Start start, Duplex<IngestRequest, IngestReply> call, NodeIngestCalls calls) {
+            IngestRequest.Start start, DuplexStream<IngestRequest, IngestReply> call, NodeIngestCalls calls) {
         Dataset dataset = datasets.requireById(datasetId(start), calls.maxWait());
         HaloCost halo = new HaloCost(
                 dataset.schema(),
                 dataset.ingestHalo(),
                 catalog.view().federation().tiling());
-        IngestSize size = IngestSize.of(dataset, start.getMaxCells(), (int) halo.copies(), memory.maxBytes());
+        IngestMemoryPlan size =
+                IngestMemoryPlan.of(dataset, start.getMaxCells(), (int) halo.copies(), memory.maxBytes());
         try (IngestMemory.Reservation reservation = memory.reserve(start.getUser(), size.bytes(), calls.maxWait());
-                Upload upload = newUpload(dataset, size, calls)) {
+                IngestPipeline ingestPipeline = newUpload(dataset, size, calls)) {
             call.reply(IngestReply.newBuilder()
                     .setAccepted(IngestReply.Accepted.getDefaultInstance())
                     .build());
             PacedRequests requests = new PacedRequests(call, reservation::isContended);
-            receiveCells(requests, upload, start.getMaxCells());
-            return commit(requests, upload, call, calls);
+            receiveCells(requests, ingestPipeline, start.getMaxCells());
+            return commit(requests, ingestPipeline, call, calls);
         }
     }
 
@@ -112,8 +113,8 @@ public final class StreamingIngestService {
         return Dataset.id(start.getDataset(), start.getGeneration());
     }
 
-    private Upload newUpload(Dataset dataset, IngestSize size, NodeIngestCalls calls) {
-        Confinement confinement = new Confinement() {
+    private IngestPipeline newUpload(Dataset dataset, IngestMemoryPlan size, NodeIngestCalls calls) {
+        CutterLimits cutterLimits = new CutterLimits() {
             @Override
             public long bandBytes() {
                 return size.bandBytes();
@@ -124,30 +125,30 @@ public final class StreamingIngestService {
                 return cpu.compute(cpu.upkeep(), work::get);
             }
         };
-        Upload.Settings settings = new Upload.Settings(
+        IngestPipeline.Settings settings = new IngestPipeline.Settings(
                 size.batchBytes(),
-                confinement,
+                cutterLimits,
                 size.manifestBytes(),
                 PARCELS_IN_FLIGHT,
                 renewalPeriod,
                 calls.maxWait());
-        return new Upload(calls, dataset, catalog.view().federation().tiling(), settings, _ -> {});
+        return new IngestPipeline(calls, dataset, catalog.view().federation().tiling(), settings, _ -> {});
     }
 
-    private static void receiveCells(PacedRequests requests, Upload upload, long maxCells) {
+    private static void receiveCells(PacedRequests requests, IngestPipeline ingestPipeline, long maxCells) {
         for (IngestRequest next = requests.next(); !next.hasEnd(); next = requests.next()) {
             SlabSource source = new SlabSource(
                     expect(next, StepCase.SOURCE).getSource(),
                     () -> expect(requests.next(), StepCase.SLAB).getSlab());
             double cells =
                     (double) source.rows() * source.columns() * source.units().size();
-            if (maxCells > 0 && upload.cells() + upload.dropped() + cells > maxCells) {
+            if (maxCells > 0 && ingestPipeline.cells() + ingestPipeline.dropped() + cells > maxCells) {
                 throw new TrixelException(
                         ErrorCode.BAD_ARGUMENT, "The ingest has more than the %d cells that it declared.", maxCells);
             }
-            upload.add(source);
+            ingestPipeline.add(source);
         }
-        upload.finish();
+        ingestPipeline.finish();
     }
 
     /**
@@ -156,16 +157,19 @@ public final class StreamingIngestService {
      * sent ahead of the question says nothing of that.
      */
     private Committed commit(
-            PacedRequests requests, Upload upload, Duplex<IngestRequest, IngestReply> call, NodeIngestCalls calls) {
+            PacedRequests requests,
+            IngestPipeline ingestPipeline,
+            DuplexStream<IngestRequest, IngestReply> call,
+            NodeIngestCalls calls) {
         while (true) {
             long version = catalog.view().version();
             calls.commitAsOf(version);
             call.reply(IngestReply.newBuilder()
                     .setStaged(IngestReply.Staged.newBuilder()
-                            .setAttempt(upload.id().toString())
+                            .setAttempt(ingestPipeline.id().toString())
                             .setSeenVersion(version)
-                            .setCells(upload.cells())
-                            .setDropped(upload.dropped()))
+                            .setCells(ingestPipeline.cells())
+                            .setDropped(ingestPipeline.dropped()))
                     .build());
             if (expect(requests.next(), StepCase.COMMIT).getCommit().getSeenVersion() != version) {
                 throw new TrixelException(
@@ -173,7 +177,7 @@ public final class StreamingIngestService {
                         "A 'commit' must echo the 'seen_version' of the last 'staged'. Nothing was ingested.");
             }
             try {
-                return upload.commit();
+                return ingestPipeline.commit();
             } catch (TrixelException e) {
                 if (e.code() != ErrorCode.WRITE_CONFLICT) {
                     throw e;

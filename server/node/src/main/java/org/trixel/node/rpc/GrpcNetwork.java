@@ -18,17 +18,17 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
-import org.trixel.node.wan.LinkBudget;
-import org.trixel.protocol.rpc.Connection;
+import org.trixel.node.wan.RepairRateLimiter;
 import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.LocalHealth;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.NodeConnection;
 
 /**
  * The real network. There are no heartbeats: a node becomes suspect when a call to it fails, and is then pinged until
  * it answers again.
  */
-public final class GrpcNetwork implements Network, AutoCloseable {
+public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(GrpcNetwork.class);
     /** How many neighbours of a doubtful node are checked too. If they fail, so are theirs, until the site is known. */
     private static final int NEIGHBOURS_CHECKED = 4;
@@ -38,9 +38,9 @@ public final class GrpcNetwork implements Network, AutoCloseable {
 
     private final Member self;
     private final Dialer dialer;
-    private final Routes routes;
-    private final LinkBudget linkBudget;
-    private final Map<Member, Connection> connections = new ConcurrentHashMap<>();
+    private final RpcRoutes routes;
+    private final RepairRateLimiter linkBudget;
+    private final Map<Member, NodeConnection> connections = new ConcurrentHashMap<>();
     private final Set<Member> beingChecked = ConcurrentHashMap.newKeySet();
     private final Set<Member> suspects = ConcurrentHashMap.newKeySet();
     private final Map<Member, Long> lastCheckNanos = new ConcurrentHashMap<>();
@@ -58,12 +58,12 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     }
 
     /** @param repairBytesPerSecond what this whole site may send to another for repairs */
-    public GrpcNetwork(Federation founders, Member self, Dialer dialer, Routes routes, double repairBytesPerSecond) {
+    public GrpcNetwork(Federation founders, Member self, Dialer dialer, RpcRoutes routes, double repairBytesPerSecond) {
         this.members = () -> founders;
         this.self = self;
         this.dialer = dialer;
         this.routes = routes;
-        this.linkBudget = new LinkBudget(() -> repairBytesPerSecond
+        this.linkBudget = new RepairRateLimiter(() -> repairBytesPerSecond
                 / Math.max(1, members.get().membersAt(self.site()).size()));
     }
 
@@ -93,7 +93,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
 
     @Override
     public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
-        stream(to, method, request, Connection.REPLIES_AHEAD, replies);
+        stream(to, method, request, NodeConnection.REPLIES_AHEAD, replies);
     }
 
     @Override
@@ -132,7 +132,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     }
 
     @Override
-    public LinkBudget linkBudget() {
+    public RepairRateLimiter linkBudget() {
         return linkBudget;
     }
 
@@ -140,10 +140,10 @@ public final class GrpcNetwork implements Network, AutoCloseable {
         return connection(member).channel();
     }
 
-    private Connection connection(Member member) {
+    private NodeConnection connection(Member member) {
         return connections.computeIfAbsent(
                 member,
-                _ -> new Connection(
+                _ -> new NodeConnection(
                         member.name(), member.host(), member.port(), dialer, () -> checkNeighbours(member)));
     }
 
@@ -181,7 +181,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
         Duration pause = FIRST_RECHECK;
         for (int failures = 0; !closed && !members.get().hasLeft(member); failures++) {
             try {
-                Waits.join(connection(member).ping());
+                InterruptibleWaits.join(connection(member).ping());
                 if (suspects.remove(member) && failures > 0) {
                     LOG.info("Node {} answers again", member);
                 }
@@ -191,7 +191,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
                 if (failures == 0) {
                     LOG.warn("{}", e.getMessage());
                 }
-                Waits.sleep(pause);
+                InterruptibleWaits.sleep(pause);
                 pause = Collections.min(List.of(pause.multipliedBy(2), SLOWEST_RECHECK));
             }
         }
@@ -200,6 +200,6 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        connections.values().forEach(Connection::close);
+        connections.values().forEach(NodeConnection::close);
     }
 }

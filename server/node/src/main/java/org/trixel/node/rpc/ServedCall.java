@@ -10,21 +10,21 @@ import org.slf4j.LoggerFactory;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
-import org.trixel.protocol.rpc.Failures;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.RpcFailures;
 
 /** Runs a blocking handler for one incoming call, on a virtual thread, at the pace that the caller reads. */
 public final class ServedCall<Q, R> extends ServerCall.Listener<Q> {
     private static final Logger LOG = LoggerFactory.getLogger(ServedCall.class);
 
     private final ServerCall<Q, R> call;
-    private final Routes.Handler<Q, R> handler;
+    private final RpcRoutes.Handler<Q, R> handler;
     private final Member caller;
     private final Semaphore becameReady = new Semaphore(0);
     private @Nullable Thread thread;
     private boolean hasReplied;
 
-    public ServedCall(ServerCall<Q, R> call, Member caller, Routes.Handler<Q, R> handler) {
+    public ServedCall(ServerCall<Q, R> call, Member caller, RpcRoutes.Handler<Q, R> handler) {
         this.caller = caller;
         this.call = call;
         this.handler = handler;
@@ -61,10 +61,10 @@ public final class ServedCall<Q, R> extends ServerCall.Listener<Q> {
             handler.run();
             call.close(Status.OK, new Metadata());
         } catch (TrixelException e) {
-            Failures.close(call, e);
+            RpcFailures.close(call, e);
         } catch (RuntimeException | Error e) {
             LOG.error("{} failed", call.getMethodDescriptor().getFullMethodName(), e);
-            Failures.close(
+            RpcFailures.close(
                     call,
                     new TrixelException(
                             ErrorCode.INTERNAL, "A node failed unexpectedly, and its log has the details: %s", e));
@@ -73,7 +73,7 @@ public final class ServedCall<Q, R> extends ServerCall.Listener<Q> {
 
     private void reply(R message) {
         while (!call.isReady()) {
-            Waits.acquire(becameReady, 1);
+            InterruptibleWaits.acquire(becameReady, 1);
         }
         if (!hasReplied) {
             // Sent at the start, they would take a packet of their own, and wake the caller for nothing.

@@ -9,13 +9,13 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /**
  * Runs a blocking handler for one bidirectional streaming call, on a virtual thread that is interrupted if the caller
  * goes away. A request is read only when the handler asks for it, which gives the caller backpressure.
  */
-final class ServedDuplexCall<Q, R> extends ServerCall.Listener<Q> implements Duplex<Q, R> {
+final class ServedDuplexCall<Q, R> extends ServerCall.Listener<Q> implements DuplexStream<Q, R> {
     private final ServerCall<Q, R> call;
     private final Thread thread;
 
@@ -24,7 +24,7 @@ final class ServedDuplexCall<Q, R> extends ServerCall.Listener<Q> implements Dup
 
     private boolean isRequested;
 
-    ServedDuplexCall(ServerCall<Q, R> call, Consumer<Duplex<Q, R>> handler) {
+    ServedDuplexCall(ServerCall<Q, R> call, Consumer<DuplexStream<Q, R>> handler) {
         this.call = call;
         call.sendHeaders(new Metadata());
         thread = Thread.startVirtualThread(() -> ServedCall.runAndClose(call, () -> handler.accept(this)));
@@ -36,7 +36,7 @@ final class ServedDuplexCall<Q, R> extends ServerCall.Listener<Q> implements Dup
             isRequested = true;
             call.request(1);
         }
-        Optional<Q> request = Waits.poll(requests, wait);
+        Optional<Q> request = InterruptibleWaits.poll(requests, wait);
         if (request == null) {
             return Optional.empty();
         }

@@ -5,12 +5,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.trixel.model.work.CacheAllowance;
 import org.trixel.model.work.MemoryAccount;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 import org.trixel.protocol.rpc.Stopwatch;
 
 /**
  * For work that nearly always takes less time than it would wait for a core, but that a stored dataset can make long. A
- * virtual thread is never preempted, so such work is abandoned there once it proves long, and begun again on the {@link Cpu}.
+ * virtual thread is never preempted, so such work is abandoned there once it proves long, and begun again on the {@link CpuScheduler}.
  * So is work that proves large, since no budget charges it there.
  */
 public final class InlineAttempt {
@@ -20,7 +20,7 @@ public final class InlineAttempt {
     private InlineAttempt() {}
 
     /**
-     * @param work must offer a {@link Pause} as it goes, and leave nothing half done if that throws
+     * @param work must offer a {@link YieldPoint} as it goes, and leave nothing half done if that throws
      * @param scheduled does the same work in its turn
      */
     public static <T> T orElse(Supplier<T> work, Supplier<T> scheduled) {
@@ -28,7 +28,7 @@ public final class InlineAttempt {
         MemoryAccount account =
                 new MemoryAccount(Long.MAX_VALUE, InlineAttempt::grant, new CacheAllowance(new AtomicLong()));
         try {
-            return Pause.alsoDuring(() -> account.call(work), () -> {
+            return YieldPoint.alsoDuring(() -> account.call(work), () -> {
                 if (taken.elapsed().compareTo(MAX_INLINE_TIME) > 0) {
                     throw new Abandoned();
                 }

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.function.Supplier;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.IdleTimeout;
 
 /** Bounds the jobs that one node coordinates. Some run, more wait their user's turn, and the rest are refused. */
 public final class JobQueue {
@@ -22,9 +22,9 @@ public final class JobQueue {
 
     private static final int LOOKS_A_STANDSTILL = 4;
 
-    private final FairQueue small;
-    private final FairQueue large;
-    private final FairQueue ahead;
+    private final FairSemaphore small;
+    private final FairSemaphore large;
+    private final FairSemaphore ahead;
     private final Duration standstill;
 
     public JobQueue(int cores) {
@@ -33,16 +33,16 @@ public final class JobQueue {
 
     JobQueue(int cores, Duration standstill) {
         this.standstill = standstill;
-        small = new FairQueue(SMALL_JOBS_A_CORE * Math.max(cores, FEWEST_CORES));
-        large = new FairQueue(LARGE_JOBS_A_CORE * Math.max(cores, FEWEST_CORES));
-        ahead = new FairQueue(large.capacity());
+        small = new FairSemaphore(SMALL_JOBS_A_CORE * Math.max(cores, FEWEST_CORES));
+        large = new FairSemaphore(LARGE_JOBS_A_CORE * Math.max(cores, FEWEST_CORES));
+        ahead = new FairSemaphore(large.capacity());
     }
 
     /** @param timeout how long it may wait while its line does not move */
-    public void run(Share share, Duration timeout, Runnable job) {
-        FairQueue line = lineOf(share);
-        try (FairQueue.Ticket ticket = join(line, share.user())) {
-            Patience own = new Patience(timeout);
+    public void run(JobShare share, Duration timeout, Runnable job) {
+        FairSemaphore line = lineOf(share);
+        try (FairSemaphore.Ticket ticket = join(line, share.user())) {
+            IdleTimeout own = new IdleTimeout(timeout);
             while (!ticket.await(Comparators.min(timeout, standstill).dividedBy(LOOKS_A_STANDSTILL))) {
                 line.nudge(standstill);
                 if (own.isOver() && line.stillFor().compareTo(timeout) >= 0) {
@@ -55,20 +55,20 @@ public final class JobQueue {
 
     /** Nobody waits for a job that is computed ahead, or can cancel it. So only a few may compete with the others at once. */
     public void runAhead(String user, Runnable job) {
-        try (FairQueue.Ticket ticket = join(ahead, user)) {
+        try (FairSemaphore.Ticket ticket = join(ahead, user)) {
             ticket.await();
             job.run();
         }
     }
 
     /** Refuses a job as {@link #run} would now. Its share is asked for only if it matters. */
-    public void checkRoom(String user, Supplier<Share> share) {
+    public void checkRoom(String user, Supplier<JobShare> share) {
         if (isFull(small, user) || isFull(large, user)) {
             checkRoom(lineOf(share.get()), user);
         }
     }
 
-    private FairQueue lineOf(Share share) {
+    private FairSemaphore lineOf(JobShare share) {
         return share.isSmall() ? small : large;
     }
 
@@ -76,22 +76,22 @@ public final class JobQueue {
         return small.waiting() + large.waiting();
     }
 
-    private synchronized FairQueue.Ticket join(FairQueue line, String user) {
+    private synchronized FairSemaphore.Ticket join(FairSemaphore line, String user) {
         checkRoom(line, user);
         return line.join(user, 1);
     }
 
-    private static void checkRoom(FairQueue line, String user) {
+    private static void checkRoom(FairSemaphore line, String user) {
         if (isFull(line, user)) {
             throw overloaded(line, user);
         }
     }
 
-    private static boolean isFull(FairQueue line, String user) {
+    private static boolean isFull(FairSemaphore line, String user) {
         return line.waiting() >= MOST_WAITING || line.waitingOf(user) >= MOST_WAITING_A_USER;
     }
 
-    private static TrixelException overloaded(FairQueue line, String user) {
+    private static TrixelException overloaded(FairSemaphore line, String user) {
         return new TrixelException(
                 ErrorCode.OVERLOADED,
                 "The federation is too busy: %,d such jobs are waiting at this node, %,d of them yours. Try again"

@@ -12,7 +12,7 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.Crash;
 
 class CrashGuardTest {
@@ -45,12 +45,12 @@ class CrashGuardTest {
         CompletableFuture<Void> attempt = CompletableFuture.runAsync(
                 () -> guard.run("poison", () -> {
                     begun.release();
-                    Waits.sleep(Duration.ofDays(1));
+                    InterruptibleWaits.sleep(Duration.ofDays(1));
                 }),
                 Thread::startVirtualThread);
-        Waits.acquire(begun, 1);
+        InterruptibleWaits.acquire(begun, 1);
         guard.learn(crash("a2", "poison"));
-        assertThatThrownBy(() -> Waits.join(attempt)).hasMessageContaining("a1 and a2");
+        assertThatThrownBy(() -> InterruptibleWaits.join(attempt)).hasMessageContaining("a1 and a2");
     }
 
     @Test
@@ -61,15 +61,15 @@ class CrashGuardTest {
         CompletableFuture<Void> call = CompletableFuture.runAsync(
                 () -> onDisk.run("job", () -> {
                     begun.release();
-                    Waits.acquire(mayEnd, 1);
+                    InterruptibleWaits.acquire(mayEnd, 1);
                 }),
                 Thread::startVirtualThread);
-        Waits.acquire(begun, 1);
+        InterruptibleWaits.acquire(begun, 1);
         onDisk.run("job", () -> {});
         assertThat(ActiveJobTable.read(folder)).containsExactly(CrashGuard.keyOf("job"));
 
         mayEnd.release();
-        Waits.join(call);
+        InterruptibleWaits.join(call);
         assertThat(ActiveJobTable.read(folder)).isEmpty();
     }
 }

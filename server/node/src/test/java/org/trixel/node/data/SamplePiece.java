@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.trixel.model.cells.ArraySource;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -15,7 +15,7 @@ import org.trixel.model.dataset.Variable;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.piece.cut.Batch;
-import org.trixel.piece.cut.Cutter;
+import org.trixel.piece.cut.PieceCutter;
 
 /** A sound piece of four cells, from the real writer, for tests that do not care what is in it. */
 public final class SamplePiece {
@@ -33,10 +33,10 @@ public final class SamplePiece {
 
     public static byte[] bytes() {
         Dataset dataset = dataset();
-        Values values = new Values.Floats(new float[] {0, 5, Float.NaN, 7}, Packing.NONE);
+        LayerValues values = new LayerValues.Floats(new float[] {0, 5, Float.NaN, 7}, Packing.NONE);
         List<Batch> batches = new ArrayList<>();
-        Cutter cutter = new Cutter(dataset, Tiling.DEFAULT, 1 << 20, batches::add);
-        cutter.add(ArraySource.ofGrid(dataset.schema(), List.of(Unit.Step.at(1000)), List.of(List.of(values))));
+        PieceCutter cutter = new PieceCutter(dataset, Tiling.DEFAULT, 1 << 20, batches::add);
+        cutter.add(ArraySource.ofGrid(dataset.schema(), List.of(IngestUnit.Step.at(1000)), List.of(List.of(values))));
         cutter.finish();
         return batches.getFirst().pieces().firstEntry().getValue();
     }

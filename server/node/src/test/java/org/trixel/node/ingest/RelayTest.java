@@ -31,7 +31,7 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.node.rpc.FakeNetwork;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.Parcel;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Receipt;
@@ -58,9 +58,9 @@ class RelayTest {
     @Test
     void aCancelledParcelIsNotOfferedToAnotherRelay() throws InterruptedException {
         Semaphore asked = new Semaphore(0);
-        Replicator replicator = replicator(_ -> {
+        ParcelReplicator replicator = replicator(_ -> {
             asked.release();
-            Waits.sleep(Duration.ofDays(1));
+            InterruptibleWaits.sleep(Duration.ofDays(1));
         });
         Thread caller = Thread.startVirtualThread(() -> assertThatThrownBy(() -> replicate(replicator, 0)));
         asked.acquire();
@@ -71,7 +71,7 @@ class RelayTest {
 
     @Test
     void aRoundTriesThreeRelaysOfASite() {
-        Replicator replicator = replicator(_ -> {
+        ParcelReplicator replicator = replicator(_ -> {
             throw new TrixelException(ErrorCode.IO_FAILURE, "Broken.");
         });
         assertThatThrownBy(() -> replicate(replicator, 0)).hasMessageContaining("too few");
@@ -80,7 +80,7 @@ class RelayTest {
 
     @Test
     void aParcelThatLacksCopiesIsSentLessAndLessOften() {
-        Replicator replicator = replicator(_ -> {
+        ParcelReplicator replicator = replicator(_ -> {
             throw new TrixelException(ErrorCode.DISK_FULL, "Full.");
         });
         assertThatThrownBy(() -> replicate(replicator, 3400)).hasMessageContaining("too few");
@@ -90,15 +90,15 @@ class RelayTest {
 
     @Test
     void aRepeatedReceiptIsKeptOnce() {
-        Copies copies = new Copies(viewWithLargeSite("b"));
-        copies.add(receiptOf(A1));
-        copies.add(receiptOf(A1));
-        assertThat(copies.receipts().getReceiptsList()).hasSize(1);
+        ParcelReceipts parcelReceipts = new ParcelReceipts(viewWithLargeSite("b"));
+        parcelReceipts.add(receiptOf(A1));
+        parcelReceipts.add(receiptOf(A1));
+        assertThat(parcelReceipts.receipts().getReceiptsList()).hasSize(1);
     }
 
     @Test
     void aSiteThatStaysBusyIsReportedAsOverloaded() {
-        Replicator replicator = replicator(_ -> {
+        ParcelReplicator replicator = replicator(_ -> {
             throw new TrixelException(ErrorCode.OVERLOADED, "Busy.");
         });
         assertThatThrownBy(() -> replicate(replicator, 0)).hasMessage("Busy.");
@@ -106,7 +106,7 @@ class RelayTest {
 
     @Test
     void aBusySiteIsWaitedFor() {
-        Replicator replicator = replicator(attempt -> {
+        ParcelReplicator replicator = replicator(attempt -> {
             if (attempt <= 7) {
                 throw new TrixelException(ErrorCode.OVERLOADED, "Busy.");
             }
@@ -123,7 +123,7 @@ class RelayTest {
         AtomicInteger peak = new AtomicInteger();
         network.routes.unary(PeersGrpc.getStoreMethod(), _ -> {
             peak.accumulateAndGet(inFlight.incrementAndGet(), Math::max);
-            Waits.sleep(Duration.ofMillis(20));
+            InterruptibleWaits.sleep(Duration.ofMillis(20));
             inFlight.decrementAndGet();
             return receiptOf(site.get(stores.getAndIncrement()));
         });
@@ -137,7 +137,7 @@ class RelayTest {
     }
 
     /** This node is alone at its site, and so is asked for one copy. The far site is told which try each is. */
-    private Replicator replicator(IntConsumer farRelay) {
+    private ParcelReplicator replicator(IntConsumer farRelay) {
         CatalogView view = viewWithLargeSite("b");
         network.routes.unary(PeersGrpc.getRelayMethod(), request -> {
             boolean isFar = request.getCopies(0) > 1;
@@ -150,10 +150,10 @@ class RelayTest {
                             .toList())
                     .build();
         });
-        return new Replicator(network, view, null, null);
+        return new ParcelReplicator(network, view, null, null);
     }
 
-    private static Receipts replicate(Replicator replicator, long timeoutMillis) {
+    private static Receipts replicate(ParcelReplicator replicator, long timeoutMillis) {
         return replicator.replicate(ReplicateRequest.newBuilder()
                 .setParcel(PARCEL)
                 .setTimeoutMillis(timeoutMillis)

@@ -5,28 +5,28 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.trixel.model.federation.Member;
-import org.trixel.node.wan.LinkBudget;
+import org.trixel.node.wan.RepairRateLimiter;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /** Three sites of two nodes, seen from the first. Calls go straight to the routes, whoever they are for. */
-public final class FakeNetwork implements Network {
+public final class FakeNetwork implements PeerNetwork {
     public static final Member A1 = node("a1");
     public static final Member A2 = node("a2");
     public static final Member B1 = node("b1");
     public static final Member B2 = node("b2");
 
-    public final Routes routes = new Routes();
+    public final RpcRoutes routes = new RpcRoutes();
     public final Set<Member> suspects = ConcurrentHashMap.newKeySet();
     final LocalHealth health = new LocalHealth();
 
-    private final LinkBudget linkBudget;
+    private final RepairRateLimiter linkBudget;
 
     public FakeNetwork() {
-        this(new LinkBudget(() -> 1e9));
+        this(new RepairRateLimiter(() -> 1e9));
     }
 
-    public FakeNetwork(LinkBudget linkBudget) {
-        this.linkBudget = linkBudget;
+    public FakeNetwork(RepairRateLimiter repairRateLimiter) {
+        this.linkBudget = repairRateLimiter;
     }
 
     private static Member node(String name) {
@@ -49,7 +49,7 @@ public final class FakeNetwork implements Network {
     }
 
     @Override
-    public LinkBudget linkBudget() {
+    public RepairRateLimiter linkBudget() {
         return linkBudget;
     }
 

@@ -7,8 +7,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.trixel.model.work.Pause;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.model.work.YieldPoint;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 
 class InlineAttemptTest {
     @Test
@@ -30,8 +30,8 @@ class InlineAttemptTest {
     @Test
     void workThatProvesLongIsAbandonedAndScheduled() {
         Supplier<String> slow = () -> {
-            Waits.sleep(Duration.ofMillis(50));
-            Pause.offer();
+            InterruptibleWaits.sleep(Duration.ofMillis(50));
+            YieldPoint.offer();
             return "inline";
         };
         assertThat(InlineAttempt.orElse(slow, () -> "scheduled")).isEqualTo("scheduled");

@@ -47,14 +47,14 @@ class QueuesTest {
     private Thread take(String user, long cells, long mebibytes) {
         int before = arrived();
         return threads.start(
-                () -> memory.with(new Share(user, cells), mebibytes * MIB, endless(user)), () -> arrived() > before);
+                () -> memory.with(new JobShare(user, cells), mebibytes * MIB, endless(user)), () -> arrived() > before);
     }
 
     private List<Thread> submit(String user, long cells, int count) {
         int before = arrived();
         List<Thread> callers = new ArrayList<>();
         for (int job = 0; job < count; job++) {
-            callers.add(threads.start(() -> jobs.run(new Share(user, cells), FOR_EVER, endless(user)), () -> true));
+            callers.add(threads.start(() -> jobs.run(new JobShare(user, cells), FOR_EVER, endless(user)), () -> true));
         }
         Threads.until(() -> arrived() == before + count);
         return callers;
@@ -127,7 +127,7 @@ class QueuesTest {
     @Test
     void aJobGivesUpWhenItsLineStandsStillForItsTimeout() {
         submit("ann", LARGE, 8);
-        assertThatThrownBy(() -> jobs.run(new Share("bob", LARGE), Duration.ofMillis(20), () -> begun.add("bob")))
+        assertThatThrownBy(() -> jobs.run(new JobShare("bob", LARGE), Duration.ofMillis(20), () -> begun.add("bob")))
                 .hasMessageContaining("too busy");
         assertThat(jobs.waiting()).isZero();
         assertThat(begun).doesNotContain("bob");
@@ -136,14 +136,14 @@ class QueuesTest {
     @Test
     void onlyAFullLineTurnsAJobAwayBeforehand() {
         submit("ann", LARGE, 8 + JobQueue.MOST_WAITING_A_USER);
-        assertThatThrownBy(() -> jobs.checkRoom("ann", () -> new Share("ann", LARGE)))
+        assertThatThrownBy(() -> jobs.checkRoom("ann", () -> new JobShare("ann", LARGE)))
                 .hasMessageContaining("too busy");
-        jobs.checkRoom("ann", () -> new Share("ann", SMALL));
-        jobs.checkRoom("bob", () -> new Share("bob", LARGE));
+        jobs.checkRoom("ann", () -> new JobShare("ann", SMALL));
+        jobs.checkRoom("bob", () -> new JobShare("bob", LARGE));
     }
 
     private void assertRefused(String user) {
-        assertThatThrownBy(() -> jobs.run(new Share(user, LARGE), FOR_EVER, () -> {}))
+        assertThatThrownBy(() -> jobs.run(new JobShare(user, LARGE), FOR_EVER, () -> {}))
                 .isInstanceOfSatisfying(
                         TrixelException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.OVERLOADED))
                 .hasMessageContaining("Try again later");
@@ -153,7 +153,7 @@ class QueuesTest {
     void jobsThatNeverEndDoNotHoldUpTheQueueForEver() {
         jobs = new JobQueue(1, Duration.ofMillis(20));
         submit("frozen", LARGE, 8);
-        jobs.run(new Share("bob", LARGE), FOR_EVER, () -> begun.add("bob"));
+        jobs.run(new JobShare("bob", LARGE), FOR_EVER, () -> begun.add("bob"));
         assertThat(begun).endsWith("bob");
     }
 }

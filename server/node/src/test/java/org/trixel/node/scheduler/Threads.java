@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 import org.trixel.model.error.TrixelException;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /** Callers that a test starts one by one, and cancels as a node does: by interrupting them. */
 public final class Threads implements AutoCloseable {
@@ -31,7 +31,7 @@ public final class Threads implements AutoCloseable {
 
     public static void until(BooleanSupplier condition) {
         while (!condition.getAsBoolean()) {
-            Waits.sleep(Duration.ofMillis(1));
+            InterruptibleWaits.sleep(Duration.ofMillis(1));
         }
     }
 

@@ -16,13 +16,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.trixel.model.work.Pause;
+import org.trixel.model.work.YieldPoint;
 
 /** One core, and a clock that only the scans move: a millisecond a patch. So every order here is exact. */
 @Timeout(120)
 class TurnsTest {
     private final AtomicLong nanos = new AtomicLong();
-    private final Cpu cpu = new Cpu(1, nanos::get);
+    private final CpuScheduler cpu = new CpuScheduler(1, nanos::get);
     private final Threads threads = new Threads();
     private final List<String> patches = Collections.synchronizedList(new ArrayList<>());
     private final CountDownLatch go = new CountDownLatch(1);
@@ -35,14 +35,14 @@ class TurnsTest {
 
     private void scan(String name, int count) {
         for (int patch = 0; patch < count; patch++) {
-            Pause.offer();
+            YieldPoint.offer();
             nanos.addAndGet(1_000_000);
             patches.add(name);
         }
     }
 
     /** Takes the core, and starts its work at {@link #go}. */
-    private Thread holdCore(Share share, Runnable work) {
+    private Thread holdCore(JobShare share, Runnable work) {
         AtomicBoolean holds = new AtomicBoolean();
         return threads.start(
                 () -> cpu.run(share, () -> {
@@ -53,14 +53,14 @@ class TurnsTest {
                 holds::get);
     }
 
-    private Thread queue(Share share, Runnable work) {
+    private Thread queue(JobShare share, Runnable work) {
         int before = cpu.slicesWaiting();
         return threads.start(() -> cpu.run(share, work), () -> cpu.slicesWaiting() > before);
     }
 
     private void queueScans(String user, int jobs, long cells, int count) {
         for (int job = 0; job < jobs; job++) {
-            queue(new Share(user, cells), () -> scan(user, count));
+            queue(new JobShare(user, cells), () -> scan(user, count));
         }
     }
 
@@ -75,7 +75,7 @@ class TurnsTest {
 
     @Test
     void aSmallJobOvertakesInTheMiddleOfATile() {
-        holdCore(new Share("ann", LARGE), () -> scan("large", 1000));
+        holdCore(new JobShare("ann", LARGE), () -> scan("large", 1000));
         queueScans("large", 20, LARGE, 100);
         queueScans("small", 1, SMALL, 50);
         runAll();
@@ -85,7 +85,7 @@ class TurnsTest {
 
     @Test
     void aShortSmallJobOvertakesALongOne() {
-        Share underWay = new Share("ann", SMALL);
+        JobShare underWay = new JobShare("ann", SMALL);
         cpu.run(underWay, () -> scan("long", 100));
         patches.clear();
         holdCore(underWay, () -> scan("long", 1000));
@@ -96,7 +96,7 @@ class TurnsTest {
 
     @Test
     void twoLongSmallJobsDoNotChangePlacesAtEveryChance() {
-        holdCore(new Share("ann", SMALL), () -> scan("ann", 1000));
+        holdCore(new JobShare("ann", SMALL), () -> scan("ann", 1000));
         queueScans("bob", 1, SMALL, 1000);
         runAll();
         assertThat(amongFirst(1000, "bob")).isBetween(450, 550);
@@ -142,8 +142,8 @@ class TurnsTest {
 
     @Test
     void aCancelledSliceLeavesTheQueueAndNeverRuns() {
-        holdCore(new Share("ann", LARGE), () -> {});
-        Threads.cancel(queue(new Share("bob", LARGE), () -> scan("bob", 1)));
+        holdCore(new JobShare("ann", LARGE), () -> {});
+        Threads.cancel(queue(new JobShare("bob", LARGE), () -> scan("bob", 1)));
         assertThat(cpu.slicesWaiting()).isZero();
         runAll();
         assertThat(patches).isEmpty();
@@ -151,9 +151,9 @@ class TurnsTest {
 
     @Test
     void aCancelledScanGivesUpItsCore() {
-        Thread endless = holdCore(new Share("ann", LARGE), () -> {
+        Thread endless = holdCore(new JobShare("ann", LARGE), () -> {
             while (true) {
-                Pause.offer();
+                YieldPoint.offer();
             }
         });
         queueScans("bob", 1, LARGE, 3);
@@ -166,7 +166,7 @@ class TurnsTest {
     @Test
     void aScanThatIsCancelledInAPauseEndsWithoutItsTurnAndFreesNoCore() {
         CountDownLatch ended = new CountDownLatch(1);
-        Thread large = holdCore(new Share("ann", LARGE), () -> {
+        Thread large = holdCore(new JobShare("ann", LARGE), () -> {
             try {
                 scan("large", 1000);
             } finally {
@@ -174,7 +174,7 @@ class TurnsTest {
             }
         });
         CountDownLatch overtook = new CountDownLatch(1);
-        queue(new Share("bob", SMALL), () -> {
+        queue(new JobShare("bob", SMALL), () -> {
             overtook.countDown();
             Threads.untilCancelled();
         });
@@ -189,7 +189,7 @@ class TurnsTest {
     @Test
     void aScanThatPausesWithALockDoesNotHangTheNode() {
         ReentrantLock shared = new ReentrantLock();
-        holdCore(new Share("ann", LARGE), () -> {
+        holdCore(new JobShare("ann", LARGE), () -> {
             shared.lock();
             try {
                 scan("large", 5);
@@ -197,7 +197,7 @@ class TurnsTest {
                 shared.unlock();
             }
         });
-        queue(new Share("bob", SMALL), () -> {
+        queue(new JobShare("bob", SMALL), () -> {
             nanos.addAndGet(60_000_000_000L);
             shared.lock();
             try {
@@ -216,9 +216,9 @@ class TurnsTest {
         AtomicInteger running = new AtomicInteger();
         AtomicInteger most = new AtomicInteger();
         AtomicInteger onOwnThreads = new AtomicInteger();
-        try (Cpu three = new Cpu(3, nanos::get)) {
+        try (CpuScheduler three = new CpuScheduler(3, nanos::get)) {
             for (int job = 0; job < 60; job++) {
-                Share share = new Share("user" + job % 7, job % 2 == 0 ? SMALL : LARGE);
+                JobShare share = new JobShare("user" + job % 7, job % 2 == 0 ? SMALL : LARGE);
                 Runnable scan = () -> {
                     Threads.await(go);
                     for (int patch = 0; patch < 20; patch++) {

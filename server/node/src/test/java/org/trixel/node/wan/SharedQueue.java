@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 
-/** A link with one queue, and nodes that send on it by their real {@link Link}s, in a time of its own. */
+/** A link with one queue, and nodes that send on it by their real {@link WanLink}s, in a time of its own. */
 final class SharedQueue {
     private static final long TICK_NANOS = 1_000_000;
     private static final int THREADS_PASSED = 4;
@@ -33,10 +33,10 @@ final class SharedQueue {
     }
 
     /** Nodes that have been idle so far. */
-    List<Sender> nodes(int count, Priority priority) {
+    List<Sender> nodes(int count, TrafficClass trafficClass) {
         List<Sender> added = new ArrayList<>();
         while (added.size() < count) {
-            added.add(new Sender(priority, now + added.size() * Link.LONGEST_ROUND.toNanos() / count));
+            added.add(new Sender(trafficClass, now + added.size() * WanLink.LONGEST_ROUND.toNanos() / count));
         }
         senders.addAll(added);
         return added;
@@ -78,9 +78,9 @@ final class SharedQueue {
         return Math.max(0, freeAt - now);
     }
 
-    /** The real {@link Lag} of one end of the link. */
+    /** The real {@link LocalLatency} of one end of the link. */
     private final class Machine {
-        private final Lag lag = new Lag(() -> Duration.ofNanos(now), this::pingSelf);
+        private final LocalLatency lag = new LocalLatency(() -> Duration.ofNanos(now), this::pingSelf);
         private CompletableFuture<Long> ping = new CompletableFuture<>();
         private long answerAt;
 
@@ -100,8 +100,8 @@ final class SharedQueue {
     final class Sender {
         private final Machine here = new Machine();
         private final Machine there = new Machine();
-        private final Link link = new Link(() -> Duration.ofNanos(now));
-        private final Priority priority;
+        private final WanLink link = new WanLink(() -> Duration.ofNanos(now));
+        private final TrafficClass trafficClass;
         private boolean busy;
         private int slice;
         private long sendsAt;
@@ -109,8 +109,8 @@ final class SharedQueue {
         private long answerAt = -1;
         private double share;
 
-        private Sender(Priority priority, long firstPingAt) {
-            this.priority = priority;
+        private Sender(TrafficClass trafficClass, long firstPingAt) {
+            this.trafficClass = trafficClass;
             this.firstPingAt = firstPingAt;
         }
 
@@ -133,8 +133,8 @@ final class SharedQueue {
             while (busy && sendsAt <= now) {
                 freeAt = Math.max(freeAt, now) + (long) (slice * nanosPerByte);
                 share += slice * nanosPerByte / 1e9 / seconds;
-                slice = link.sliceBytes(priority);
-                sendsAt = now + link.reserve(priority, slice).toNanos();
+                slice = link.sliceBytes(trafficClass);
+                sendsAt = now + link.reserve(trafficClass, slice).toNanos();
             }
             if (now >= firstPingAt && link.isPingDue()) {
                 link.pinged();

@@ -32,7 +32,7 @@ public record CatalogBenchmark(Path folder, long ingests, boolean keepsState) {
 
     public CatalogReport run(Consumer<String> stages) throws IOException {
         Path catalog = folder.resolve("catalog-" + ingests);
-        List<Feed> feeds = Feed.all(ingests);
+        List<DatasetFeed> feeds = DatasetFeed.all(ingests);
         try (SeededCluster cluster =
                 new SeededCluster(Files.createTempDirectory(Files.createDirectories(folder), "cluster-"))) {
             Federation federation = cluster.cluster().federation();
@@ -48,7 +48,7 @@ public record CatalogBenchmark(Path folder, long ingests, boolean keepsState) {
                 double seconds = opening.elapsed().toMillis() / 1e3;
                 long splits = opened.view().tileMap().splits().count();
                 state = new CatalogReport.State(opened.view().version(), splits, sizeOf(catalog), seconds);
-                planning.addAll(plan(new Planning(opened), jobs));
+                planning.addAll(plan(new PlanningTimer(opened), jobs));
             }
             stages.accept("Compacting one dataset");
             planning.addAll(planCompacted(catalog, federation, jobs));
@@ -63,12 +63,13 @@ public record CatalogBenchmark(Path folder, long ingests, boolean keepsState) {
         }
     }
 
-    private void make(Path catalog, Federation federation, List<Feed> feeds, Consumer<String> stages)
+    private void make(Path catalog, Federation federation, List<DatasetFeed> feeds, Consumer<String> stages)
             throws IOException {
         Path unfinished = folder.resolve("unfinished");
         deleteIfThere(unfinished);
         try {
-            try (History history = new History(unfinished, federation.members().getFirst(), feeds)) {
+            try (CatalogHistory history =
+                    new CatalogHistory(unfinished, federation.members().getFirst(), feeds)) {
                 stages.accept("Committing ingests");
                 history.begin();
                 history.ingestAll();
@@ -83,7 +84,7 @@ public record CatalogBenchmark(Path folder, long ingests, boolean keepsState) {
         }
     }
 
-    private static List<CatalogReport.PlanTimes> plan(Planning planning, SmallJobs jobs) {
+    private static List<CatalogReport.PlanTimes> plan(PlanningTimer planning, SmallJobs jobs) {
         // A node's compiler has long been warm. These jobs mostly touch other batches than those that are timed.
         planning.time("", jobs, Kind.MAP, JOBS_OF_A_KIND / 4);
         planning.time("", jobs, Kind.SWATH, JOBS_OF_A_KIND / 4);
@@ -100,11 +101,12 @@ public record CatalogBenchmark(Path folder, long ingests, boolean keepsState) {
         Path copy = Files.createTempDirectory(folder, "compacted-");
         try {
             SeededCluster.copyState(catalog, copy);
-            try (History history = new History(copy, federation.members().getFirst(), jobs.feeds())) {
+            try (CatalogHistory history =
+                    new CatalogHistory(copy, federation.members().getFirst(), jobs.feeds())) {
                 history.compact(jobs.grid());
             }
             try (LoneCatalog opened = new LoneCatalog(copy, federation)) {
-                Planning planning = new Planning(opened);
+                PlanningTimer planning = new PlanningTimer(opened);
                 // First, since after this one all its batches are cached.
                 CatalogReport.PlanTimes whole = planning.time("whole series, compacted", jobs, Kind.WHOLE_SERIES, 1);
                 return List.of(

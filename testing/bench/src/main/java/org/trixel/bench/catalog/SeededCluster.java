@@ -15,10 +15,10 @@ import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.trixel.catalog.peer.Identity;
-import org.trixel.catalog.placement.Seat;
-import org.trixel.catalog.placement.Voters;
-import org.trixel.catalog.state.Replica;
+import org.trixel.catalog.peer.NodeIdentity;
+import org.trixel.catalog.placement.InitialVoters;
+import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.store.DurableFile;
 import org.trixel.catalog.v1.Founding;
 import org.trixel.catalog.v1.Head;
@@ -27,10 +27,10 @@ import org.trixel.cluster.ClusterSpec;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.cluster.LocalNode;
 import org.trixel.model.federation.Member;
-import org.trixel.protocol.rpc.Crew;
-import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.Stopwatch;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.NodeStatus;
 
 /**
@@ -55,27 +55,27 @@ final class SeededCluster implements AutoCloseable {
 
     /** @param catalog a folder with the state, which must be closed */
     void startVoters(Path catalog) throws IOException {
-        List<Member> voters = Voters.of(cluster.federation());
+        List<Member> voters = InitialVoters.of(cluster.federation());
         List<Member> running = voters.subList(0, voters.size() / 2 + 1);
         Founding.Builder founding =
                 Founding.newBuilder().setId(UUID.randomUUID().toString());
         for (Member voter : voters) {
-            founding.addSeats(new Identity(Files.createDirectories(catalogOf(voter)), voter)
+            founding.addSeats(new NodeIdentity(Files.createDirectories(catalogOf(voter)), voter)
                     .seat()
                     .id());
         }
         Head head;
-        try (Replica replica = new Replica(catalog, cluster.federation(), 1, () -> {})) {
+        try (CatalogReplica replica = new CatalogReplica(catalog, cluster.federation(), 1, () -> {})) {
             head = replica.head();
         }
-        founding.addAllFederation(org.trixel.catalog.peer.LocalNode.textOf(cluster.federation()));
+        founding.addAllFederation(org.trixel.catalog.peer.CatalogNodeContext.textOf(cluster.federation()));
         for (Member voter : running) {
-            Identity identity = new Identity(catalogOf(voter), voter);
+            NodeIdentity identity = new NodeIdentity(catalogOf(voter), voter);
             identity.join(founding.build());
             copyState(catalog, catalogOf(voter));
             checkpoint(catalogOf(voter), identity.seat(), head);
         }
-        Crew.forEach(running, voter -> cluster.startNode(voter.name()));
+        TaskGroup.forEach(running, voter -> cluster.startNode(voter.name()));
         running.forEach(voter -> awaitReady(nodeOf(voter)));
     }
 
@@ -118,7 +118,7 @@ final class SeededCluster implements AutoCloseable {
         }
     }
 
-    private static void checkpoint(Path catalog, Seat seat, Head head) throws IOException {
+    private static void checkpoint(Path catalog, VoterSeat seat, Head head) throws IOException {
         Path log = Files.createDirectories(catalog.resolve("raft").resolve(seat.disk()));
         // Ratis takes a log that ends in term 0 for an empty one, and does not count its votes.
         new DurableFile(log.resolve("checkpoint"))
@@ -132,15 +132,15 @@ final class SeededCluster implements AutoCloseable {
     }
 
     private <T> T await(LocalNode node, Supplier<Optional<T>> outcome) {
-        Patience patience = new Patience(PATIENCE);
+        IdleTimeout idleTimeout = new IdleTimeout(PATIENCE);
         while (true) {
             checkState(cluster.isRunning(node), "Node %s has stopped; it may have run out of heap", node.name());
-            checkState(!patience.isOver(), "Gave up waiting for node %s", node.name());
+            checkState(!idleTimeout.isOver(), "Gave up waiting for node %s", node.name());
             Optional<T> found = outcome.get();
             if (found.isPresent()) {
                 return found.get();
             }
-            Waits.sleep(Duration.ofMillis(250));
+            InterruptibleWaits.sleep(Duration.ofMillis(250));
         }
     }
 

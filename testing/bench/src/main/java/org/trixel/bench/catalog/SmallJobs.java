@@ -6,7 +6,7 @@ import java.util.Random;
 import org.trixel.model.time.Calendar;
 
 /** The mix's small jobs, at places and dates drawn evenly, so that caches help as little as possible. */
-record SmallJobs(List<Feed> feeds, Random random) {
+record SmallJobs(List<DatasetFeed> feeds, Random random) {
     enum Kind {
         /** 10 degrees square, for 10 hours to 40 days: 1e5 to 1e7 cells, in up to 960 ingests of each dataset. */
         MAP,
@@ -19,22 +19,22 @@ record SmallJobs(List<Feed> feeds, Random random) {
     }
 
     String draw(Kind kind) {
-        Feed grid = grid();
+        DatasetFeed grid = grid();
         return switch (kind) {
             case MAP -> text(grid, 10, logUniformHours(10, 960), "{degrees: 1}");
             case SWATH -> text(named("swath1"), 30, logUniformHours(1, 48), "{degrees: 1}");
             case YEAR_SERIES -> text(grid, 0.1, 365 * Calendar.DAY_MILLIS, "{time: day}");
-            case WHOLE_SERIES -> text(grid, 0.1, Feed.END - grid.start(), "{time: day}");
+            case WHOLE_SERIES -> text(grid, 0.1, DatasetFeed.END - grid.start(), "{time: day}");
         };
     }
 
     /** The dataset that drives all but the swath jobs. */
-    Feed grid() {
+    DatasetFeed grid() {
         return named("hourly1");
     }
 
-    private String text(Feed driver, double degrees, long millis, String group) {
-        long start = driver.start() + random.nextLong(Math.max(1, Feed.END - millis - driver.start()));
+    private String text(DatasetFeed driver, double degrees, long millis, String group) {
+        long start = driver.start() + random.nextLong(Math.max(1, DatasetFeed.END - millis - driver.start()));
         int south = random.nextInt(-90, 60);
         int west = random.nextInt(-180, 150);
         return """
@@ -61,7 +61,7 @@ record SmallJobs(List<Feed> feeds, Random random) {
         return (long) (Calendar.HOUR_MILLIS * least * Math.pow(most / least, random.nextDouble()));
     }
 
-    private Feed named(String name) {
+    private DatasetFeed named(String name) {
         return feeds.stream()
                 .filter(feed -> feed.dataset().name().equals(name))
                 .findFirst()

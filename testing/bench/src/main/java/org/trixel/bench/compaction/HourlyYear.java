@@ -5,17 +5,17 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
-import org.trixel.bench.load.Loader;
-import org.trixel.bench.synthetic.Archive;
+import org.trixel.bench.load.ArchiveLoader;
 import org.trixel.bench.synthetic.ArchiveSpec;
 import org.trixel.bench.synthetic.GridProduct;
+import org.trixel.bench.synthetic.SyntheticArchive;
 import org.trixel.client.TrixelClient;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
-import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.Stopwatch;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.CompactionState;
 import org.trixel.protocol.v1.NodeStatus;
@@ -33,7 +33,7 @@ public final class HourlyYear {
     private final Consumer<String> progress;
 
     /** @param storedBytes of all copies, with the dead records that disks have not yet given back */
-    public record Layout(long storedBytes, Scans.Pair globalScan, Scans.Pair pointSeries) {}
+    public record Layout(long storedBytes, ScanComparison.Pair globalScan, ScanComparison.Pair pointSeries) {}
 
     /** @param writeAmplification the bytes that compaction wrote, over those that were ingested */
     public record Report(
@@ -56,8 +56,8 @@ public final class HourlyYear {
     public HourlyYear(TrixelClient client, ArchiveSpec spec, Consumer<String> progress) {
         this.client = client;
         this.progress = progress;
-        bulk = new Archive(spec, "bulk_").rain();
-        hourly = new Archive(spec, "hourly_").rain();
+        bulk = new SyntheticArchive(spec, "bulk_").rain();
+        hourly = new SyntheticArchive(spec, "hourly_").rain();
     }
 
     public Report run(int repeats) {
@@ -91,28 +91,28 @@ public final class HourlyYear {
     private long loadInBulk() {
         progress.accept("Loading in bulk");
         client.createDataset(bulk.dataset());
-        Loader.ingest(bulk, bulk.files(bulk.times()), client);
+        ArchiveLoader.ingest(bulk, bulk.files(bulk.times()), client);
         return storedBytes();
     }
 
     private long loadHourly() {
         client.createDataset(hourly.dataset());
         long hours = hourly.times().length() / Calendar.HOUR_MILLIS;
-        try (Crew crew = new Crew(INGESTS_AT_ONCE)) {
+        try (TaskGroup taskGroup = new TaskGroup(INGESTS_AT_ONCE)) {
             for (long hour = 0; hour < hours; hour++) {
                 progress.accept("Ingesting hour %,d of %,d".formatted(hour + 1, hours));
                 long start = hourly.times().start() + hour * Calendar.HOUR_MILLIS;
                 List<CellSource> files = hourly.files(new TimeRange(start, start + Calendar.HOUR_MILLIS));
-                crew.start(() -> Loader.ingest(hourly, files, client));
+                taskGroup.start(() -> ArchiveLoader.ingest(hourly, files, client));
             }
-            crew.awaitAll();
+            taskGroup.awaitAll();
         }
         return hours;
     }
 
     private Layout measure(long bulkBytes, int repeats) {
         progress.accept("Scanning");
-        Scans scans = new Scans(client, bulk, hourly, repeats);
+        ScanComparison scans = new ScanComparison(client, bulk, hourly, repeats);
         return new Layout(storedBytes() - bulkBytes, scans.global(), scans.series());
     }
 
@@ -121,7 +121,7 @@ public final class HourlyYear {
         Stopwatch watch = new Stopwatch();
         Duration lastChange = Duration.ZERO;
         for (long last = figure.getAsLong(); watch.elapsed().minus(lastChange).compareTo(SETTLED) < 0; ) {
-            Waits.sleep(POLL);
+            InterruptibleWaits.sleep(POLL);
             long now = figure.getAsLong();
             if (now != last) {
                 last = now;

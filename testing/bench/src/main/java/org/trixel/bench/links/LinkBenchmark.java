@@ -8,23 +8,23 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
-import org.trixel.bench.load.Loader;
-import org.trixel.bench.synthetic.Archive;
+import org.trixel.bench.load.ArchiveLoader;
 import org.trixel.bench.synthetic.ArchiveSpec;
-import org.trixel.bench.synthetic.Product;
+import org.trixel.bench.synthetic.SyntheticArchive;
+import org.trixel.bench.synthetic.SyntheticProduct;
 import org.trixel.client.JobText;
 import org.trixel.client.ProgressListener;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.ClusterSpec;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.cluster.LocalNode;
-import org.trixel.cluster.link.Wan;
+import org.trixel.cluster.link.WanSpec;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultSink;
 import org.trixel.model.time.TimeRange;
-import org.trixel.protocol.rpc.Crew;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
 
 /** Times snapshots, jobs and small ingests on links that a bulk ingest at the first site, or a refill, saturates. */
 public final class LinkBenchmark {
@@ -39,7 +39,8 @@ public final class LinkBenchmark {
     private static final JobText TINY = new JobText(JOB + "region: {south: 0, north: 1, west: 0, east: 1}");
     private static final JobText MAP = new JobText(JOB + "group: {degrees: 2}");
 
-    private final Product product = new Archive(new ArchiveSpec(1, 0.1, 365, 1, 10, 0), "").temperature();
+    private final SyntheticProduct product =
+            new SyntheticArchive(new ArchiveSpec(1, 0.1, 365, 1, 10, 0), "").temperature();
     private final LocalCluster cluster;
     private final List<TrixelClient> clients;
     private long hoursIngested;
@@ -53,7 +54,8 @@ public final class LinkBenchmark {
 
     /** Takes a folder for the cluster, the links' Mbit/s and their queue in ms. */
     public static void main(String[] arguments) throws IOException {
-        Wan wan = new Wan(List.of(40.0, 80.0, 120.0), Double.parseDouble(arguments[1]), Integer.parseInt(arguments[2]));
+        WanSpec wan = new WanSpec(
+                List.of(40.0, 80.0, 120.0), Double.parseDouble(arguments[1]), Integer.parseInt(arguments[2]));
         LocalCluster cluster = LocalCluster.prepare(Path.of(arguments[0]), ClusterSpec.DEFAULT.withWan(wan));
         try {
             // As where no one has told the nodes what the links can carry.
@@ -87,16 +89,16 @@ public final class LinkBenchmark {
         clients.forEach(TrixelClient::close);
     }
 
-    private Phase phase(String name, int seconds) {
-        return new Phase(cluster, name, Duration.ofSeconds(seconds));
+    private LinkPhase phase(String name, int seconds) {
+        return new LinkPhase(cluster, name, Duration.ofSeconds(seconds));
     }
 
-    private Phase snapshots(Phase phase) {
+    private LinkPhase snapshots(LinkPhase phase) {
         clients.forEach(client -> phase.timing("snapshot", () -> client.submit(TINY, OptionalLong.empty())));
         return phase;
     }
 
-    private Phase loaded(Phase phase) {
+    private LinkPhase loaded(LinkPhase phase) {
         for (int loader = 0; loader < LOADERS; loader++) {
             phase.beside(() -> ingest(HOURS_AN_INGEST));
         }
@@ -104,7 +106,7 @@ public final class LinkBenchmark {
     }
 
     private void ingest(int hours) {
-        Loader.ingest(product, product.files(next(hours)), clients.getFirst());
+        ArchiveLoader.ingest(product, product.files(next(hours)), clients.getFirst());
     }
 
     private synchronized TimeRange next(int hours) {
@@ -126,13 +128,13 @@ public final class LinkBenchmark {
                 }
             }
         }
-        Crew.forEach(nodes, node -> cluster.startNode(node.name()));
+        TaskGroup.forEach(nodes, node -> cluster.startNode(node.name()));
     }
 
     private static void kill(LocalNode node) {
         ProcessHandle.of(node.pid()).ifPresent(process -> {
             process.destroyForcibly();
-            Waits.join(process.onExit());
+            InterruptibleWaits.join(process.onExit());
         });
     }
 

@@ -5,16 +5,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
-import org.trixel.bench.synthetic.Archive;
 import org.trixel.bench.synthetic.ArchiveSpec;
-import org.trixel.bench.synthetic.Product;
+import org.trixel.bench.synthetic.SyntheticArchive;
+import org.trixel.bench.synthetic.SyntheticProduct;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.cut.CellOwners;
-import org.trixel.piece.cut.Cutter;
+import org.trixel.piece.cut.PieceCutter;
 import org.trixel.piece.verify.PieceVerifier;
 
 /** What verifying a loader's pieces costs an entry node, beside checking their checksums and bounds alone. One day of each field. */
@@ -24,7 +24,7 @@ public final class VerifyBenchmark {
     private VerifyBenchmark() {}
 
     static void main() {
-        Archive archive = new Archive(new ArchiveSpec(1, 0.1, 1, 1, 10, 0), "");
+        SyntheticArchive archive = new SyntheticArchive(new ArchiveSpec(1, 0.1, 1, 1, 10, 0), "");
         List.of(
                         archive.rain(),
                         archive.dense(),
@@ -35,11 +35,11 @@ public final class VerifyBenchmark {
                 .forEach(product -> measure(product, archive));
     }
 
-    private static void measure(Product product, Archive archive) {
+    private static void measure(SyntheticProduct product, SyntheticArchive archive) {
         Dataset dataset = product.dataset();
         List<Map<Tile, byte[]>> batches = new ArrayList<>();
-        Cutter cutter =
-                new Cutter(dataset, Tiling.DEFAULT, 160 << 20, batch -> batches.add(Map.copyOf(batch.pieces())));
+        PieceCutter cutter =
+                new PieceCutter(dataset, Tiling.DEFAULT, 160 << 20, batch -> batches.add(Map.copyOf(batch.pieces())));
         product.files(archive.times()).forEach(cutter::add);
         cutter.finish();
         List<byte[]> pieces =

@@ -28,7 +28,7 @@ import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
-import org.trixel.piece.cut.Cutter;
+import org.trixel.piece.cut.PieceCutter;
 
 /** Trixel's side of {@code testing/bench/nearest/compare.py}: joins two swaths tile by tile, as a node does, on one thread. */
 public final class NearestBenchmark {
@@ -123,7 +123,7 @@ public final class NearestBenchmark {
 
     private static Map<Tile, List<byte[]>> cut(Dataset dataset, CellSource source) {
         Map<Tile, List<byte[]>> pieces = new TreeMap<>();
-        Cutter cutter = new Cutter(
+        PieceCutter cutter = new PieceCutter(
                 dataset,
                 Tiling.DEFAULT,
                 256 << 20,

@@ -8,11 +8,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
@@ -38,8 +38,8 @@ record PointFile(String name, LongBuffer numbers) implements CellSource {
     }
 
     @Override
-    public List<Unit> units() {
-        return List.of(new Unit.Granule(name));
+    public List<IngestUnit> units() {
+        return List.of(new IngestUnit.Granule(name));
     }
 
     @Override
@@ -53,17 +53,17 @@ record PointFile(String name, LongBuffer numbers) implements CellSource {
     }
 
     @Override
-    public Values read(int unit, int layer, int firstRow, int rowCount) {
+    public LayerValues read(int unit, int layer, int firstRow, int rowCount) {
         float[] indexes = new float[rowCount];
         for (int row = 0; row < rowCount; row++) {
             indexes[row] = (float) (firstRow + row);
         }
-        return new Values.Floats(indexes, Packing.NONE);
+        return new LayerValues.Floats(indexes, Packing.NONE);
     }
 
     @Override
-    public Positions positions(int firstRow, int rowCount) {
-        return new Positions(
+    public CellPositions positions(int firstRow, int rowCount) {
+        return new CellPositions(
                 field(0, firstRow, rowCount).mapToInt(Math::toIntExact).toArray(),
                 field(1, firstRow, rowCount).mapToInt(Math::toIntExact).toArray(),
                 field(2, firstRow, rowCount).toArray());

@@ -6,7 +6,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import org.trixel.model.result.Axis;
+import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultSink;
@@ -41,12 +41,12 @@ final class HeldResult implements ResultSink {
         Files.write(file, bytes.array());
     }
 
-    private static int length(Axis axis) {
+    private static int length(ResultAxis axis) {
         return switch (axis) {
-            case Axis.Time time -> time.starts().length;
-            case Axis.Latitude latitude -> latitude.degrees().length;
-            case Axis.Longitude longitude -> longitude.degrees().length;
-            case Axis.Cycle _, Axis.Regions _, Axis.Trixels _ ->
+            case ResultAxis.Time time -> time.starts().length;
+            case ResultAxis.Latitude latitude -> latitude.degrees().length;
+            case ResultAxis.Longitude longitude -> longitude.degrees().length;
+            case ResultAxis.Cycle _, ResultAxis.Regions _, ResultAxis.Trixels _ ->
                 throw new IllegalArgumentException("No job of this benchmark groups by " + axis);
         };
     }

@@ -15,7 +15,7 @@ import org.trixel.client.JobText;
 import org.trixel.client.ProgressListener;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.process.Logging;
-import org.trixel.formats.read.Readers;
+import org.trixel.formats.read.FileReaders;
 
 /**
  * A client that stays up between requests, as the peers' processes do. It reads a JSON request a line, and answers
@@ -69,7 +69,7 @@ public final class WarmClient {
 
     private Map<String, Object> ingest(String dataset, Path file) {
         long start = System.nanoTime();
-        client.ingest(dataset, List.of(_ -> Readers.open(file, Map.of(), List.of())), ProgressListener.NONE);
+        client.ingest(dataset, List.of(_ -> FileReaders.open(file, Map.of(), List.of())), ProgressListener.NONE);
         return Map.of("seconds", secondsSince(start));
     }
 

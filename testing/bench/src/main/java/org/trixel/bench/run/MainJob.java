@@ -5,10 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
-import org.trixel.bench.check.Answer;
-import org.trixel.bench.check.Sample;
-import org.trixel.bench.query.Query;
-import org.trixel.bench.synthetic.Archive;
+import org.trixel.bench.check.JobAnswer;
+import org.trixel.bench.check.ResultSample;
+import org.trixel.bench.query.BenchQuery;
+import org.trixel.bench.synthetic.SyntheticArchive;
 import org.trixel.client.JobReport;
 import org.trixel.client.JobText;
 import org.trixel.client.ProgressListener;
@@ -19,8 +19,8 @@ public final class MainJob {
     private static final int WARM_UPS = 3;
     private static final int WINDOWS = 4;
 
-    private final List<Answer> answers = new ArrayList<>();
-    private final Query query;
+    private final List<JobAnswer> answers = new ArrayList<>();
+    private final BenchQuery query;
 
     /** @param seconds of each timed run; the rest is about the median one */
     public record Report(
@@ -30,22 +30,22 @@ public final class MainJob {
             double cellsPerSecondPerCore,
             long crossSiteBytes) {}
 
-    public MainJob(Archive archive) {
-        query = Query.main(archive);
+    public MainJob(SyntheticArchive archive) {
+        query = BenchQuery.main(archive);
     }
 
     /** Always through the same node, since a job warms only its own site. */
     public Report run(TrixelClient client, int repeats, int cores) {
         List<Double> seconds = new ArrayList<>();
         for (int run = -WARM_UPS; run < repeats; run++) {
-            Sample sample = new Sample(query, WINDOWS, new SplittableRandom(run));
+            ResultSample sample = new ResultSample(query, WINDOWS, new SplittableRandom(run));
             Stopwatch watch = Stopwatch.createStarted();
             JobReport report =
                     client.run(new JobText(query.text()), OptionalLong.empty(), sample, ProgressListener.NONE);
             if (run >= 0) {
                 seconds.add(watch.elapsed().toNanos() / 1e9);
             }
-            answers.add(new Answer(query, report, sample));
+            answers.add(new JobAnswer(query, report, sample));
         }
         double median = Percentiles.of(seconds).p50();
         JobReport middle = answers.get(WARM_UPS + seconds.indexOf(median)).report();
@@ -54,10 +54,10 @@ public final class MainJob {
                 seconds,
                 median,
                 middle.cellsScanned() / median / cores,
-                Attempt.crossSiteBytes(middle));
+                TimedRequest.crossSiteBytes(middle));
     }
 
-    public List<Answer> answers() {
+    public List<JobAnswer> answers() {
         return answers;
     }
 }

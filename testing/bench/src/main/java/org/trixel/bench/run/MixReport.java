@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.trixel.bench.query.Query;
-import org.trixel.bench.synthetic.Archive;
+import org.trixel.bench.query.BenchQuery;
+import org.trixel.bench.synthetic.SyntheticArchive;
 
 /**
  * What one driver measured in the mix's timed part.
@@ -39,46 +39,46 @@ public record MixReport(
         }
 
         /** Large jobs count where they end. The others count where they were due, so that no slow one is missed. */
-        boolean counts(Attempt attempt) {
-            return holds(attempt.isLargeJob() ? attempt.end() : attempt.start());
+        boolean counts(TimedRequest timedRequest) {
+            return holds(timedRequest.isLargeJob() ? timedRequest.end() : timedRequest.start());
         }
     }
 
-    static MixReport of(List<Attempt> attempts, Timed timed, MixSpec spec, Archive archive) {
+    static MixReport of(List<TimedRequest> attempts, Timed timed, MixSpec spec, SyntheticArchive archive) {
         double seconds = spec.duration().toMillis() / 1e3;
-        List<Attempt> counted = attempts.stream().filter(timed::counts).toList();
+        List<TimedRequest> counted = attempts.stream().filter(timed::counts).toList();
         int large = (int) counted.stream()
-                .filter(attempt -> attempt.isLargeJob() && !attempt.failed())
+                .filter(timedRequest -> timedRequest.isLargeJob() && !timedRequest.failed())
                 .count();
         double cellsASecond = timed.largeCells() / seconds;
         return new MixReport(
                 timed.start().toEpochMilli() / 1e3,
                 timed.end().toEpochMilli() / 1e3,
-                waits(counted.stream().filter(Attempt::isSmallJob).toList()),
+                waits(counted.stream().filter(TimedRequest::isSmallJob).toList()),
                 counted.stream()
                         .collect(Collectors.groupingBy(
-                                Attempt::kind,
+                                TimedRequest::kind,
                                 TreeMap::new,
                                 Collectors.collectingAndThen(Collectors.toList(), MixReport::waits))),
                 large,
                 large * 3600 / seconds,
                 cellsASecond
                         * 3600
-                        / spec.largeSizes().meanUpTo(Query.main(archive).drivingCells()),
+                        / spec.largeSizes().meanUpTo(BenchQuery.main(archive).drivingCells()),
                 cellsASecond * spec.part().count() / spec.cores(),
                 attempts.stream()
-                        .filter(attempt -> timed.holds(attempt.end()))
-                        .mapToLong(Attempt::crossSiteBytes)
+                        .filter(timedRequest -> timed.holds(timedRequest.end()))
+                        .mapToLong(TimedRequest::crossSiteBytes)
                         .sum(),
                 timed.cpuSeconds() / seconds,
                 spec.shortfalls(archive),
                 attempts.stream()
-                        .filter(Attempt::failed)
-                        .map(attempt -> attempt.kind() + ": " + attempt.error())
+                        .filter(TimedRequest::failed)
+                        .map(timedRequest -> timedRequest.kind() + ": " + timedRequest.error())
                         .toList());
     }
 
-    private static Percentiles waits(List<Attempt> attempts) {
-        return Percentiles.of(attempts.stream().map(Attempt::seconds).toList());
+    private static Percentiles waits(List<TimedRequest> attempts) {
+        return Percentiles.of(attempts.stream().map(TimedRequest::seconds).toList());
     }
 }

@@ -5,9 +5,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import org.trixel.bench.query.Sizes;
-import org.trixel.bench.setup.Part;
-import org.trixel.bench.synthetic.Archive;
+import org.trixel.bench.query.JobSizes;
+import org.trixel.bench.setup.DriverPart;
+import org.trixel.bench.synthetic.SyntheticArchive;
 
 /**
  * The mix, scaled from its full size on 180 cores.
@@ -16,11 +16,11 @@ import org.trixel.bench.synthetic.Archive;
  * @param smallLoad multiplies the rate of small jobs
  */
 public record MixSpec(
-        int cores, int largeJobs, int smallLoad, Duration warmUp, Duration duration, Part part, boolean ingests) {
+        int cores, int largeJobs, int smallLoad, Duration warmUp, Duration duration, DriverPart part, boolean ingests) {
     private static final double FULL_CORES = 180;
 
-    public Sizes largeSizes() {
-        return new Sizes(1e9 * scale(), 1e11 * scale());
+    public JobSizes largeSizes() {
+        return new JobSizes(1e9 * scale(), 1e11 * scale());
     }
 
     /** For this part. */
@@ -34,7 +34,7 @@ public record MixSpec(
     }
 
     /** Says where an archive is too small for the mix, and what is run instead. */
-    public List<String> shortfalls(Archive archive) {
+    public List<String> shortfalls(SyntheticArchive archive) {
         List<String> lines = new ArrayList<>();
         double days = archive.spec().days();
         double rainADay = 24 * archive.rain().cellsAnHour();
@@ -50,14 +50,14 @@ public record MixSpec(
                     largeSizes().meanUpTo(largeSizes().most())));
         }
         double swathADay = 24 * archive.imager().cellsAnHour();
-        if (archive.spec().swathDays() * swathADay < Sizes.SMALL.most()) {
+        if (archive.spec().swathDays() * swathADay < JobSizes.SMALL.most()) {
             lines.add(format(
                     "Swath jobs should have up to %.0e cells, which takes --swath-days %.0f. They were cut to %.1e.",
-                    Sizes.SMALL.most(),
-                    Math.ceil(Sizes.SMALL.most() / swathADay),
+                    JobSizes.SMALL.most(),
+                    Math.ceil(JobSizes.SMALL.most() / swathADay),
                     archive.spec().swathDays() * swathADay));
         }
-        if (days * rainADay < Sizes.SMALL.most()) {
+        if (days * rainADay < JobSizes.SMALL.most()) {
             lines.add(format("Regional maps and series were cut to the archive's %.1e cells.", days * rainADay));
         }
         if (days < 365) {

@@ -17,9 +17,9 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.trixel.bench.synthetic.Archive;
 import org.trixel.bench.synthetic.ArchiveSpec;
-import org.trixel.bench.synthetic.Product;
+import org.trixel.bench.synthetic.SyntheticArchive;
+import org.trixel.bench.synthetic.SyntheticProduct;
 import org.trixel.compute.ChunkMerge;
 import org.trixel.compute.ChunkScan;
 import org.trixel.compute.task.Partial;
@@ -37,7 +37,7 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.cut.Batch;
-import org.trixel.piece.cut.Cutter;
+import org.trixel.piece.cut.PieceCutter;
 
 /**
  * Times the main job and its variations on one thread, from pieces in memory to finished blocks: opening, checksums,
@@ -120,7 +120,7 @@ public final class ScanBenchmark {
 
     public static void main(String[] arguments) {
         int seed = Integer.getInteger("seed", new Random().nextInt(1_000_000));
-        Archive archive = new Archive(new ArchiveSpec(seed, 0.1, DAYS, 1, 10, 0), "");
+        SyntheticArchive archive = new SyntheticArchive(new ArchiveSpec(seed, 0.1, DAYS, 1, 10, 0), "");
         // One whole bucket, if there are as many days.
         long start = Math.ceilDiv(archive.times().start(), TILING.bucketMillis()) * TILING.bucketMillis();
         TimeRange times = new TimeRange(start, start + DAYS * Calendar.DAY_MILLIS);
@@ -159,13 +159,13 @@ public final class ScanBenchmark {
                 runs.getLast().partialBytes());
     }
 
-    void ingest(Product product, TimeRange times) {
+    void ingest(SyntheticProduct product, TimeRange times) {
         Map<Tile, List<byte[]>> byTile = new TreeMap<>();
         Consumer<Batch> sink = batch -> batch.pieces()
                 .forEach((tile, bytes) ->
                         byTile.computeIfAbsent(tile, _ -> new ArrayList<>()).add(bytes));
         for (long start = times.start(); start < times.end(); start += FILE_MILLIS) {
-            Cutter cutter = new Cutter(product.dataset(), TILING, 512 << 20, sink);
+            PieceCutter cutter = new PieceCutter(product.dataset(), TILING, 512 << 20, sink);
             product.files(new TimeRange(start, start + FILE_MILLIS).intersection(times))
                     .forEach(cutter::add);
             cutter.finish();
@@ -174,7 +174,7 @@ public final class ScanBenchmark {
         pieces.put(product.name(), byTile);
     }
 
-    long storedBytes(Product product) {
+    long storedBytes(SyntheticProduct product) {
         return pieces.get(product.name()).values().stream()
                 .flatMap(List::stream)
                 .mapToLong(piece -> piece.length)
@@ -204,7 +204,7 @@ public final class ScanBenchmark {
     }
 
     private long pass(Job job, Chunk chunk, ChunkMerge merge, boolean mayShareValues) {
-        ChunkScan scan = new ChunkScan(job, chunk, merge.question(), mayShareValues);
+        ChunkScan scan = new ChunkScan(job, chunk, merge.quantileQuery(), mayShareValues);
         long bytes = 0;
         for (Tile tile : pieces.get(job.driver().name()).keySet()) {
             if (chunk.mayTouch(tile)) {

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.trixel.bench.query.Kind;
-import org.trixel.bench.query.Query;
-import org.trixel.bench.synthetic.Archive;
+import org.trixel.bench.query.BenchQuery;
+import org.trixel.bench.query.QueryKind;
 import org.trixel.bench.synthetic.ArchiveSpec;
+import org.trixel.bench.synthetic.SyntheticArchive;
 import org.trixel.mesh.Box;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
@@ -23,7 +23,7 @@ public final class SwathBenchmark {
 
     public static void main(String[] arguments) {
         int seed = Integer.getInteger("seed", new Random().nextInt(1_000_000));
-        Archive archive = new Archive(new ArchiveSpec(seed, 0.1, 1, 1, 10, 0), "");
+        SyntheticArchive archive = new SyntheticArchive(new ArchiveSpec(seed, 0.1, 1, 1, 10, 0), "");
         long start = archive.times().start();
         TimeRange times = new TimeRange(start, start + Integer.getInteger("hours", 12) * Calendar.HOUR_MILLIS);
         ScanBenchmark benchmark = new ScanBenchmark();
@@ -44,19 +44,22 @@ public final class SwathBenchmark {
     }
 
     /** Each round has a join of its own, so that only its second job finds any match kept. */
-    private static Map<String, Query> jobs(Archive archive, TimeRange times, int round) {
+    private static Map<String, BenchQuery> jobs(SyntheticArchive archive, TimeRange times, int round) {
         String nearest = "match: nearest, km: 25, within: " + (300 + round) + "s";
         String warm = "sounder.brightness > 240";
-        Map<String, Query.Mask> masks = new LinkedHashMap<>();
+        Map<String, BenchQuery.Mask> masks = new LinkedHashMap<>();
         masks.put(
                 "cell",
-                new Query.Mask(archive.cloud(), Query.Mask.BY_CELL, "cloud.mask <= 1 and imager.brightness < 300"));
-        masks.put("nearest", new Query.Mask(archive.sounder(), nearest, warm));
+                new BenchQuery.Mask(
+                        archive.cloud(), BenchQuery.Mask.BY_CELL, "cloud.mask <= 1 and imager.brightness < 300"));
+        masks.put("nearest", new BenchQuery.Mask(archive.sounder(), nearest, warm));
         masks.put("again", masks.get("nearest"));
-        Map<String, Query> jobs = new LinkedHashMap<>();
+        Map<String, BenchQuery> jobs = new LinkedHashMap<>();
         masks.forEach((name, mask) -> {
-            Kind kind = mask.partner() == archive.cloud() ? Kind.SWATH_CELL : Kind.SWATH_NEAREST;
-            jobs.put(name, new Query(kind, archive.imager(), mask, Query.Grouping.MAP, times, Box.WORLD, "average"));
+            QueryKind kind = mask.partner() == archive.cloud() ? QueryKind.SWATH_CELL : QueryKind.SWATH_NEAREST;
+            jobs.put(
+                    name,
+                    new BenchQuery(kind, archive.imager(), mask, BenchQuery.Grouping.MAP, times, Box.WORLD, "average"));
         });
         return jobs;
     }

@@ -2,22 +2,22 @@ package org.trixel.bench.skew;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.trixel.bench.query.Kind;
-import org.trixel.bench.query.Query;
-import org.trixel.bench.synthetic.Product;
+import org.trixel.bench.query.BenchQuery;
+import org.trixel.bench.query.QueryKind;
 import org.trixel.bench.synthetic.SkewedArchive;
+import org.trixel.bench.synthetic.SyntheticProduct;
 import org.trixel.mesh.Box;
 import org.trixel.model.time.TimeRange;
 
 /** A daily map of one scanner's pixels, wherever the nearest of another's is warm. */
-record SkewJob(String name, Query query) {
+record SkewJob(String name, BenchQuery query) {
     private static final Box ARCTIC = new Box(66_000_000, 90_000_000, -180_000_000, 180_000_000);
 
     /** One for each storm, one for the Arctic during the last storm's days, and one for the globe and all days. */
     static List<SkewJob> all(SkewedArchive archive) {
         List<SkewJob> jobs = new ArrayList<>();
         for (int storm = 0; storm < SkewedArchive.STORMS; storm++) {
-            Query query =
+            BenchQuery query =
                     nearest(archive.storm(), archive.radar(), archive.daysOfStorm(storm), archive.regionOfStorm(storm));
             jobs.add(new SkewJob("storm " + (storm + 1), query));
         }
@@ -27,10 +27,11 @@ record SkewJob(String name, Query query) {
         return jobs;
     }
 
-    private static Query nearest(Product driver, Product partner, TimeRange time, Box region) {
+    private static BenchQuery nearest(SyntheticProduct driver, SyntheticProduct partner, TimeRange time, Box region) {
         String match = "match: nearest, km: %d, within: 5m"
                 .formatted(partner.dataset().halo().millimetres() / 1_000_000);
-        Query.Mask warm = new Query.Mask(partner, match, partner.name() + ".brightness > 235");
-        return new Query(Kind.SWATH_NEAREST, driver, warm, Query.Grouping.DAILY_MAP, time, region, "average");
+        BenchQuery.Mask warm = new BenchQuery.Mask(partner, match, partner.name() + ".brightness > 235");
+        return new BenchQuery(
+                QueryKind.SWATH_NEAREST, driver, warm, BenchQuery.Grouping.DAILY_MAP, time, region, "average");
     }
 }

@@ -1,10 +1,10 @@
 package org.trixel.bench.skew;
 
 import java.util.List;
-import org.trixel.bench.check.Verdict;
+import org.trixel.bench.check.CheckVerdict;
 
 /** The skew benchmark's figures. */
-public record SkewReport(int nodes, State off, Change change, State on, Answers answers, Verdict check) {
+public record SkewReport(int nodes, State off, Change change, State on, Answers answers, CheckVerdict check) {
 
     /**
      * The federation with one map.

@@ -14,19 +14,19 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.trixel.bench.check.Checker;
-import org.trixel.bench.load.Loader;
-import org.trixel.bench.setup.Clients;
-import org.trixel.bench.setup.Part;
-import org.trixel.bench.synthetic.Product;
+import org.trixel.bench.check.AnswerChecker;
+import org.trixel.bench.load.ArchiveLoader;
+import org.trixel.bench.setup.ClientPool;
+import org.trixel.bench.setup.DriverPart;
 import org.trixel.bench.synthetic.SkewedArchive;
+import org.trixel.bench.synthetic.SyntheticProduct;
 import org.trixel.client.TileMapClient;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.rpc.Crew;
-import org.trixel.protocol.rpc.Patience;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.MapReply;
 import org.trixel.protocol.v1.SelectionProto;
@@ -50,14 +50,14 @@ public final class SkewRun {
     private final SkewedArchive archive;
     private final double scale;
     private final int repeats;
-    private final Clients clients;
+    private final ClientPool clients;
     private final Consumer<String> stages;
     private final TileMapClient tiles;
     private final List<SkewJob> jobs;
-    private final Runner runner = new Runner();
+    private final SkewJobRunner runner = new SkewJobRunner();
 
     /** @param stages is told what is being done */
-    public SkewRun(int seed, double scale, int repeats, Clients clients, Consumer<String> stages) {
+    public SkewRun(int seed, double scale, int repeats, ClientPool clients, Consumer<String> stages) {
         this.archive = new SkewedArchive(seed, scale);
         this.scale = scale;
         this.repeats = repeats;
@@ -92,7 +92,7 @@ public final class SkewRun {
                     change,
                     on,
                     runner.answers(),
-                    new Checker(evidence).check(runner.latestAnswers(), jobs.size()));
+                    new AnswerChecker(evidence).check(runner.latestAnswers(), jobs.size()));
         } finally {
             tiles.setSplitting(settings);
             clients.of(0).compaction(compaction);
@@ -114,8 +114,8 @@ public final class SkewRun {
     }
 
     private void load() {
-        Loader loader = new Loader(Part.WHOLE);
-        for (Product product : archive.products()) {
+        ArchiveLoader loader = new ArchiveLoader(DriverPart.WHOLE);
+        for (SyntheticProduct product : archive.products()) {
             stages.accept("Loading " + product.name());
             loader.load(product, clients.of(archive.products().indexOf(product)));
         }
@@ -131,16 +131,16 @@ public final class SkewRun {
                 .setFloorLoadMillis(Math.round(scale * FLOOR_LOAD_MILLIS))
                 .setIntervalMillis(INTERVAL.toMillis())
                 .build());
-        try (Crew crew = new Crew(1)) {
+        try (TaskGroup taskGroup = new TaskGroup(1)) {
             AtomicBoolean isOver = new AtomicBoolean();
-            crew.start(() -> {
+            taskGroup.start(() -> {
                 while (!isOver.get()) {
                     round();
                 }
             });
             Duration lastChange = awaitSettled();
             isOver.set(true);
-            crew.awaitAll();
+            taskGroup.awaitAll();
             return new SkewReport.Change(
                     map(1).getSplits() - splitsBefore, lastChange.toMillis() / 1e3, runner.runs() - runsBefore);
         }
@@ -149,9 +149,9 @@ public final class SkewRun {
     /** Returns how long after the call the map changed last. */
     private Duration awaitSettled() {
         Stopwatch watch = Stopwatch.createStarted();
-        Patience quiet = new Patience(SETTLED);
+        IdleTimeout quiet = new IdleTimeout(SETTLED);
         for (MapReply last = map(1); last.getPendingSplits() > 0 || !quiet.isOver(); ) {
-            Waits.sleep(INTERVAL);
+            InterruptibleWaits.sleep(INTERVAL);
             MapReply now = map(1);
             if (now.getIndex() != last.getIndex()) {
                 quiet.progressed();
@@ -188,7 +188,7 @@ public final class SkewRun {
 
     /** Every site runs every job. */
     private void round() {
-        Crew.forEach(
+        TaskGroup.forEach(
                 IntStream.range(0, SITES).boxed().toList(),
                 site -> jobs.forEach(job -> runner.run(job, clients.of(site))));
     }

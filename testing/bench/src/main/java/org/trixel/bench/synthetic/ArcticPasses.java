@@ -1,9 +1,9 @@
 package org.trixel.bench.synthetic;
 
-import org.trixel.model.cells.Positions;
+import org.trixel.model.cells.CellPositions;
 
 /** A scanner for sea ice, which is on for the tenth of each lap that is nearest the north pole. */
-record ArcticPasses(Orbit orbit) implements Track {
+record ArcticPasses(Orbit orbit) implements ScannerTrack {
     @Override
     public int scans() {
         return orbit.scans();
@@ -21,7 +21,7 @@ record ArcticPasses(Orbit orbit) implements Track {
     }
 
     @Override
-    public Positions positions(int granule, long start, int firstScan, int scanCount) {
+    public CellPositions positions(int granule, long start, int firstScan, int scanCount) {
         return orbit.positions(granule, start, firstScan, scanCount);
     }
 }

@@ -8,12 +8,12 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.trixel.mesh.Box;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.FloatArrayPool;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.SpareFloats;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.Schema;
@@ -22,16 +22,22 @@ import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
 /** An hourly global grid. */
-public final class GridProduct implements Product {
+public final class GridProduct implements SyntheticProduct {
     /** Enough for a cutout's cells to have the extents that they have in the whole grid. */
     private static final int MARGIN_CELLS = 2;
 
     private final Dataset dataset;
     private final GlobalGrid grid;
     private final TimeRange times;
-    private final Supplier<Field> field;
+    private final Supplier<SyntheticField> field;
 
-    GridProduct(String name, Variable variable, Halo halo, GlobalGrid grid, TimeRange times, Supplier<Field> field) {
+    GridProduct(
+            String name,
+            Variable variable,
+            Halo halo,
+            GlobalGrid grid,
+            TimeRange times,
+            Supplier<SyntheticField> field) {
         Schema schema = new Schema(grid.geometry(), Schema.Timing.INSTANTS, Calendar.STANDARD, List.of(variable));
         this.dataset = new Dataset(name, schema, halo, Map.of());
         this.grid = grid;
@@ -64,7 +70,7 @@ public final class GridProduct implements Product {
 
     /** One whole step, by row and column. */
     public float[] valuesAt(long time) {
-        return fill(new float[grid.rows() * grid.columns()], field.get(), time, 0, new Stretch(0, grid.columns()));
+        return fill(new float[grid.rows() * grid.columns()], field.get(), time, 0, new RowRange(0, grid.columns()));
     }
 
     @Override
@@ -82,7 +88,7 @@ public final class GridProduct implements Product {
         float[] values = new float[steps.length * rows * columns];
         for (int step = 0; step < steps.length; step++) {
             float[] block = fill(
-                    new float[rows * columns], field.get(), steps[step], firstRow, new Stretch(firstColumn, columns));
+                    new float[rows * columns], field.get(), steps[step], firstRow, new RowRange(firstColumn, columns));
             System.arraycopy(block, 0, values, step * block.length, block.length);
         }
         return new Cutout(
@@ -102,21 +108,21 @@ public final class GridProduct implements Product {
                 .toArray();
     }
 
-    private static float[] fill(float[] block, Field field, long time, int firstRow, Stretch stretch) {
-        int columns = stretch.values().length;
+    private static float[] fill(float[] block, SyntheticField field, long time, int firstRow, RowRange rowRange) {
+        int columns = rowRange.values().length;
         for (int row = 0; row < block.length / columns; row++) {
-            field.fill(stretch, (int) (time / Calendar.HOUR_MILLIS), firstRow + row);
-            System.arraycopy(stretch.values(), 0, block, row * columns, columns);
+            field.fill(rowRange, (int) (time / Calendar.HOUR_MILLIS), firstRow + row);
+            System.arraycopy(rowRange.values(), 0, block, row * columns, columns);
         }
         return block;
     }
 
     private final class Steps implements CellSource {
-        private final Field made;
+        private final SyntheticField made;
         private final long[] steps;
-        private SpareFloats spares = new SpareFloats();
+        private FloatArrayPool spares = new FloatArrayPool();
 
-        Steps(Field made, long[] steps) {
+        Steps(SyntheticField made, long[] steps) {
             this.made = made;
             this.steps = steps;
         }
@@ -132,8 +138,10 @@ public final class GridProduct implements Product {
         }
 
         @Override
-        public List<Unit> units() {
-            return Arrays.stream(steps).<Unit>mapToObj(Unit.Step::at).toList();
+        public List<IngestUnit> units() {
+            return Arrays.stream(steps)
+                    .<IngestUnit>mapToObj(IngestUnit.Step::at)
+                    .toList();
         }
 
         @Override
@@ -147,14 +155,14 @@ public final class GridProduct implements Product {
         }
 
         @Override
-        public Values read(int unit, int layer, int firstRow, int rowCount) {
+        public LayerValues read(int unit, int layer, int firstRow, int rowCount) {
             float[] block = spares.give(rowCount * grid.columns());
-            fill(block, made, steps[unit], firstRow, new Stretch(0, grid.columns()));
-            return new Values.Floats(block, Packing.NONE);
+            fill(block, made, steps[unit], firstRow, new RowRange(0, grid.columns()));
+            return new LayerValues.Floats(block, Packing.NONE);
         }
 
         @Override
-        public void recycle(Values values) {
+        public void recycle(LayerValues values) {
             spares.take(values);
         }
 
@@ -164,14 +172,14 @@ public final class GridProduct implements Product {
         }
 
         @Override
-        public Positions positions(int firstRow, int rowCount) {
+        public CellPositions positions(int firstRow, int rowCount) {
             throw new IllegalStateException("A rectilinear grid has axes instead of positions");
         }
 
         @Override
         public void close() {
             // A loader holds the sources of all its days.
-            spares = new SpareFloats();
+            spares = new FloatArrayPool();
         }
     }
 }

@@ -4,14 +4,14 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.trixel.mesh.Distance;
 import org.trixel.mesh.Microdegrees;
-import org.trixel.model.cells.Positions;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.time.Calendar;
 
 /**
  * Where a scanner on a sun-synchronous polar orbiter looks: 705 km up, inclined by 98.2 degrees, with a swath of
  * 2,330 km. Every lap traces the same figure, further west, so one lap is worked out and the others are turned copies.
  */
-final class Orbit implements Track {
+final class Orbit implements ScannerTrack {
     static final int GRANULES_A_LAP = 20;
     /** A lap takes 98.8 minutes. */
     static final long GRANULE_MILLIS = 296_400;
@@ -46,7 +46,7 @@ final class Orbit implements Track {
     }
 
     @Override
-    public Positions positions(int granule, long start, int firstScan, int scanCount) {
+    public CellPositions positions(int granule, long start, int firstScan, int scanCount) {
         int from = (granule % GRANULES_A_LAP * scans + firstScan) * pixels;
         int count = scanCount * pixels;
         int lap = granule / GRANULES_A_LAP;
@@ -57,7 +57,7 @@ final class Orbit implements Track {
         for (int scan = 0; scan < scanCount; scan++) {
             Arrays.fill(times, scan * pixels, (scan + 1) * pixels, start + (firstScan + scan) * GRANULE_MILLIS / scans);
         }
-        return new Positions(Arrays.copyOfRange(latitudes, from, from + count), turned, times);
+        return new CellPositions(Arrays.copyOfRange(latitudes, from, from + count), turned, times);
     }
 
     private void trace(int scan) {

@@ -47,29 +47,29 @@ public final class SkewedArchive {
     }
 
     /** Global, as is the sounder, which flies behind it. */
-    public Product imager() {
+    public SyntheticProduct imager() {
         return imager;
     }
 
-    public Product sounder() {
+    public SyntheticProduct sounder() {
         return sounder;
     }
 
     /** On the imager's satellite. */
-    public Product ice() {
+    public SyntheticProduct ice() {
         return ice;
     }
 
     /** Follows the storms, as does the radar. */
-    public Product storm() {
+    public SyntheticProduct storm() {
         return storm;
     }
 
-    public Product radar() {
+    public SyntheticProduct radar() {
         return radar;
     }
 
-    public List<Product> products() {
+    public List<SyntheticProduct> products() {
         return List.of(imager, sounder, ice, storm, radar);
     }
 
@@ -83,7 +83,7 @@ public final class SkewedArchive {
         return StormSector.regionOf(number);
     }
 
-    private SwathProduct swath(String name, double haloKilometres, Duration lag, Supplier<Track> track) {
+    private SwathProduct swath(String name, double haloKilometres, Duration lag, Supplier<ScannerTrack> track) {
         Halo halo = new Halo(Distance.ofKilometres(Math.ceil(haloKilometres)), Calendar.HOUR_MILLIS);
         return new SwathProduct("skew" + seed + "_" + name, halo, times, track, lag, Noise.hash(name.hashCode(), seed));
     }

@@ -2,11 +2,11 @@ package org.trixel.bench.synthetic;
 
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Microdegrees;
-import org.trixel.model.cells.Positions;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.time.Calendar;
 
 /** A square of 800 km that follows a season's hurricanes, one after another, and is scanned every 20 minutes. */
-record StormSector(long seasonStart, double pixelKilometres) implements Track {
+record StormSector(long seasonStart, double pixelKilometres) implements ScannerTrack {
     static final long STORM_MILLIS = 4 * Calendar.DAY_MILLIS;
 
     private static final double SIDE_KM = 800;
@@ -42,14 +42,14 @@ record StormSector(long seasonStart, double pixelKilometres) implements Track {
     }
 
     @Override
-    public Positions positions(int granule, long start, int firstScan, int scanCount) {
+    public CellPositions positions(int granule, long start, int firstScan, int scanCount) {
         int[] path = PATHS[(int) ((start - seasonStart) / STORM_MILLIS % PATHS.length)];
         double age = (double) ((start - seasonStart) % STORM_MILLIS) / STORM_MILLIS;
         double eyeLatitude = path[0] + age * (path[2] - path[0]);
         double eyeLongitude = path[1] + age * (path[3] - path[1]);
         int side = scans();
-        Positions cells =
-                new Positions(new int[scanCount * side], new int[scanCount * side], new long[scanCount * side]);
+        CellPositions cells =
+                new CellPositions(new int[scanCount * side], new int[scanCount * side], new long[scanCount * side]);
         for (int row = 0; row < scanCount; row++) {
             double latitude = eyeLatitude + degreesFromEye(firstScan + row);
             double stretch = 1 / StrictMath.cos(Math.toRadians(latitude));

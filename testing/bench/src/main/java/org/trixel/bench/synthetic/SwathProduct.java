@@ -11,11 +11,11 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Microdegrees;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
@@ -24,8 +24,8 @@ import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
-/** Brightness temperatures from a scanner on some {@link Track}, in granules of about five minutes. */
-public final class SwathProduct implements Product {
+/** Brightness temperatures from a scanner on some {@link ScannerTrack}, in granules of about five minutes. */
+public final class SwathProduct implements SyntheticProduct {
     private static final GlobalGrid SCENE_GRID = GlobalGrid.ofCells(250_000);
     private static final int SCENE_DRIFT_MILLIS_A_MICRODEGREE = 12;
 
@@ -33,16 +33,16 @@ public final class SwathProduct implements Product {
     private final TimeRange times;
     private final long firstGranuleStart;
     private final int seed;
-    private final Supplier<Track> scanner;
+    private final Supplier<ScannerTrack> scanner;
     private final Supplier<Texture> scene;
 
     /** @param lag how far it flies behind the first satellite on the same ground track */
-    SwathProduct(String name, Halo halo, TimeRange times, Supplier<Track> track, Duration lag, int seed) {
+    SwathProduct(String name, Halo halo, TimeRange times, Supplier<ScannerTrack> track, Duration lag, int seed) {
         Variable variable = new Variable("brightness", "K", List.of());
         Schema schema = new Schema(new Geometry.Swath(), Schema.Timing.INSTANTS, Calendar.STANDARD, List.of(variable));
         this.dataset = new Dataset(name, schema, halo, Map.of());
         this.times = times;
-        this.firstGranuleStart = Archive.START + lag.toMillis();
+        this.firstGranuleStart = SyntheticArchive.START + lag.toMillis();
         this.seed = seed;
         this.scanner = Suppliers.memoize(track::get);
         this.scene = Suppliers.memoize(() -> new Texture(SCENE_GRID, seed, 10, 6));
@@ -87,8 +87,8 @@ public final class SwathProduct implements Product {
         IntStream.Builder longitudes = IntStream.builder();
         List<Float> values = new ArrayList<>();
         for (CellSource file : filesOver(hours)) {
-            Positions all = file.positions(0, file.rows());
-            Values read = file.read(0, 0, 0, file.rows());
+            CellPositions all = file.positions(0, file.rows());
+            LayerValues read = file.read(0, 0, 0, file.rows());
             // Every granule's first cell comes too, so that no cutout is empty.
             IntStream.concat(IntStream.of(0), inside(all, hours, region))
                     .distinct()
@@ -113,7 +113,7 @@ public final class SwathProduct implements Product {
         return files(new TimeRange(hours.start() - Orbit.GRANULE_MILLIS, hours.end()).intersection(times));
     }
 
-    private static IntStream inside(Positions cells, TimeRange hours, Box region) {
+    private static IntStream inside(CellPositions cells, TimeRange hours, Box region) {
         return IntStream.range(0, cells.times().length)
                 .filter(cell -> hours.contains(cells.times()[cell])
                         && region.contains(cells.latitudes()[cell], cells.longitudes()[cell]));
@@ -125,10 +125,10 @@ public final class SwathProduct implements Product {
 
     private final class Granule implements CellSource {
         private final int number;
-        private final Track track;
+        private final ScannerTrack track;
         private final Texture pattern;
 
-        Granule(int number, Track track, Texture pattern) {
+        Granule(int number, ScannerTrack track, Texture pattern) {
             this.number = number;
             this.track = track;
             this.pattern = pattern;
@@ -145,8 +145,8 @@ public final class SwathProduct implements Product {
         }
 
         @Override
-        public List<Unit> units() {
-            return List.of(new Unit.Granule(name()));
+        public List<IngestUnit> units() {
+            return List.of(new IngestUnit.Granule(name()));
         }
 
         @Override
@@ -161,8 +161,8 @@ public final class SwathProduct implements Product {
 
         /** In 64ths of a kelvin, as an instrument counts in steps. */
         @Override
-        public Values read(int unit, int layer, int firstRow, int rowCount) {
-            Positions cells = positions(firstRow, rowCount);
+        public LayerValues read(int unit, int layer, int firstRow, int rowCount) {
+            CellPositions cells = positions(firstRow, rowCount);
             int drift = Microdegrees.wrap(number * Orbit.GRANULE_MILLIS / SCENE_DRIFT_MILLIS_A_MICRODEGREE);
             int grain = Noise.hash(seed, number);
             float[] values = new float[cells.times().length];
@@ -172,11 +172,11 @@ public final class SwathProduct implements Product {
                 float noise = Noise.white(grain, firstRow * columns() + cell);
                 values[cell] = Math.round(64 * (280 - latitude * latitude / 200 + 12 * weather + noise)) / 64f;
             }
-            return new Values.Floats(values, Packing.NONE);
+            return new LayerValues.Floats(values, Packing.NONE);
         }
 
         @Override
-        public Positions positions(int firstRow, int rowCount) {
+        public CellPositions positions(int firstRow, int rowCount) {
             return track.positions(number, firstGranuleStart + number * Orbit.GRANULE_MILLIS, firstRow, rowCount);
         }
 

@@ -6,28 +6,28 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.trixel.bench.run.Attempt;
-import org.trixel.bench.setup.Clients;
+import org.trixel.bench.run.TimedRequest;
+import org.trixel.bench.setup.ClientPool;
 import org.trixel.model.error.TrixelException;
-import org.trixel.protocol.rpc.Crew;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
 
 /** Times a write to the catalog's log through each node in turn, until closed. To describe a dataset takes one. */
 final class CatalogProbe implements AutoCloseable {
     static final String KIND = "catalog_write";
     private static final Duration GAP = Duration.ofMillis(400);
 
-    private final Queue<Attempt> attempts = new ConcurrentLinkedQueue<>();
-    private final Crew thread = new Crew(1);
+    private final Queue<TimedRequest> attempts = new ConcurrentLinkedQueue<>();
+    private final TaskGroup thread = new TaskGroup(1);
     private volatile boolean isOver;
 
-    CatalogProbe(Clients clients, String dataset) {
+    CatalogProbe(ClientPool clients, String dataset) {
         thread.start(() -> {
-            try (Crew writes = new Crew(Integer.MAX_VALUE)) {
+            try (TaskGroup writes = new TaskGroup(Integer.MAX_VALUE)) {
                 for (int turn = 0; !isOver; turn++) {
                     int user = turn;
                     writes.start(() -> time(() -> clients.of(user).dataset(dataset)));
-                    Waits.sleep(GAP);
+                    InterruptibleWaits.sleep(GAP);
                 }
                 writes.awaitAll();
             }
@@ -42,11 +42,11 @@ final class CatalogProbe implements AutoCloseable {
         } catch (TrixelException e) {
             error = e.code() + ": " + e.getMessage();
         }
-        attempts.add(new Attempt(KIND, start, Instant.now(), 0, Optional.empty(), error));
+        attempts.add(new TimedRequest(KIND, start, Instant.now(), 0, Optional.empty(), error));
     }
 
     /** Waits for the writes under way. */
-    List<Attempt> finish() {
+    List<TimedRequest> finish() {
         isOver = true;
         thread.awaitAll();
         return List.copyOf(attempts);

@@ -7,9 +7,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.trixel.cluster.LocalNode;
-import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.Stopwatch;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.TaskGroup;
 
 /** Watches what the processes of local nodes use. Memory and reads are known on Linux only, and are 0 elsewhere. */
 public final class NodeWatch implements AutoCloseable {
@@ -24,7 +24,7 @@ public final class NodeWatch implements AutoCloseable {
     public record Usage(long peakResidentBytes, double diskBytesASecond, double coresAfterCancelling) {}
 
     private final List<LocalNode> nodes;
-    private final Crew thread = new Crew(1);
+    private final TaskGroup thread = new TaskGroup(1);
     private final AtomicLong peakResident = new AtomicLong();
     private final Stopwatch watched = new Stopwatch();
     private final long[] readBefore;
@@ -36,7 +36,7 @@ public final class NodeWatch implements AutoCloseable {
             while (true) {
                 nodes.forEach(
                         node -> peakResident.accumulateAndGet(1024 * figure(node, "status", "RssAnon"), Math::max));
-                Waits.sleep(BETWEEN_LOOKS);
+                InterruptibleWaits.sleep(BETWEEN_LOOKS);
             }
         });
     }
@@ -48,9 +48,9 @@ public final class NodeWatch implements AutoCloseable {
             read += Math.max(0, bytesRead(nodes.get(node)) - readBefore[node]);
         }
         double readASecond = 1e9 * read / watched.elapsed().toNanos();
-        Waits.sleep(AFTER_CANCELLING);
+        InterruptibleWaits.sleep(AFTER_CANCELLING);
         long before = processorNanos();
-        Waits.sleep(AFTER_CANCELLING);
+        InterruptibleWaits.sleep(AFTER_CANCELLING);
         return new Usage(
                 peakResident.get(), readASecond, (double) (processorNanos() - before) / AFTER_CANCELLING.toNanos());
     }

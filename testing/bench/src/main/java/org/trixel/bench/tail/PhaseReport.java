@@ -3,10 +3,10 @@ package org.trixel.bench.tail;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.trixel.bench.check.Answer;
-import org.trixel.bench.run.Attempt;
+import org.trixel.bench.check.JobAnswer;
 import org.trixel.bench.run.MixReport;
 import org.trixel.bench.run.Percentiles;
+import org.trixel.bench.run.TimedRequest;
 import org.trixel.model.error.ErrorCode;
 
 /**
@@ -16,7 +16,7 @@ import org.trixel.model.error.ErrorCode;
  * @param nodes null unless the nodes are on this machine
  */
 public record PhaseReport(
-        Phase phase,
+        TailPhase phase,
         MixReport mix,
         Percentiles small,
         Percentiles large,
@@ -31,52 +31,52 @@ public record PhaseReport(
      * @param refused how often it was told OVERLOADED
      */
     public record Flood(double timesAFairShare, long refused) {
-        static boolean isRefusal(Attempt attempt) {
-            return attempt.error().startsWith(ErrorCode.OVERLOADED + ":");
+        static boolean isRefusal(TimedRequest timedRequest) {
+            return timedRequest.error().startsWith(ErrorCode.OVERLOADED + ":");
         }
     }
 
     /** A phase with its jobs, ingests and catalog writes, those of the warm-up too. */
-    public record Full(PhaseReport report, List<Attempt> attempts) {
+    public record Full(PhaseReport report, List<TimedRequest> attempts) {
         /** Spilled answers are checked apart, so that some of them are surely compared. */
-        public List<Answer> answers(boolean spilled) {
+        public List<JobAnswer> answers(boolean spilled) {
             return attempts.stream()
-                    .filter(attempt -> spilled == isSpilled(attempt))
-                    .flatMap(attempt -> attempt.answer().stream())
+                    .filter(timedRequest -> spilled == isSpilled(timedRequest))
+                    .flatMap(timedRequest -> timedRequest.answer().stream())
                     .toList();
         }
     }
 
     /** @param attempts none of the flood's */
     static PhaseReport of(
-            Phase phase,
+            TailPhase phase,
             MixReport mix,
-            List<Attempt> attempts,
+            List<TimedRequest> attempts,
             @Nullable Flood flood,
             NodeWatch.@Nullable Usage nodes,
             List<String> failures) {
-        List<Attempt> timed = attempts.stream()
-                .filter(attempt -> attempt.end().toEpochMilli() / 1e3 >= mix.start()
-                        && attempt.start().toEpochMilli() / 1e3 < mix.end())
+        List<TimedRequest> timed = attempts.stream()
+                .filter(timedRequest -> timedRequest.end().toEpochMilli() / 1e3 >= mix.start()
+                        && timedRequest.start().toEpochMilli() / 1e3 < mix.end())
                 .toList();
         return new PhaseReport(
                 phase,
                 mix,
-                waits(timed, Attempt::isSmallJob),
-                waits(timed, Attempt::isLargeJob),
-                waits(timed, attempt -> attempt.kind().equals(CatalogProbe.KIND)),
+                waits(timed, TimedRequest::isSmallJob),
+                waits(timed, TimedRequest::isLargeJob),
+                waits(timed, timedRequest -> timedRequest.kind().equals(CatalogProbe.KIND)),
                 timed.stream().filter(PhaseReport::isSpilled).count(),
                 flood,
                 nodes,
                 failures);
     }
 
-    private static boolean isSpilled(Attempt attempt) {
-        return attempt.isLargeJob() && attempt.crossSiteBytes() > 0;
+    private static boolean isSpilled(TimedRequest timedRequest) {
+        return timedRequest.isLargeJob() && timedRequest.crossSiteBytes() > 0;
     }
 
-    private static Percentiles waits(List<Attempt> attempts, Predicate<Attempt> wanted) {
+    private static Percentiles waits(List<TimedRequest> attempts, Predicate<TimedRequest> wanted) {
         return Percentiles.of(
-                attempts.stream().filter(wanted).map(Attempt::seconds).toList());
+                attempts.stream().filter(wanted).map(TimedRequest::seconds).toList());
     }
 }

@@ -7,26 +7,26 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.trixel.bench.query.Kind;
-import org.trixel.bench.query.Sizes;
-import org.trixel.bench.setup.Part;
-import org.trixel.bench.synthetic.Archive;
+import org.trixel.bench.query.JobSizes;
+import org.trixel.bench.query.QueryKind;
+import org.trixel.bench.setup.DriverPart;
 import org.trixel.bench.synthetic.ArchiveSpec;
+import org.trixel.bench.synthetic.SyntheticArchive;
 
 class MixReportTest {
-    private static final Archive ARCHIVE = new Archive(new ArchiveSpec(1, 1, 1, 1, 100, 0), "");
+    private static final SyntheticArchive ARCHIVE = new SyntheticArchive(new ArchiveSpec(1, 1, 1, 1, 100, 0), "");
     private static final MixSpec SPEC =
-            new MixSpec(18, 150, 1, Duration.ofSeconds(10), Duration.ofSeconds(60), Part.WHOLE, true);
+            new MixSpec(18, 150, 1, Duration.ofSeconds(10), Duration.ofSeconds(60), DriverPart.WHOLE, true);
 
     @Test
     void smallJobsCountWhereTheyWereDueAndLargeOnesWhereTheyEnd() {
         MixReport report = report(
-                attempt(Kind.SERIES, 5, 50, ""),
-                attempt(Kind.SERIES, 20, 21, ""),
-                attempt(Kind.SWATH_CELL, 69, 99, ""),
-                attempt(Kind.DAILY_MAP, 0, 9, ""),
-                attempt(Kind.DAILY_MAP, 0, 30, ""),
-                attempt(Kind.PERIOD_MAP, 30, 75, ""));
+                attempt(QueryKind.SERIES, 5, 50, ""),
+                attempt(QueryKind.SERIES, 20, 21, ""),
+                attempt(QueryKind.SWATH_CELL, 69, 99, ""),
+                attempt(QueryKind.DAILY_MAP, 0, 9, ""),
+                attempt(QueryKind.DAILY_MAP, 0, 30, ""),
+                attempt(QueryKind.PERIOD_MAP, 30, 75, ""));
 
         assertThat(report.small()).isEqualTo(new Percentiles(2, 1, 30, 30));
         assertThat(report.largeJobsPerHour()).isEqualTo(60);
@@ -34,7 +34,8 @@ class MixReportTest {
 
     @Test
     void everyFailureIsReportedAndIsNoFinishedJob() {
-        MixReport report = report(attempt(Kind.SERIES, 1, 2, "early"), attempt(Kind.DAILY_MAP, 0, 30, "lost"));
+        MixReport report =
+                report(attempt(QueryKind.SERIES, 1, 2, "early"), attempt(QueryKind.DAILY_MAP, 0, 30, "lost"));
 
         assertThat(report.failures()).containsExactly("series: early", "daily_map: lost");
         assertThat(report.largeJobs()).isZero();
@@ -42,18 +43,18 @@ class MixReportTest {
 
     @Test
     void theMixScalesWithTheCores() {
-        assertThat(SPEC.largeSizes()).isEqualTo(new Sizes(1e8, 1e10));
+        assertThat(SPEC.largeSizes()).isEqualTo(new JobSizes(1e8, 1e10));
         assertThat(SPEC.smallJobsASecond()).isEqualTo(2);
         assertThat(SPEC.ingestInterval()).hasSeconds(50);
     }
 
-    private static MixReport report(Attempt... attempts) {
+    private static MixReport report(TimedRequest... attempts) {
         var timed = new MixReport.Timed(Instant.ofEpochSecond(10), Instant.ofEpochSecond(70), 0, 0);
         return MixReport.of(List.of(attempts), timed, SPEC, ARCHIVE);
     }
 
-    private static Attempt attempt(Kind kind, int start, int end, String error) {
-        return new Attempt(
+    private static TimedRequest attempt(QueryKind kind, int start, int end, String error) {
+        return new TimedRequest(
                 kind.toString(), Instant.ofEpochSecond(start), Instant.ofEpochSecond(end), 0, Optional.empty(), error);
     }
 }

@@ -17,7 +17,7 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.placement.TileMap;
-import org.trixel.catalog.rebalance.Rebalancing;
+import org.trixel.catalog.rebalance.RebalancePlanner;
 import org.trixel.compute.ChunkMerge;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.Grouping;
@@ -96,7 +96,7 @@ public final class Substitutes {
     }
 
     /** Likewise, by all that it depends on. */
-    public static SortedMap<Integer, List<Member>> nextRound(TileMap map, Rebalancing.Terms terms) {
+    public static SortedMap<Integer, List<Member>> nextRound(TileMap map, RebalancePlanner.Terms terms) {
         List<Object> given = List.of(
                 map.federation(),
                 IntStream.range(0, TileMap.SLOTS).mapToObj(map::holdersOfSlot).toList(),
@@ -104,7 +104,7 @@ public final class Substitutes {
                 terms.seats(),
                 terms.mostArriving(),
                 map.federation().members().stream().filter(terms.isAble()).toList());
-        return ROUNDS.asMap().computeIfAbsent(given, _ -> Rebalancing.nextRound(map, terms));
+        return ROUNDS.asMap().computeIfAbsent(given, _ -> RebalancePlanner.nextRound(map, terms));
     }
 
     /** Likewise. */

@@ -11,10 +11,10 @@ import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.trixel.catalog.placement.Seat;
-import org.trixel.catalog.state.Custody;
-import org.trixel.catalog.state.Replica;
-import org.trixel.catalog.store.Store;
+import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Proposal;
@@ -39,7 +39,7 @@ public final class CatalogLog {
     private final Map<String, Semaphore> followers = new TreeMap<>();
     private final Map<String, Long> knownBoots = new HashMap<>();
     /** Is never behind. */
-    private final Replica truth;
+    private final CatalogReplica truth;
 
     private final List<Consumer<Command>> listeners = new ArrayList<>();
     private final List<Sockets.Tap> taps = new ArrayList<>();
@@ -53,7 +53,7 @@ public final class CatalogLog {
         this.director = director;
         this.dice = director.world().dice();
         this.links = links;
-        truth = new Replica(new MemoryStore(), federation, 1, () -> {});
+        truth = new CatalogReplica(new MemoryStore(), federation, 1, () -> {});
         voters = view().voters();
     }
 
@@ -67,7 +67,7 @@ public final class CatalogLog {
     }
 
     /** For reading only. */
-    public Custody custody() {
+    public IngestRegistry custody() {
         return truth.custody((_, _) -> {
             throw new UnsupportedOperationException();
         });
@@ -131,7 +131,7 @@ public final class CatalogLog {
     }
 
     private static Command commandOf(Proposal proposal) {
-        return Store.parse(proposal.getCommand().toByteArray(), Command.parser());
+        return KeyValueStore.parse(proposal.getCommand().toByteArray(), Command.parser());
     }
 
     /** The first that runs and that this one hears. Under a partition, several may think so. */
@@ -212,7 +212,7 @@ public final class CatalogLog {
                 .setTerm(1)
                 .setIndex(entries.size())
                 .addAllSeats(next.stream()
-                        .map(voter -> new Seat(voter.name(), "any").id())
+                        .map(voter -> new VoterSeat(voter.name(), "any").id())
                         .toList())
                 .build());
         truth.apply(entries.getLast());

@@ -21,7 +21,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.piece.PieceBytes;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
@@ -150,7 +150,7 @@ public final class Disk {
                         .forEach(key -> listeners.forEach(
                                 listener -> listener.added(key.batch().ingest())));
             });
-            Waits.join(synced);
+            InterruptibleWaits.join(synced);
         }
 
         @Override
@@ -170,7 +170,8 @@ public final class Disk {
 
         @Override
         public void remove(Collection<PieceKey> keys) {
-            Waits.sleep(world.dice().millis(1, 200).plus(world.knobs().removalDelay()));
+            InterruptibleWaits.sleep(
+                    world.dice().millis(1, 200).plus(world.knobs().removalDelay()));
             keys.forEach(Disk.this::drop);
             unsyncedDiscards.clear();
         }

@@ -11,19 +11,19 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.node.Node;
-import org.trixel.node.Services;
+import org.trixel.node.NodeServices;
 import org.trixel.node.crash.ActiveJobTable;
 import org.trixel.node.crash.CrashGuard;
-import org.trixel.node.query.coordinator.Limits;
-import org.trixel.node.query.merge.KeptChunks;
+import org.trixel.node.query.coordinator.JobLimits;
+import org.trixel.node.query.merge.ChunkResultCache;
 import org.trixel.node.rpc.GrpcNetwork;
-import org.trixel.node.rpc.Routes;
+import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.protocol.security.SealKey;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
-/** A node's hardware, which outlives its processes. It starts the real {@link Services}, wired as {@link Node} does. */
+/** A node's hardware, which outlives its processes. It starts the real {@link NodeServices}, wired as {@link Node} does. */
 public final class Machine {
     private static final double REPAIR_BYTES_A_SECOND = 4e5;
 
@@ -153,20 +153,20 @@ public final class Machine {
 
     private void assemble(Host process) {
         Federation federation = cluster.founders();
-        Routes routes = new Routes();
+        RpcRoutes routes = new RpcRoutes();
         try {
             GrpcNetwork network = new GrpcNetwork(
                     federation, member, cluster.sockets().dialerOf(process), routes, REPAIR_BYTES_A_SECOND);
             Catalog opened = new SimulatedCatalog(this, process, cluster.log(), catalog, federation);
             replica = Optional.of(opened);
             network.follow(opened.view());
-            var _ = new Services(
+            var _ = new NodeServices(
                     network,
-                    Limits.DEFAULT,
+                    JobLimits.DEFAULT,
                     world.knobs().sweepAfter(),
                     opened,
                     disk.openedBy(process),
-                    new KeptChunks(cluster.folder().resolve(member.name()), () -> true),
+                    new ChunkResultCache(cluster.folder().resolve(member.name()), () -> true),
                     new SealKey(new byte[32]),
                     new CrashGuard(ActiveJobTable.inMemory()),
                     ParentBudget.ofThisHeap(opened.view()::heapBytes),

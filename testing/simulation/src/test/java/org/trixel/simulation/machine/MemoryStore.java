@@ -8,15 +8,15 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.trixel.catalog.store.Changes;
-import org.trixel.catalog.store.Key;
-import org.trixel.catalog.store.Store;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.PendingWrites;
+import org.trixel.catalog.store.StoreKey;
 import org.trixel.simulation.world.Dice;
 
 /** Stands in for RocksDB under a replica of the catalog. */
-final class MemoryStore implements Store {
+final class MemoryStore implements KeyValueStore {
     private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
-    private final List<Changes> journal = new ArrayList<>();
+    private final List<PendingWrites> journal = new ArrayList<>();
     private int synced;
 
     /** What a restart finds: all that was synced, and some of what followed. */
@@ -28,33 +28,33 @@ final class MemoryStore implements Store {
     }
 
     @Override
-    public Optional<byte[]> get(Key key) {
+    public Optional<byte[]> get(StoreKey key) {
         return Optional.ofNullable(rows.get(bytes(key)));
     }
 
     @Override
-    public void scan(Key from, Key to, Visitor visitor) {
+    public void scan(StoreKey from, StoreKey to, Visitor visitor) {
         for (Map.Entry<byte[], byte[]> row : new TreeMap<>(between(from, to)).entrySet()) {
-            if (!visitor.visit(Key.of(row.getKey()), row.getValue())) {
+            if (!visitor.visit(StoreKey.of(row.getKey()), row.getValue())) {
                 return;
             }
         }
     }
 
     @Override
-    public Optional<Key> firstKey(Key prefix) {
-        return Optional.ofNullable(between(prefix, prefix.end()).firstEntry()).map(row -> Key.of(row.getKey()));
+    public Optional<StoreKey> firstKey(StoreKey prefix) {
+        return Optional.ofNullable(between(prefix, prefix.end()).firstEntry()).map(row -> StoreKey.of(row.getKey()));
     }
 
     @Override
-    public Optional<Key> lastKey(Key prefix) {
-        return Optional.ofNullable(between(prefix, prefix.end()).lastEntry()).map(row -> Key.of(row.getKey()));
+    public Optional<StoreKey> lastKey(StoreKey prefix) {
+        return Optional.ofNullable(between(prefix, prefix.end()).lastEntry()).map(row -> StoreKey.of(row.getKey()));
     }
 
     @Override
-    public void write(Changes changes) {
-        journal.add(changes);
-        changes.list().forEach(change -> rows.compute(bytes(change.key()), (_, _) -> change.value()));
+    public void write(PendingWrites pendingWrites) {
+        journal.add(pendingWrites);
+        pendingWrites.list().forEach(change -> rows.compute(bytes(change.key()), (_, _) -> change.value()));
     }
 
     @Override
@@ -75,13 +75,13 @@ final class MemoryStore implements Store {
     @Override
     public void close() {}
 
-    private NavigableMap<byte[], byte[]> between(Key from, Key to) {
+    private NavigableMap<byte[], byte[]> between(StoreKey from, StoreKey to) {
         return Arrays.compareUnsigned(bytes(from), bytes(to)) < 0
                 ? rows.subMap(bytes(from), true, bytes(to), false)
                 : Collections.emptyNavigableMap();
     }
 
-    private static byte[] bytes(Key key) {
+    private static byte[] bytes(StoreKey key) {
         return key.toByteString().toByteArray();
     }
 }

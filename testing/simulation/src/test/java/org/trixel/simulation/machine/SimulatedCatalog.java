@@ -11,17 +11,17 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.trixel.catalog.LoggedCatalog;
 import org.trixel.catalog.peer.CatalogTimeout;
-import org.trixel.catalog.state.Replica;
-import org.trixel.catalog.state.tables.Proposals;
-import org.trixel.catalog.store.Store;
+import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.state.tables.ProposalCodec;
+import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
-import org.trixel.protocol.rpc.Patience;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.simulation.world.Host;
 
 /** One node's real replica and real commands, over the {@link CatalogLog}. */
@@ -33,16 +33,16 @@ final class SimulatedCatalog extends LoggedCatalog {
     private final Machine machine;
     private final Host host;
     private final CatalogLog log;
-    private final Replica replica;
+    private final CatalogReplica replica;
     private final List<Runnable> listeners = new ArrayList<>();
     private boolean ready;
 
-    SimulatedCatalog(Machine machine, Host host, CatalogLog log, Store store, Federation federation) {
+    SimulatedCatalog(Machine machine, Host host, CatalogLog log, KeyValueStore store, Federation federation) {
         super(host::start);
         this.machine = machine;
         this.host = host;
         this.log = log;
-        replica = new Replica(store, federation, 1, () -> listeners.forEach(Runnable::run));
+        replica = new CatalogReplica(store, federation, 1, () -> listeners.forEach(Runnable::run));
         Semaphore news = log.join(host);
         host.start(() -> follow(news));
         host.start(this::registerUnlessRemoved);
@@ -53,14 +53,14 @@ final class SimulatedCatalog extends LoggedCatalog {
             news.acquireUninterruptibly();
             news.drainPermits();
             List<Entry> entries = log.after(replica.index());
-            Waits.sleep(host.world().dice().millis(1, 100));
+            InterruptibleWaits.sleep(host.world().dice().millis(1, 100));
             for (Entry entry : entries) {
                 while (machine.isLagging() || !log.reaches(host)) {
-                    Waits.sleep(LOOK_AGAIN);
+                    InterruptibleWaits.sleep(LOOK_AGAIN);
                 }
                 replica.apply(entry);
                 if (host.world().dice().chance(0.1)) {
-                    Waits.sleep(host.world().dice().millis(0.1, 20));
+                    InterruptibleWaits.sleep(host.world().dice().millis(0.1, 20));
                 }
             }
         }
@@ -89,7 +89,7 @@ final class SimulatedCatalog extends LoggedCatalog {
                 machine.renewIncarnation();
             }
             while (ready) {
-                Waits.sleep(LOOK_AGAIN);
+                InterruptibleWaits.sleep(LOOK_AGAIN);
                 ready = replica.isRegistered(start);
             }
         }
@@ -97,7 +97,7 @@ final class SimulatedCatalog extends LoggedCatalog {
 
     @Override
     public long write(Command command, Duration timeout) {
-        Proposal proposal = Proposals.pack(command).toBuilder()
+        Proposal proposal = ProposalCodec.pack(command).toBuilder()
                 .setCommand(command.toByteString())
                 .setGzipped(false)
                 .build();
@@ -106,10 +106,10 @@ final class SimulatedCatalog extends LoggedCatalog {
         BlockingQueue<Boolean> applied = new LinkedBlockingQueue<>();
         var _ = outcome.whenComplete((_, _) -> applied.add(true));
         try {
-            for (Patience patience = new Patience(timeout); !patience.isOver(); ) {
+            for (IdleTimeout idleTimeout = new IdleTimeout(timeout); !idleTimeout.isOver(); ) {
                 log.propose(host, proposal);
-                if (Waits.poll(applied, Collections.min(List.of(RESEND, patience.left()))) != null) {
-                    return Waits.join(outcome);
+                if (InterruptibleWaits.poll(applied, Collections.min(List.of(RESEND, idleTimeout.left()))) != null) {
+                    return InterruptibleWaits.join(outcome);
                 }
             }
             throw failure.describe();
@@ -119,7 +119,7 @@ final class SimulatedCatalog extends LoggedCatalog {
     }
 
     @Override
-    public Replica replica() {
+    public CatalogReplica replica() {
         return replica;
     }
 

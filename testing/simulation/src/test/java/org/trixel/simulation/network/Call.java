@@ -11,8 +11,8 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.trixel.node.rpc.Routes;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.simulation.world.Host;
 
 /** Both ends of one gRPC call. */
@@ -20,7 +20,7 @@ final class Call<Q, R> extends ClientCall<Q, R> {
     private final Sockets sockets;
     private final Host client;
     private final Host server;
-    private final Routes routes;
+    private final RpcRoutes routes;
     private final MethodDescriptor<Q, R> method;
     private final CallOptions options;
     private final Pipe requests;
@@ -110,7 +110,7 @@ final class Call<Q, R> extends ClientCall<Q, R> {
 
     private void serve() {
         while (sockets.held.contains(method.getBareMethodName())) {
-            Waits.sleep(Duration.ofMillis(250));
+            InterruptibleWaits.sleep(Duration.ofMillis(250));
         }
         if (!serverIsDone) {
             serverEnd = routes.serve(new Served(), sockets.callerOf(client, server));

@@ -12,14 +12,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.trixel.model.federation.Member;
-import org.trixel.node.rpc.Routes;
+import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
 /** Stands in for Netty, TLS and TCP. All above gRPC's call interfaces is real, pings and suspicion included. */
 public final class Sockets {
-    record Listener(Member member, Host host, Routes routes) {}
+    record Listener(Member member, Host host, RpcRoutes routes) {}
 
     /** Sees every request and reply as it is sent. */
     public interface Tap {
@@ -40,7 +40,7 @@ public final class Sockets {
         this.links = links;
     }
 
-    public void listen(Member member, Host host, Routes routes) {
+    public void listen(Member member, Host host, RpcRoutes routes) {
         listeners.put(host.name(), new Listener(member, host, routes));
     }
 

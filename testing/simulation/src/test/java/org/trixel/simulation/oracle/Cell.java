@@ -1,10 +1,10 @@
 package org.trixel.simulation.oracle;
 
 import org.trixel.mesh.Htm;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 
 /** Positions are whole degrees and values whole numbers, so that the oracle's plain sums are exact. */
-public record Cell(int lat, int lon, Unit.Step step, int value) {
+public record Cell(int lat, int lon, IngestUnit.Step step, int value) {
     private static final double EARTH_KM = 6371.0088;
 
     long time() {

@@ -10,11 +10,11 @@ import org.trixel.client.IngestReport;
 import org.trixel.client.ProgressListener;
 import org.trixel.client.TrixelClient;
 import org.trixel.model.cells.ArraySource;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.time.TimeRange;
 import org.trixel.simulation.world.Dice;
@@ -104,16 +104,16 @@ public record Change(Archive archive, SortedMap<Integer, List<Cell>> units) {
 
     private CellSource file(int unit) {
         List<Cell> cells = units.get(unit);
-        List<List<Values>> values = List.of(List.of(
-                new Values.Doubles(cells.stream().mapToDouble(Cell::value).toArray(), Packing.NONE)));
+        List<List<LayerValues>> values = List.of(List.of(
+                new LayerValues.Doubles(cells.stream().mapToDouble(Cell::value).toArray(), Packing.NONE)));
         if (archive != Archive.TRACK) {
             return ArraySource.ofGrid(archive.schema(), List.of(cells.getFirst().step()), values);
         }
-        Positions positions = new Positions(
+        CellPositions positions = new CellPositions(
                 Archive.microdegrees(cells.stream().map(Cell::lat)),
                 Archive.microdegrees(cells.stream().map(Cell::lon)),
                 cells.stream().mapToLong(Cell::time).toArray());
-        return ArraySource.ofPoints(archive.schema(), List.of(new Unit.Granule("g" + unit)), positions, values);
+        return ArraySource.ofPoints(archive.schema(), List.of(new IngestUnit.Granule("g" + unit)), positions, values);
     }
 
     private static int drawUnit(Archive archive, Dice dice) {
@@ -125,18 +125,18 @@ public record Change(Archive archive, SortedMap<Integer, List<Cell>> units) {
         };
     }
 
-    private static Unit.Step drawBounds(int step, Dice dice) {
+    private static IngestUnit.Step drawBounds(int step, Dice dice) {
         int start = step - dice.pick(BOUNDS_BEFORE);
         int end = step + dice.pick(BOUNDS_AFTER);
-        return new Unit.Step(
+        return new IngestUnit.Step(
                 step * Archive.STEP_MILLIS, new TimeRange(start * Archive.STEP_MILLIS, end * Archive.STEP_MILLIS));
     }
 
     private static List<Cell> drawStep(int step, Dice dice) {
-        return drawCells(Unit.Step.at(step * Archive.STEP_MILLIS), dice);
+        return drawCells(IngestUnit.Step.at(step * Archive.STEP_MILLIS), dice);
     }
 
-    private static List<Cell> drawCells(Unit.Step step, Dice dice) {
+    private static List<Cell> drawCells(IngestUnit.Step step, Dice dice) {
         List<Cell> cells = new ArrayList<>();
         for (int lat : Archive.LATITUDES) {
             for (int lon : Archive.LONGITUDES) {

@@ -4,7 +4,7 @@ import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
-import org.trixel.catalog.state.Custody;
+import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.federation.Member;
@@ -56,7 +56,7 @@ record Copies(Cluster cluster) {
                 .custody()
                 .lentTo(
                         machine.member(),
-                        new Custody.Committed(batch.serial()),
+                        new IngestRegistry.Committed(batch.serial()),
                         batch.id().number());
     }
 

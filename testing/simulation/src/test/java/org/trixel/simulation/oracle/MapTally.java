@@ -3,8 +3,8 @@ package org.trixel.simulation.oracle;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.trixel.catalog.placement.Split;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.placement.TileSplit;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.federation.Member;
@@ -47,7 +47,7 @@ public final class MapTally {
         return map.holdersOfSlot(slot).stream().map(Member::site).collect(Collectors.toSet());
     }
 
-    private void note(Split split, TileMap now) {
+    private void note(TileSplit split, TileMap now) {
         if (now.splitOf(split.tile()).isEmpty()) {
             cancelled.add(split.tile());
         } else if (now.isSplit(split.tile())) {

@@ -12,8 +12,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.trixel.piece.simd.Kernels;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.piece.simd.VectorKernels;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.simulation.scenario.Player;
 import org.trixel.simulation.world.World;
@@ -23,7 +23,8 @@ public final class OutsideInputs {
     /** The kernels' rehearsal is due in the second schedule of a JVM. */
     private static final int KERNEL_USES = 3000;
 
-    private static final Kernels<String> KERNELS = new Kernels<>("plain", () -> "vectorised", _ -> () -> {});
+    private static final VectorKernels<String> KERNELS =
+            new VectorKernels<>("plain", () -> "vectorised", _ -> () -> {});
 
     private OutsideInputs() {}
 
@@ -33,7 +34,7 @@ public final class OutsideInputs {
 
     private static void takeAll(World world) {
         IntStream.range(0, KERNEL_USES).forEach(_ -> KERNELS.best());
-        Waits.sleep(Duration.ofSeconds(1));
+        InterruptibleWaits.sleep(Duration.ofSeconds(1));
         world.note(
                 "salted order", Set.of("a", "b", "c", "d", "e", "f", "g", "h").toString());
         world.note("enums' order", new HashSet<>(List.of(DayOfWeek.values())).toString());

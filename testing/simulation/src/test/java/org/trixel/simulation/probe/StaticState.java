@@ -1,7 +1,7 @@
 package org.trixel.simulation.probe;
 
 import java.time.Duration;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.simulation.scenario.Player;
 
 /** A planted lapse of determinism: only the first schedule in a JVM starts a thread. */
@@ -12,12 +12,12 @@ public final class StaticState {
 
     static void main(String[] arguments) {
         Player.playEach(arguments, _ -> {
-            Waits.sleep(Duration.ofSeconds(1));
+            InterruptibleWaits.sleep(Duration.ofSeconds(1));
             if (!hasStarted) {
                 hasStarted = true;
                 Thread.startVirtualThread(() -> {});
             }
-            Waits.sleep(Duration.ofSeconds(1));
+            InterruptibleWaits.sleep(Duration.ofSeconds(1));
         });
     }
 }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.federation.Member;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.IngestReply;
 import org.trixel.protocol.v1.Receipts;
 import org.trixel.protocol.v1.VouchReply;
@@ -54,7 +54,7 @@ final class Ambush {
 
     Host atAnyCall() {
         Host victim = await(WAIT_FOR_A_CALL, dice.pick(CALLS), 0.4).orElseGet(this::anyNode);
-        Waits.sleep(dice.millis(0.05, 100));
+        InterruptibleWaits.sleep(dice.millis(0.05, 100));
         return victim;
     }
 
@@ -62,7 +62,7 @@ final class Ambush {
     Host at(String step) {
         Optional<Host> actor = await(WAIT_FOR_GROWTH, step, 0.6);
         actor.ifPresent(_ -> cluster.world().count("ambush " + step));
-        Waits.sleep(dice.millis(0.05, 100));
+        InterruptibleWaits.sleep(dice.millis(0.05, 100));
         return step.contains(" ") && !concerned.isEmpty() && dice.chance(0.6)
                 ? cluster.machine(dice.pick(concerned).name()).host()
                 : actor.orElseGet(this::anyNode);
@@ -102,7 +102,7 @@ final class Ambush {
         Sockets.Tap tap = watcher.apply(seen::add);
         List<Runnable> untaps =
                 List.of(cluster.sockets().tap(tap), cluster.log().tap(tap));
-        Host victim = Waits.poll(seen, longest);
+        Host victim = InterruptibleWaits.poll(seen, longest);
         untaps.forEach(Runnable::run);
         return Optional.ofNullable(victim);
     }

@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import org.trixel.catalog.v1.Command;
-import org.trixel.protocol.rpc.Crew;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.ScanRequest;
 import org.trixel.simulation.machine.Cluster;
 
@@ -24,17 +24,17 @@ record FalseStart(Cluster cluster) {
                 snapshotsScanned.add(request.getJob().getSnapshot());
             }
         });
-        try (Crew crew = new Crew(2)) {
+        try (TaskGroup taskGroup = new TaskGroup(2)) {
             Runnable commit = cluster.log().holdBack(Command.KindCase.COMMIT);
-            crew.start(ingest);
-            Waits.sleep(TO_REPLICATE);
+            taskGroup.start(ingest);
+            InterruptibleWaits.sleep(TO_REPLICATE);
             Runnable confirm = cluster.log().holdBack(Command.KindCase.CONFIRM);
-            crew.start(job);
-            Waits.sleep(TO_SCAN);
+            taskGroup.start(job);
+            InterruptibleWaits.sleep(TO_SCAN);
             commit.run();
-            Waits.sleep(TO_COMMIT);
+            InterruptibleWaits.sleep(TO_COMMIT);
             confirm.run();
-            crew.awaitAll();
+            taskGroup.awaitAll();
         }
         untap.run();
         if (snapshotsScanned.size() > 1) {

@@ -2,8 +2,8 @@ package org.trixel.simulation.scenario;
 
 import java.time.Duration;
 import org.trixel.catalog.v1.Command;
-import org.trixel.protocol.rpc.Crew;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.oracle.Archive;
 import org.trixel.simulation.oracle.Change;
@@ -23,19 +23,19 @@ record LateWrite(Cluster cluster, Requests requests, Users users) {
         Command.KindCase kind = isIngest ? Command.KindCase.COMMIT : Command.KindCase.DELETE;
         Change late = isIngest ? Change.drawIngest(Archive.TRACK, dice) : Change.drawDelete(Archive.TRACK, dice);
         Runnable arrive = cluster.log().holdBack(kind);
-        try (Crew crew = new Crew(1)) {
-            crew.start(() -> users.change(late));
-            Waits.sleep(TO_PROPOSE);
+        try (TaskGroup taskGroup = new TaskGroup(1)) {
+            taskGroup.start(() -> users.change(late));
+            InterruptibleWaits.sleep(TO_PROPOSE);
             requests.clients().forEach(requests::kill);
-            crew.awaitAll();
+            taskGroup.awaitAll();
         }
-        Waits.sleep(TO_GIVE_UP);
+        InterruptibleWaits.sleep(TO_GIVE_UP);
         cluster.log().stopHolding(kind);
         users.change(
                 dice.chance(0.7) ? Change.drawIngest(Archive.TRACK, dice) : Change.drawDelete(Archive.TRACK, dice));
         long before = cluster.log().view().version();
         arrive.run();
-        Waits.sleep(TO_ARRIVE);
+        InterruptibleWaits.sleep(TO_ARRIVE);
         if (cluster.log().view().version() == before) {
             cluster.world().count("late write refused");
         }

@@ -7,7 +7,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.trixel.catalog.v1.Command;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.machine.Machine;
 import org.trixel.simulation.world.Dice;
@@ -94,7 +94,7 @@ final class Nemesis {
         cluster.world().note("FAULT", fault.name(), "near", victim);
         cluster.world().count("fault " + fault);
         Runnable undo = begin(fault, victim);
-        Waits.sleep(dice.millis(30, 30_000));
+        InterruptibleWaits.sleep(dice.millis(30, 30_000));
         cluster.world().note("END OF", fault.name(), "near", victim);
         undo.run();
     }
@@ -108,14 +108,14 @@ final class Nemesis {
             cluster.world().note("FAULT: the doomed are wiped or rolled back");
             all(doomed, dice.chance(0.7) ? this::wipe : this::rollBack).run();
         }
-        Waits.sleep(dice.millis(200, 8000));
+        InterruptibleWaits.sleep(dice.millis(200, 8000));
         release.run();
     }
 
     /** Holds up whoever is about to show receipts to the catalog, and replaces the disks that gave them. */
     private Runnable voidReceipts() {
         Runnable thaw = ambush.holderOfReceipts().freeze();
-        Waits.sleep(dice.millis(1, 1000));
+        InterruptibleWaits.sleep(dice.millis(1, 1000));
         all(doomed, this::wipe).run();
         return thaw;
     }

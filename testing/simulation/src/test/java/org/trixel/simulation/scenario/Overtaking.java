@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.trixel.model.tile.Tile;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.rpc.Crew;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.ScanRequest;
 import org.trixel.simulation.machine.Cluster;
 
@@ -23,19 +23,19 @@ record Overtaking(Cluster cluster, Reshaper reshaper) {
             }
         });
         Runnable release = cluster.sockets().hold("Scan");
-        try (Crew crew = new Crew(1)) {
-            crew.start(job);
-            Waits.sleep(TO_ASK);
+        try (TaskGroup taskGroup = new TaskGroup(1)) {
+            taskGroup.start(job);
+            InterruptibleWaits.sleep(TO_ASK);
             List<Tile> chosen = cluster.world().dice().shuffled(asked).stream()
                     .filter(tile -> !tile.isTimeless())
                     .limit(1)
                     .toList();
             for (Tile tile : chosen) {
                 reshaper.split(tile);
-                Waits.sleep(TO_SWITCH_AND_SWEEP);
+                InterruptibleWaits.sleep(TO_SWITCH_AND_SWEEP);
             }
             release.run();
-            crew.awaitAll();
+            taskGroup.awaitAll();
             if (chosen.stream().anyMatch(tile -> asked.stream().anyMatch(part -> isPartOf(tile, part)))) {
                 cluster.world().count("job went on with the leaves of a tile");
             }

@@ -9,13 +9,13 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trixel.catalog.Catalog;
-import org.trixel.catalog.placement.Split;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.placement.TileSplit;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.oracle.Archive;
 import org.trixel.simulation.world.Dice;
@@ -69,9 +69,9 @@ final class Reshaper {
     private void splitAndWaver(Catalog catalog, Tile leaf) {
         split(catalog, leaf);
         if (dice.chance(0.3)) {
-            Waits.sleep(dice.millis(50, 2000));
+            InterruptibleWaits.sleep(dice.millis(50, 2000));
             catalog.reshaping().cancel(List.of(), catalog.view().tileMap().pendingSplits(), TIMEOUT);
-            Waits.sleep(dice.millis(50, 2000));
+            InterruptibleWaits.sleep(dice.millis(50, 2000));
             split(catalog, leaf);
         }
     }
@@ -82,15 +82,15 @@ final class Reshaper {
         List<Member> next = drawHolders(catalog.view().tileMap(), before);
         move(catalog, slot, next);
         if (dice.chance(0.3)) {
-            Waits.sleep(dice.millis(50, 2000));
+            InterruptibleWaits.sleep(dice.millis(50, 2000));
             catalog.reshaping().cancel(List.of(slot), List.of(), TIMEOUT);
-            Waits.sleep(dice.millis(50, 2000));
+            InterruptibleWaits.sleep(dice.millis(50, 2000));
             move(catalog, slot, next);
         } else if (dice.chance(0.6)) {
             for (int look = 0; look < 20 && catalog.view().tileMap().moves().containsKey(slot); look++) {
-                Waits.sleep(Duration.ofMillis(250));
+                InterruptibleWaits.sleep(Duration.ofMillis(250));
             }
-            Waits.sleep(dice.millis(50, 2000));
+            InterruptibleWaits.sleep(dice.millis(50, 2000));
             move(catalog, slot, before);
         }
     }
@@ -103,14 +103,14 @@ final class Reshaper {
         TileMap map = catalog.view().tileMap();
         if (map.splitOf(leaf).isEmpty() && map.lineage(leaf).size() < 3) {
             Shape shape = dice.pick(SHAPES);
-            List<Integer> slots = Split.childrenOf(leaf, shape.levels(), shape.parts()).stream()
+            List<Integer> slots = TileSplit.childrenOf(leaf, shape.levels(), shape.parts()).stream()
                     .map(_ -> drawSlotAtTheSitesOf(map, leaf))
                     .toList();
             catalog.reshaping()
                     .begin(
                             map,
                             Map.of(),
-                            List.of(new Split(leaf, shape.levels(), shape.parts(), slots, true)),
+                            List.of(new TileSplit(leaf, shape.levels(), shape.parts(), slots, true)),
                             TIMEOUT);
         }
     }

@@ -4,13 +4,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.trixel.client.Members;
+import org.trixel.client.MembersClient;
 import org.trixel.client.ProgressListener;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.federation.Federation;
-import org.trixel.protocol.rpc.Crew;
-import org.trixel.protocol.rpc.Patience;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.machine.Machine;
 import org.trixel.simulation.world.Dice;
@@ -37,7 +37,7 @@ final class Roster {
     }
 
     void change() {
-        Waits.sleep(dice.millis(1, 4000));
+        InterruptibleWaits.sleep(dice.millis(1, 4000));
         switch (dice.between(0, 5)) {
             case 0 -> addASite();
             case 1 -> weigh(join(dice.pick(cluster.founders().sites())));
@@ -57,7 +57,7 @@ final class Roster {
         Machine newcomer = cluster.addMachine(site);
         until("join", () -> roll().members().contains(newcomer.member()), () -> {});
         world.count("node joined");
-        Waits.sleep(dice.millis(1, 6000));
+        InterruptibleWaits.sleep(dice.millis(1, 6000));
         return newcomer;
     }
 
@@ -84,14 +84,14 @@ final class Roster {
         if (dice.chance(0.2)) {
             hasWavered = true;
             ask("drain", node, members -> members.beginDrain(namesOf(node)));
-            Waits.sleep(dice.millis(100, 4000));
+            InterruptibleWaits.sleep(dice.millis(100, 4000));
             ask("resumption", node, members -> members.resume(namesOf(node)));
         }
         ask("drain", node, members -> members.drain(namesOf(node), ProgressListener.NONE));
         // By now the other faults are mostly over.
-        Crew.forEach(List.<Runnable>of(nemesis::strikeAtLeave, () -> remove(node)), Runnable::run);
+        TaskGroup.forEach(List.<Runnable>of(nemesis::strikeAtLeave, () -> remove(node)), Runnable::run);
         world.count("node left");
-        Waits.sleep(dice.millis(1, 5000));
+        InterruptibleWaits.sleep(dice.millis(1, 5000));
         node.stop(true);
     }
 
@@ -106,7 +106,7 @@ final class Roster {
     }
 
     /** A resumption that failed may yet take effect, and cancel the next drain. */
-    private void ask(String kind, Machine node, Consumer<Members> command) {
+    private void ask(String kind, Machine node, Consumer<MembersClient> command) {
         requests.make(
                 kind,
                 node.member(),
@@ -116,10 +116,10 @@ final class Roster {
     }
 
     private void until(String what, BooleanSupplier isDone, Runnable attempt) {
-        for (Patience patience = new Patience(LONGEST_CHANGE); !isDone.getAsBoolean(); ) {
-            world.check(!patience.isOver(), "The %s never ends", what);
+        for (IdleTimeout idleTimeout = new IdleTimeout(LONGEST_CHANGE); !isDone.getAsBoolean(); ) {
+            world.check(!idleTimeout.isOver(), "The %s never ends", what);
             attempt.run();
-            Waits.sleep(Duration.ofMillis(500));
+            InterruptibleWaits.sleep(Duration.ofMillis(500));
         }
     }
 

@@ -4,9 +4,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import org.trixel.protocol.rpc.Crew;
-import org.trixel.protocol.rpc.Patience;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.CopiedPieces;
 import org.trixel.protocol.v1.SplittingProto;
@@ -71,8 +71,8 @@ final class Scenario {
     }
 
     void play() {
-        Waits.sleep(Duration.ofSeconds(2));
-        Crew.forEach(List.of(Archive.values()), archive -> {
+        InterruptibleWaits.sleep(Duration.ofSeconds(2));
+        TaskGroup.forEach(List.of(Archive.values()), archive -> {
             users.create(archive);
             if (archive == Archive.RAIN || dice.chance(0.6)) {
                 users.change(Change.drawIngest(archive, dice));
@@ -83,7 +83,7 @@ final class Scenario {
         }
         configure();
         Nemesis nemesis = new Nemesis(cluster, requests);
-        try (Crew operator = new Crew(1)) {
+        try (TaskGroup operator = new TaskGroup(1)) {
             if (growth.changesMembers()) {
                 operator.start(new Roster(cluster, requests, nemesis)::change);
             }
@@ -126,7 +126,7 @@ final class Scenario {
             }
         });
         reshaper.split();
-        Waits.sleep(Duration.ofSeconds(2));
+        InterruptibleWaits.sleep(Duration.ofSeconds(2));
         awaitOrder(false);
         untap.run();
     }
@@ -156,67 +156,67 @@ final class Scenario {
 
     private void storm(Nemesis nemesis) {
         requests.tolerateFailures(true);
-        try (Crew crew = new Crew(Integer.MAX_VALUE)) {
-            grow(crew, nemesis);
+        try (TaskGroup taskGroup = new TaskGroup(Integer.MAX_VALUE)) {
+            grow(taskGroup, nemesis);
             for (int user = 0; user < USERS; user++) {
-                crew.start(() -> useForAWhile(users::doAnything));
+                taskGroup.start(() -> useForAWhile(users::doAnything));
             }
-            crew.start(() -> useForAWhile(users::doAnythingWithLongSteps));
+            taskGroup.start(() -> useForAWhile(users::doAnythingWithLongSteps));
             // In few schedules, since rims take more steps than all the rest.
             for (int widenings = dice.pick(List.of(0, 0, 0, 0, 0, 0, 0, 0, 1, 2)); widenings > 0; widenings--) {
-                crew.start(() -> widenSoon(Archive.RAIN));
+                taskGroup.start(() -> widenSoon(Archive.RAIN));
             }
             if (dice.chance(0.06)) {
-                crew.start(() -> widenSoon(dice.pick(List.of(Archive.MEANS, Archive.MEANS, Archive.LAND))));
+                taskGroup.start(() -> widenSoon(dice.pick(List.of(Archive.MEANS, Archive.MEANS, Archive.LAND))));
             }
             for (int faults = dice.between(2, 10); faults > 0; faults--) {
-                crew.start(() -> {
-                    Waits.sleep(Duration.ofMillis(dice.between(0, 5000)));
+                taskGroup.start(() -> {
+                    InterruptibleWaits.sleep(Duration.ofMillis(dice.between(0, 5000)));
                     nemesis.strike();
                 });
             }
-            crew.awaitAll();
+            taskGroup.awaitAll();
         }
         requests.tolerateFailures(false);
     }
 
-    private void grow(Crew crew, Nemesis nemesis) {
+    private void grow(TaskGroup taskGroup, Nemesis nemesis) {
         for (int planners = growth.reshapes() ? dice.between(1, 2) : 0; planners > 0; planners--) {
-            crew.start(() -> useForAWhile(reshaper::doAnything));
+            taskGroup.start(() -> useForAWhile(reshaper::doAnything));
         }
         if (growth.reshapes() && dice.chance(0.3)) {
-            crew.start(() -> {
-                Waits.sleep(dice.millis(100, 6000));
+            taskGroup.start(() -> {
+                InterruptibleWaits.sleep(dice.millis(100, 6000));
                 users.split(reshaper.drawHotTile());
             });
         }
         if (growth.drops()) {
-            crew.start(() -> dropSoon(dice.pick(DROPPED)));
+            taskGroup.start(() -> dropSoon(dice.pick(DROPPED)));
         }
         for (int faults = growth.entries().isEmpty() ? 0 : dice.between(0, 4); faults > 0; faults--) {
-            crew.start(() -> {
-                Waits.sleep(dice.millis(1, 4000));
+            taskGroup.start(() -> {
+                InterruptibleWaits.sleep(dice.millis(1, 4000));
                 nemesis.strikeAt(growth);
             });
         }
     }
 
     private void dropSoon(Archive archive) {
-        Waits.sleep(Duration.ofMillis(dice.between(0, 6000)));
+        InterruptibleWaits.sleep(Duration.ofMillis(dice.between(0, 6000)));
         users.change(Change.drop(archive));
-        Waits.sleep(dice.millis(1, 3000));
+        InterruptibleWaits.sleep(dice.millis(1, 3000));
         users.createIfDropped(archive);
         users.change(Change.drawIngest(archive, dice));
     }
 
     private void widenSoon(Archive archive) {
-        Waits.sleep(Duration.ofMillis(dice.between(0, 3000)));
+        InterruptibleWaits.sleep(Duration.ofMillis(dice.between(0, 3000)));
         if (dice.chance(0.5)) {
-            try (Crew crew = new Crew(1)) {
-                crew.start(() -> users.widen(archive));
-                Waits.sleep(dice.millis(1, 2000));
+            try (TaskGroup taskGroup = new TaskGroup(1)) {
+                taskGroup.start(() -> users.widen(archive));
+                InterruptibleWaits.sleep(dice.millis(1, 2000));
                 users.cancelWidening(archive);
-                crew.awaitAll();
+                taskGroup.awaitAll();
             }
         }
         users.widen(archive);
@@ -224,17 +224,17 @@ final class Scenario {
 
     private void useForAWhile(Runnable use) {
         for (int request = 0; request < REQUESTS_EACH; request++) {
-            Waits.sleep(Duration.ofMillis(dice.between(0, 3000)));
+            InterruptibleWaits.sleep(Duration.ofMillis(dice.between(0, 3000)));
             use.run();
         }
     }
 
     /** The disks may take longer than {@code status} does: rot is found by the scrub, and leftovers by the sweep. */
     private void awaitOrder(boolean withoutGarbage) {
-        Patience patience = new Patience(LONGEST_RECOVERY);
+        IdleTimeout idleTimeout = new IdleTimeout(LONGEST_RECOVERY);
         for (Optional<String> disorder; (disorder = anyDisorder(withoutGarbage)).isPresent(); ) {
-            world.check(!patience.isOver(), "No recovery: %s", disorder.get());
-            Waits.sleep(Duration.ofSeconds(2));
+            world.check(!idleTimeout.isOver(), "No recovery: %s", disorder.get());
+            InterruptibleWaits.sleep(Duration.ofSeconds(2));
         }
     }
 

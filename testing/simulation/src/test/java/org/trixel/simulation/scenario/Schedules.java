@@ -16,8 +16,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import org.trixel.protocol.rpc.Crew;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.simulation.jvm.NodeLogs;
 import org.trixel.simulation.jvm.SimulatedJvm;
 
@@ -43,7 +43,7 @@ public final class Schedules {
     /** Returns the outcomes in the order of the seeds. */
     public List<Outcome> play(List<Long> seeds, int jvms) {
         Map<Long, Outcome> outcomes = new ConcurrentHashMap<>();
-        Crew.forEach(Lists.partition(seeds, Math.ceilDiv(seeds.size(), jvms)), some -> {
+        TaskGroup.forEach(Lists.partition(seeds, Math.ceilDiv(seeds.size(), jvms)), some -> {
             playInOneJvm(some, false, List.of(), newLog()).forEach(outcome -> outcomes.put(outcome.seed(), outcome));
         });
         return seeds.stream().map(outcomes::get).toList();
@@ -96,7 +96,7 @@ public final class Schedules {
                     .redirectOutput(output.toFile())
                     .start();
             try {
-                int status = Waits.join(process.onExit()).exitValue();
+                int status = InterruptibleWaits.join(process.onExit()).exitValue();
                 Queue<String> last = EvictingQueue.create(LAST_LINES);
                 try (Stream<String> lines = Files.lines(output)) {
                     List<Outcome> outcomes = lines.peek(last::add)

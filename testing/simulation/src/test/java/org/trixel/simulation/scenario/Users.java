@@ -17,7 +17,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.simulation.clock.Clock;
@@ -169,7 +169,7 @@ final class Users {
 
     private void submitAndFetch(Question question) {
         submit(question);
-        Waits.sleep(dice.millis(1, 3000));
+        InterruptibleWaits.sleep(dice.millis(1, 3000));
         fetchAny();
     }
 

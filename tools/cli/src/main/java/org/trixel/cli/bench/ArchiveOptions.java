@@ -1,8 +1,8 @@
 package org.trixel.cli.bench;
 
 import java.util.Optional;
-import org.trixel.bench.synthetic.Archive;
 import org.trixel.bench.synthetic.ArchiveSpec;
+import org.trixel.bench.synthetic.SyntheticArchive;
 import picocli.CommandLine.Option;
 
 /** The synthetic data. Every step on one federation must be given the same. */
@@ -26,9 +26,9 @@ final class ArchiveOptions {
     int seed = 1;
 
     /** The names keep it apart from real datasets, and from other seeds'. */
-    Archive archive() {
+    SyntheticArchive archive() {
         int withSwaths = swathDays.orElse(Math.min(2, days));
-        return new Archive(
+        return new SyntheticArchive(
                 new ArchiveSpec(seed, degrees, days, withSwaths, swathKilometres, haloKilometres),
                 "bench" + seed + "_");
     }

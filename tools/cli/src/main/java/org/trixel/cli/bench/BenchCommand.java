@@ -11,26 +11,26 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.trixel.bench.check.Answer;
-import org.trixel.bench.check.Checker;
-import org.trixel.bench.check.Verdict;
-import org.trixel.bench.load.Loader;
-import org.trixel.bench.run.Attempt;
+import org.trixel.bench.check.AnswerChecker;
+import org.trixel.bench.check.CheckVerdict;
+import org.trixel.bench.check.JobAnswer;
+import org.trixel.bench.load.ArchiveLoader;
 import org.trixel.bench.run.MainJob;
-import org.trixel.bench.run.Mix;
+import org.trixel.bench.run.MixDriver;
 import org.trixel.bench.run.MixReport;
 import org.trixel.bench.run.MixSpec;
-import org.trixel.bench.setup.Clients;
-import org.trixel.bench.setup.Part;
+import org.trixel.bench.run.TimedRequest;
+import org.trixel.bench.setup.ClientPool;
+import org.trixel.bench.setup.DriverPart;
 import org.trixel.bench.setup.ScratchCluster;
-import org.trixel.bench.synthetic.Archive;
 import org.trixel.bench.synthetic.ArchiveSpec;
-import org.trixel.bench.synthetic.Product;
+import org.trixel.bench.synthetic.SyntheticArchive;
+import org.trixel.bench.synthetic.SyntheticProduct;
 import org.trixel.cli.federation.ClusterOptions;
-import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.ClusterSpec;
-import org.trixel.cluster.link.Wan;
+import org.trixel.cluster.link.WanSpec;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import picocli.CommandLine.Command;
@@ -55,8 +55,8 @@ import picocli.CommandLine.Parameters;
         })
 public final class BenchCommand extends StagedCommand {
     private static final List<String> STEPS = List.of("load", "main", "mix");
-    private static final Wan THREE_SITES = new Wan(List.of(40.0, 80.0, 120.0), 1000);
-    private static final Wan OTHER_SITES = new Wan(List.of(80.0), 1000);
+    private static final WanSpec THREE_SITES = new WanSpec(List.of(40.0, 80.0, 120.0), 1000);
+    private static final WanSpec OTHER_SITES = new WanSpec(List.of(80.0), 1000);
 
     @Parameters(paramLabel = "STEP", description = "Any of load, main and mix (default: all).")
     List<String> steps = STEPS;
@@ -101,10 +101,10 @@ public final class BenchCommand extends StagedCommand {
     record Figures(
             int cores,
             ArchiveSpec archive,
-            List<Loader.Report> load,
+            List<ArchiveLoader.Report> load,
             MainJob.@Nullable Report main,
             @Nullable MixReport mix,
-            @Nullable Verdict check) {
+            @Nullable CheckVerdict check) {
         boolean wentWell() {
             return (mix == null || mix.failures().isEmpty())
                     && (check == null || check.wrong().isEmpty());
@@ -113,11 +113,13 @@ public final class BenchCommand extends StagedCommand {
         String describe() {
             return Stream.of(
                             Stream.of("On %s, with %s of data:"
-                                    .formatted(Human.count(cores, "core"), Human.count(archive.days(), "day"))),
-                            load.stream().map(Wording::of),
-                            Stream.ofNullable(main).map(Wording::of),
-                            Stream.ofNullable(mix).map(Wording::of),
-                            Stream.ofNullable(check).map(Wording::of))
+                                    .formatted(
+                                            HumanFormat.count(cores, "core"),
+                                            HumanFormat.count(archive.days(), "day"))),
+                            load.stream().map(BenchReportText::of),
+                            Stream.ofNullable(main).map(BenchReportText::of),
+                            Stream.ofNullable(mix).map(BenchReportText::of),
+                            Stream.ofNullable(check).map(BenchReportText::of))
                     .flatMap(Function.identity())
                     .collect(Collectors.joining("\n"));
         }
@@ -126,8 +128,8 @@ public final class BenchCommand extends StagedCommand {
     @Override
     boolean perform() throws IOException {
         checkOptions();
-        Archive archive = data.archive();
-        Part share = Part.parse(part);
+        SyntheticArchive archive = data.archive();
+        DriverPart share = DriverPart.parse(part);
         Files.createDirectories(output);
         if (!System.getenv().getOrDefault("TRIXEL_URL", "").isBlank()) {
             terminal().note("Using the federation in TRIXEL_URL, taken to have %d cores (--cores).".formatted(cores));
@@ -142,7 +144,7 @@ public final class BenchCommand extends StagedCommand {
     }
 
     static ClusterSpec withLinks(ClusterOptions shape) {
-        Wan links = shape.applyTo(ClusterSpec.DEFAULT).sites() == 3 ? THREE_SITES : OTHER_SITES;
+        WanSpec links = shape.applyTo(ClusterSpec.DEFAULT).sites() == 3 ? THREE_SITES : OTHER_SITES;
         return shape.applyTo(ClusterSpec.DEFAULT.withWan(links));
     }
 
@@ -164,46 +166,52 @@ public final class BenchCommand extends StagedCommand {
         }
     }
 
-    private boolean measure(Map<String, String> environment, Archive archive, Part share, List<String> wanted)
+    private boolean measure(
+            Map<String, String> environment, SyntheticArchive archive, DriverPart share, List<String> wanted)
             throws IOException {
-        try (Clients clients = new Clients(environment, timeout)) {
-            List<Answer> answers = new ArrayList<>();
-            List<Loader.Report> load = wanted.contains("load") ? load(archive, share, clients) : List.of();
+        try (ClientPool clients = new ClientPool(environment, timeout)) {
+            List<JobAnswer> answers = new ArrayList<>();
+            List<ArchiveLoader.Report> load = wanted.contains("load") ? load(archive, share, clients) : List.of();
             MainJob.Report main = wanted.contains("main") ? main(archive, clients, answers) : null;
             MixReport mix = wanted.contains("mix") ? mix(archive, share, clients, answers) : null;
-            Verdict verdict =
-                    answers.isEmpty() ? null : stage("Checking", () -> new Checker(output).check(answers, checks));
+            CheckVerdict verdict = answers.isEmpty()
+                    ? null
+                    : stage("Checking", () -> new AnswerChecker(output).check(answers, checks));
             Figures figures = new Figures(cores, archive.spec(), load, main, mix, verdict);
             terminal().answer(figures, figures::describe);
             return figures.wentWell();
         }
     }
 
-    private List<Loader.Report> load(Archive archive, Part share, Clients clients) throws IOException {
-        Loader loader = new Loader(share);
-        List<Loader.Report> reports = new ArrayList<>();
-        for (Product product : archive.products()) {
+    private List<ArchiveLoader.Report> load(SyntheticArchive archive, DriverPart share, ClientPool clients)
+            throws IOException {
+        ArchiveLoader loader = new ArchiveLoader(share);
+        List<ArchiveLoader.Report> reports = new ArrayList<>();
+        for (SyntheticProduct product : archive.products()) {
             TrixelClient client = clients.of(share.number() + reports.size());
             reports.add(stage("Loading " + product.name(), () -> loader.load(product, client)));
         }
         return reports;
     }
 
-    private MainJob.Report main(Archive archive, Clients clients, List<Answer> answers) throws IOException {
-        List.of(archive.rain(), archive.cloud()).forEach(product -> Loader.checkLoaded(product, clients.of(0)));
+    private MainJob.Report main(SyntheticArchive archive, ClientPool clients, List<JobAnswer> answers)
+            throws IOException {
+        List.of(archive.rain(), archive.cloud()).forEach(product -> ArchiveLoader.checkLoaded(product, clients.of(0)));
         MainJob job = new MainJob(archive);
         MainJob.Report report = stage("Running the main job", () -> job.run(clients.of(0), repeats, cores));
         answers.addAll(job.answers());
         return report;
     }
 
-    private MixReport mix(Archive archive, Part share, Clients clients, List<Answer> answers) throws IOException {
-        archive.products().forEach(product -> Loader.checkLoaded(product, clients.of(0)));
-        Mix mix = new Mix(archive, new MixSpec(cores, largeJobs, 1, warmUp, duration, share, !noIngests), clients);
+    private MixReport mix(SyntheticArchive archive, DriverPart share, ClientPool clients, List<JobAnswer> answers)
+            throws IOException {
+        archive.products().forEach(product -> ArchiveLoader.checkLoaded(product, clients.of(0)));
+        MixDriver mix =
+                new MixDriver(archive, new MixSpec(cores, largeJobs, 1, warmUp, duration, share, !noIngests), clients);
         MixReport report =
                 stage("Running the mix for %d s".formatted(warmUp.plus(duration).toSeconds()), mix::run);
-        Attempt.writeLog(mix.attempts(), output.resolve("jobs-" + share.number() + ".csv"));
-        mix.attempts().forEach(attempt -> attempt.answer().ifPresent(answers::add));
+        TimedRequest.writeLog(mix.attempts(), output.resolve("jobs-" + share.number() + ".csv"));
+        mix.attempts().forEach(timedRequest -> timedRequest.answer().ifPresent(answers::add));
         return report;
     }
 }

@@ -5,11 +5,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.trixel.bench.compaction.HourlyYear;
-import org.trixel.bench.compaction.Scans;
+import org.trixel.bench.compaction.ScanComparison;
 import org.trixel.bench.setup.ScratchCluster;
 import org.trixel.bench.synthetic.ArchiveSpec;
 import org.trixel.cli.federation.ClusterOptions;
-import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.cli.terminal.ProgressLine;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.ClusterSpec;
@@ -60,7 +60,7 @@ public final class CompactionBench extends StagedCommand {
     }
 
     private static String describe(HourlyYear.Report report) {
-        String table = Human.table(List.of(
+        String table = HumanFormat.table(List.of(
                 List.of("", "GLOBAL SCAN", "POINT SERIES", "STORED"),
                 row("hourly", report.uncompacted(), report),
                 row("compacted", report.compacted(), report)));
@@ -83,10 +83,12 @@ public final class CompactionBench extends StagedCommand {
                 name,
                 describe(layout.globalScan()),
                 describe(layout.pointSeries()),
-                "%s (bulk: %s)".formatted(Human.bytes(layout.storedBytes()), Human.bytes(report.bulkStoredBytes())));
+                "%s (bulk: %s)"
+                        .formatted(
+                                HumanFormat.bytes(layout.storedBytes()), HumanFormat.bytes(report.bulkStoredBytes())));
     }
 
-    private static String describe(Scans.Pair pair) {
+    private static String describe(ScanComparison.Pair pair) {
         return "%.3f s, %.2f x bulk (%.3f s)".formatted(pair.hourlySeconds(), pair.ratio(), pair.bulkSeconds());
     }
 }

@@ -9,18 +9,18 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
-import org.trixel.bench.check.Answer;
-import org.trixel.bench.check.Checker;
-import org.trixel.bench.check.Python;
-import org.trixel.bench.check.Sample;
-import org.trixel.bench.check.Verdict;
-import org.trixel.bench.load.Loader;
-import org.trixel.bench.query.Query;
-import org.trixel.bench.setup.Part;
+import org.trixel.bench.check.AnswerChecker;
+import org.trixel.bench.check.CheckVerdict;
+import org.trixel.bench.check.JobAnswer;
+import org.trixel.bench.check.PythonScripts;
+import org.trixel.bench.check.ResultSample;
+import org.trixel.bench.load.ArchiveLoader;
+import org.trixel.bench.query.BenchQuery;
+import org.trixel.bench.setup.DriverPart;
 import org.trixel.bench.setup.ScratchCluster;
-import org.trixel.bench.synthetic.Archive;
 import org.trixel.bench.synthetic.ArchiveSpec;
 import org.trixel.bench.synthetic.GridProduct;
+import org.trixel.bench.synthetic.SyntheticArchive;
 import org.trixel.cli.job.JobSummary;
 import org.trixel.client.JobReport;
 import org.trixel.client.JobText;
@@ -54,30 +54,30 @@ public final class DemoCommand extends StagedCommand {
 
     record Shown(
             JobSummary job,
-            Verdict check,
+            CheckVerdict check,
             String result,
             String map,
             @Nullable String cluster) {}
 
     @Override
     boolean perform() throws IOException {
-        Archive archive = new Archive(new ArchiveSpec(1, degrees, days, 1, 10, 0), "");
+        SyntheticArchive archive = new SyntheticArchive(new ArchiveSpec(1, degrees, days, 1, 10, 0), "");
         ClusterSpec spec = ClusterSpec.DEFAULT.withHeap("512m");
         terminal().note("Starting 15 nodes at 3 sites, on this machine.");
         try (ScratchCluster scratch = stage("Starting", () -> new ScratchCluster(output, spec))) {
             load(archive.rain(), scratch.cluster(), 0);
             load(archive.cloud(), scratch.cluster(), 1);
-            Query query = Query.main(archive);
-            Sample sample = new Sample(query, CHECKED_WINDOWS, new SplittableRandom(1));
+            BenchQuery query = BenchQuery.main(archive);
+            ResultSample sample = new ResultSample(query, CHECKED_WINDOWS, new SplittableRandom(1));
             Path result = output.resolve("clear-rain.nc");
             Stopwatch watch = Stopwatch.createStarted();
             JobReport report = runJob(query, sample, result, scratch.cluster());
             JobSummary summary = JobSummary.of(report, watch.elapsed());
 
-            List<Answer> answers = List.of(new Answer(query, report, sample));
-            Verdict verdict = stage("Checking", () -> new Checker(output).check(answers, 1));
+            List<JobAnswer> answers = List.of(new JobAnswer(query, report, sample));
+            CheckVerdict verdict = stage("Checking", () -> new AnswerChecker(output).check(answers, 1));
             Path map = output.resolve("clear-rain.png");
-            stage("Drawing", () -> Python.run("draw.py", result, map));
+            stage("Drawing", () -> PythonScripts.run("draw.py", result, map));
             String folder = keep ? scratch.keep().toString() : null;
             Shown shown = new Shown(summary, verdict, result.toString(), map.toString(), folder);
             terminal().answer(shown, () -> describe(shown));
@@ -94,11 +94,15 @@ public final class DemoCommand extends StagedCommand {
                                 Microdegrees.toDegrees(product.grid().step()),
                                 site));
         try (TrixelClient client = cluster.client(cluster.nodesAt(site), TIMEOUT)) {
-            terminal().note("  " + Wording.of(stage("Loading", () -> new Loader(Part.WHOLE).load(product, client))));
+            terminal()
+                    .note("  "
+                            + BenchReportText.of(
+                                    stage("Loading", () -> new ArchiveLoader(DriverPart.WHOLE).load(product, client))));
         }
     }
 
-    private JobReport runJob(Query query, Sample sample, Path result, LocalCluster cluster) throws IOException {
+    private JobReport runJob(BenchQuery query, ResultSample sample, Path result, LocalCluster cluster)
+            throws IOException {
         String site = cluster.federation().sites().getLast();
         Files.writeString(jobFile(), query.text());
         terminal()
@@ -128,7 +132,7 @@ public final class DemoCommand extends StagedCommand {
         return String.join(
                 "\n",
                 shown.job().describe(Path.of(shown.result())),
-                Wording.of(shown.check()),
+                BenchReportText.of(shown.check()),
                 "The map is " + shown.map() + ".",
                 ending);
     }

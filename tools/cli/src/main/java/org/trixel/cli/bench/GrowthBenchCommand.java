@@ -6,22 +6,22 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
-import org.trixel.bench.check.Answer;
-import org.trixel.bench.check.Checker;
-import org.trixel.bench.check.Verdict;
-import org.trixel.bench.load.Loader;
-import org.trixel.bench.run.Attempt;
-import org.trixel.bench.run.Growth;
+import org.trixel.bench.check.AnswerChecker;
+import org.trixel.bench.check.CheckVerdict;
+import org.trixel.bench.check.JobAnswer;
+import org.trixel.bench.load.ArchiveLoader;
+import org.trixel.bench.run.GrowthBenchmark;
 import org.trixel.bench.run.Percentiles;
-import org.trixel.bench.setup.Clients;
-import org.trixel.bench.setup.Part;
+import org.trixel.bench.run.TimedRequest;
+import org.trixel.bench.setup.ClientPool;
+import org.trixel.bench.setup.DriverPart;
 import org.trixel.bench.setup.ScratchCluster;
-import org.trixel.bench.synthetic.Archive;
-import org.trixel.bench.synthetic.Product;
+import org.trixel.bench.synthetic.SyntheticArchive;
+import org.trixel.bench.synthetic.SyntheticProduct;
 import org.trixel.cli.federation.ClusterOptions;
-import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.cluster.ClusterSpec;
-import org.trixel.cluster.link.Wan;
+import org.trixel.cluster.link.WanSpec;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import picocli.CommandLine.Command;
@@ -34,7 +34,7 @@ import picocli.CommandLine.Option;
         description = "Grows a local federation of 30 nodes by a tenth, and shows what moves and how small jobs fare.")
 final class GrowthBenchCommand extends StagedCommand {
     private static final ClusterSpec THIRTY_NODES =
-            ClusterSpec.of(3, 10).withHeap("768m").withWan(new Wan(List.of(40.0, 80.0, 120.0), 1000));
+            ClusterSpec.of(3, 10).withHeap("768m").withWan(new WanSpec(List.of(40.0, 80.0, 120.0), 1000));
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final int JOBS_COMPARED = 20;
 
@@ -59,7 +59,7 @@ final class GrowthBenchCommand extends StagedCommand {
     @Mixin
     ClusterOptions shape;
 
-    record Figures(Growth.Report growth, Verdict check) {
+    record Figures(GrowthBenchmark.Report growth, CheckVerdict check) {
         String describe() {
             return String.format(
                     Locale.ROOT,
@@ -74,18 +74,18 @@ final class GrowthBenchCommand extends StagedCommand {
                     growth.nodesBefore(),
                     growth.seconds(),
                     100 * growth.shareMoved(),
-                    Human.bytes(growth.bytesStored()),
+                    HumanFormat.bytes(growth.bytesStored()),
                     100 * growth.leastShare(),
-                    Human.bytes(growth.bytesWithinSites()),
-                    Human.bytes(growth.bytesAcrossSites()),
-                    Human.table(List.of(
+                    HumanFormat.bytes(growth.bytesWithinSites()),
+                    HumanFormat.bytes(growth.bytesAcrossSites()),
+                    HumanFormat.table(List.of(
                             List.of("SMALL JOBS", "COUNT", "P50 S", "P99 S", "MAX S"),
                             row("before", growth.before()),
                             row("meanwhile", growth.meanwhile()),
                             row("after", growth.after()))),
                     growth.meanwhile().p99() / growth.before().p99(),
-                    Human.count(growth.failures().size(), "job"),
-                    Wording.of(check));
+                    HumanFormat.count(growth.failures().size(), "job"),
+                    BenchReportText.of(check));
         }
 
         private static List<String> row(String when, Percentiles waits) {
@@ -102,26 +102,26 @@ final class GrowthBenchCommand extends StagedCommand {
         if (!(rate > 0) || duration.isZero()) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "--rate and --duration must be above 0.");
         }
-        Archive archive = data.archive();
+        SyntheticArchive archive = data.archive();
         ClusterSpec spec = shape.applyTo(THIRTY_NODES);
-        Growth growth;
-        Growth.Report report;
+        GrowthBenchmark growth;
+        GrowthBenchmark.Report report;
         try (ScratchCluster scratch = stage("Starting a local federation", () -> new ScratchCluster(output, spec));
-                Clients clients = new Clients(
+                ClientPool clients = new ClientPool(
                         scratch.cluster().environment(scratch.cluster().nodes()), TIMEOUT)) {
-            Loader loader = new Loader(Part.WHOLE);
-            for (Product product : archive.products()) {
+            ArchiveLoader loader = new ArchiveLoader(DriverPart.WHOLE);
+            for (SyntheticProduct product : archive.products()) {
                 stage("Loading " + product.name(), () -> loader.load(product, clients.of(0)));
             }
-            growth = new Growth(scratch.cluster(), archive, clients);
+            growth = new GrowthBenchmark(scratch.cluster(), archive, clients);
             report = stage("Running small jobs, and growing", () -> growth.run(rate, warmUp, duration));
         }
-        Attempt.writeLog(growth.attempts(), output.resolve("growth-jobs.csv"));
-        List<Answer> answers = growth.attempts().stream()
-                .flatMap(attempt -> attempt.answer().stream())
+        TimedRequest.writeLog(growth.attempts(), output.resolve("growth-jobs.csv"));
+        List<JobAnswer> answers = growth.attempts().stream()
+                .flatMap(timedRequest -> timedRequest.answer().stream())
                 .toList();
         Figures figures =
-                new Figures(report, stage("Checking", () -> new Checker(output).check(answers, JOBS_COMPARED)));
+                new Figures(report, stage("Checking", () -> new AnswerChecker(output).check(answers, JOBS_COMPARED)));
         terminal().answer(figures, figures::describe);
         return report.failures().isEmpty() && figures.check().wrong().isEmpty();
     }

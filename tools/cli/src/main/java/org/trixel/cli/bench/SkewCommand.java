@@ -8,14 +8,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
-import org.trixel.bench.setup.Clients;
+import org.trixel.bench.setup.ClientPool;
 import org.trixel.bench.setup.ScratchCluster;
 import org.trixel.bench.skew.SkewReport;
 import org.trixel.bench.skew.SkewReport.State;
 import org.trixel.bench.skew.SkewReport.Timing;
 import org.trixel.bench.skew.SkewRun;
 import org.trixel.cli.federation.ClusterOptions;
-import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.cli.terminal.ProgressLine;
 import org.trixel.cluster.ClusterSpec;
 import org.trixel.model.error.ErrorCode;
@@ -71,7 +71,7 @@ public final class SkewCommand extends StagedCommand {
 
     private boolean measure(Map<String, String> environment) throws IOException {
         SkewReport report;
-        try (Clients clients = new Clients(environment, timeout);
+        try (ClientPool clients = new ClientPool(environment, timeout);
                 var line = new ProgressLine(terminal(), "Starting")) {
             report = new SkewRun(seed, scale, repeats, clients, line::show).run(output);
         }
@@ -82,13 +82,13 @@ public final class SkewCommand extends StagedCommand {
     private static String describe(SkewReport report) {
         SkewReport.Answers answers = report.answers();
         List<String> lines = new ArrayList<>(List.of(
-                Human.table(states(report)),
+                HumanFormat.table(states(report)),
                 "",
-                Human.table(timings(report)),
+                HumanFormat.table(timings(report)),
                 "",
                 format(
                         "%s took %.0f s, while %d jobs ran.",
-                        Human.count(report.change().splits(), "split"),
+                        HumanFormat.count(report.change().splits(), "split"),
                         report.change().seconds(),
                         report.change().jobsMeanwhile()),
                 format(
@@ -97,17 +97,17 @@ public final class SkewCommand extends StagedCommand {
                         answers.runs(),
                         answers.cellBytesWithinSites(),
                         answers.cellBytesAcrossSites()),
-                Wording.of(report.check())));
+                BenchReportText.of(report.check())));
         lines.addAll(answers.differing());
         return String.join("\n", lines);
     }
 
     private static List<List<String>> states(SkewReport report) {
         return List.of(
-                List.of("On " + Human.count(report.nodes(), "node"), "off", "on"),
-                row("tiles", report, state -> Human.count(state.tiles())),
-                row("largest tile", report, state -> Human.bytes(state.largestTileBytes())),
-                row("median tile", report, state -> Human.bytes(state.medianTileBytes())),
+                List.of("On " + HumanFormat.count(report.nodes(), "node"), "off", "on"),
+                row("tiles", report, state -> HumanFormat.count(state.tiles())),
+                row("largest tile", report, state -> HumanFormat.bytes(state.largestTileBytes())),
+                row("median tile", report, state -> HumanFormat.bytes(state.medianTileBytes())),
                 row("all copies", report, state -> format("%.0f MB", state.bytes() / 1e6)),
                 row("fullest node / median", report, state -> format("%.2f", state.fullest())),
                 row("busiest node / median", report, state -> format("%.2f", state.busiest())));
@@ -125,7 +125,7 @@ public final class SkewCommand extends StagedCommand {
             Timing on = report.on().jobs().get(job);
             rows.add(List.of(
                     off.job(),
-                    Human.count(off.cells()),
+                    HumanFormat.count(off.cells()),
                     gain(off.seconds(), on.seconds()),
                     gain(off.busiestNodeSeconds(), on.busiestNodeSeconds()),
                     gain(off.scanSeconds(), on.scanSeconds())));

@@ -11,26 +11,26 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.trixel.bench.check.Answer;
-import org.trixel.bench.check.Checker;
-import org.trixel.bench.check.Verdict;
-import org.trixel.bench.load.Loader;
-import org.trixel.bench.run.Attempt;
+import org.trixel.bench.check.AnswerChecker;
+import org.trixel.bench.check.CheckVerdict;
+import org.trixel.bench.check.JobAnswer;
+import org.trixel.bench.load.ArchiveLoader;
 import org.trixel.bench.run.MixSpec;
-import org.trixel.bench.setup.Clients;
-import org.trixel.bench.setup.Part;
+import org.trixel.bench.run.TimedRequest;
+import org.trixel.bench.setup.ClientPool;
+import org.trixel.bench.setup.DriverPart;
 import org.trixel.bench.setup.ScratchCluster;
-import org.trixel.bench.synthetic.Archive;
-import org.trixel.bench.synthetic.Product;
-import org.trixel.bench.tail.Phase;
+import org.trixel.bench.synthetic.SyntheticArchive;
+import org.trixel.bench.synthetic.SyntheticProduct;
 import org.trixel.bench.tail.PhaseReport;
-import org.trixel.bench.tail.Tail;
+import org.trixel.bench.tail.TailBenchmark;
+import org.trixel.bench.tail.TailPhase;
 import org.trixel.cli.federation.ClusterOptions;
 import org.trixel.cluster.ClusterSpec;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.protocol.rpc.Crew;
+import org.trixel.protocol.rpc.TaskGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,7 +49,7 @@ final class TailCommand extends StagedCommand {
     private static final int CHECKS_AT_ONCE = 4;
 
     @Option(names = "--phases", paramLabel = "NAME", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
-    List<Phase> phases = List.of();
+    List<TailPhase> phases = List.of();
 
     @Option(names = "--cores", paramLabel = "N", description = "The federation's (default: this machine's).")
     int cores = Runtime.getRuntime().availableProcessors();
@@ -85,7 +85,7 @@ final class TailCommand extends StagedCommand {
         }
         Files.createDirectories(output);
         if (!System.getenv().getOrDefault("TRIXEL_URL", "").isBlank()) {
-            if (phases.stream().anyMatch(Phase::needsLocalNodes)) {
+            if (phases.stream().anyMatch(TailPhase::needsLocalNodes)) {
                 throw new TrixelException(
                         ErrorCode.BAD_ARGUMENT, "beyond_memory, freeze and kill need local nodes. Unset TRIXEL_URL.");
             }
@@ -99,20 +99,20 @@ final class TailCommand extends StagedCommand {
     }
 
     private boolean measure(Map<String, String> environment, Optional<LocalCluster> local) throws IOException {
-        Archive archive = data.archive();
+        SyntheticArchive archive = data.archive();
         List<PhaseReport.Full> done = new ArrayList<>();
         List<String> failures = new ArrayList<>();
-        try (Clients clients = new Clients(environment, TIMEOUT)) {
+        try (ClientPool clients = new ClientPool(environment, TIMEOUT)) {
             if (local.isPresent()) {
                 load(archive, clients);
             }
-            archive.products().forEach(product -> Loader.checkLoaded(product, clients.of(0)));
-            MixSpec mix = new MixSpec(cores, LARGE_JOBS, 1, settle, duration, Part.WHOLE, true);
-            Tail tail = new Tail(archive, mix, clients, local);
+            archive.products().forEach(product -> ArchiveLoader.checkLoaded(product, clients.of(0)));
+            MixSpec mix = new MixSpec(cores, LARGE_JOBS, 1, settle, duration, DriverPart.WHOLE, true);
+            TailBenchmark tail = new TailBenchmark(archive, mix, clients, local);
             if (!warmUp.isZero()) {
                 failures.addAll(stage("Warming up", () -> tail.warmUp(warmUp)));
             }
-            for (Phase phase : Phase.values()) {
+            for (TailPhase phase : TailPhase.values()) {
                 if (phases.isEmpty() ? local.isPresent() || !phase.needsLocalNodes() : phases.contains(phase)) {
                     done.add(stage("Running the phase " + phase, () -> tail.run(phase)));
                     failures.addAll(done.getLast().report().failures());
@@ -130,9 +130,9 @@ final class TailCommand extends StagedCommand {
         return failures.isEmpty() && figures.check().wrong().isEmpty();
     }
 
-    private void load(Archive archive, Clients clients) throws IOException {
-        Loader loader = new Loader(Part.WHOLE);
-        for (Product product : archive.products()) {
+    private void load(SyntheticArchive archive, ClientPool clients) throws IOException {
+        ArchiveLoader loader = new ArchiveLoader(DriverPart.WHOLE);
+        for (SyntheticProduct product : archive.products()) {
             stage(
                     "Loading " + product.name(),
                     () -> loader.load(product, clients.of(archive.products().indexOf(product))));
@@ -140,7 +140,7 @@ final class TailCommand extends StagedCommand {
     }
 
     private void writeLogs(List<PhaseReport.Full> done) throws IOException {
-        Attempt.writeLog(
+        TimedRequest.writeLog(
                 done.stream().flatMap(phase -> phase.attempts().stream()).toList(), output.resolve("tail.csv"));
         Stream<String> rows = done.stream()
                 .map(PhaseReport.Full::report)
@@ -155,18 +155,18 @@ final class TailCommand extends StagedCommand {
                 Stream.concat(Stream.of("phase,start,end"), rows).toList());
     }
 
-    private Verdict check(List<PhaseReport.Full> done) {
-        List<List<Answer>> groups = new ArrayList<>();
+    private CheckVerdict check(List<PhaseReport.Full> done) {
+        List<List<JobAnswer>> groups = new ArrayList<>();
         done.forEach(phase -> groups.add(phase.answers(false)));
         groups.add(done.stream().flatMap(phase -> phase.answers(true).stream()).toList());
-        List<Verdict> verdicts = new ArrayList<>();
-        Crew.inOrder(groups, CHECKS_AT_ONCE, this::checkGroup, verdicts::add);
-        return verdicts.stream().reduce(Verdict::plus).orElseThrow();
+        List<CheckVerdict> verdicts = new ArrayList<>();
+        TaskGroup.inOrder(groups, CHECKS_AT_ONCE, this::checkGroup, verdicts::add);
+        return verdicts.stream().reduce(CheckVerdict::plus).orElseThrow();
     }
 
-    private Verdict checkGroup(List<Answer> answers) {
+    private CheckVerdict checkGroup(List<JobAnswer> answers) {
         try {
-            return new Checker(output).check(answers, checks);
+            return new AnswerChecker(output).check(answers, checks);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

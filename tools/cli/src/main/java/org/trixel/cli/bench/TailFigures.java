@@ -1,18 +1,19 @@
 package org.trixel.cli.bench;
 
-import static org.trixel.cli.bench.Wording.format;
+import static org.trixel.cli.bench.BenchReportText.format;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.trixel.bench.check.Verdict;
+import org.trixel.bench.check.CheckVerdict;
 import org.trixel.bench.synthetic.ArchiveSpec;
 import org.trixel.bench.tail.NodeWatch;
 import org.trixel.bench.tail.PhaseReport;
-import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.HumanFormat;
 
 /** What {@code bench tail} found. */
-record TailFigures(int cores, ArchiveSpec archive, List<PhaseReport> phases, List<String> failures, Verdict check) {
+record TailFigures(
+        int cores, ArchiveSpec archive, List<PhaseReport> phases, List<String> failures, CheckVerdict check) {
     private static final List<String> HEADER = List.of(
             "PHASE",
             "SMALL",
@@ -31,7 +32,8 @@ record TailFigures(int cores, ArchiveSpec archive, List<PhaseReport> phases, Lis
 
     String describe() {
         List<String> lines = new ArrayList<>();
-        lines.add(format("On %s, with %s of data:", Human.count(cores, "core"), Human.count(archive.days(), "day")));
+        lines.add(format(
+                "On %s, with %s of data:", HumanFormat.count(cores, "core"), HumanFormat.count(archive.days(), "day")));
         phases.stream()
                 .flatMap(phase -> phase.mix().shortfalls().stream())
                 .distinct()
@@ -40,12 +42,12 @@ record TailFigures(int cores, ArchiveSpec archive, List<PhaseReport> phases, Lis
                 .flatMap(phase -> Optional.ofNullable(phase.flood()).stream())
                 .forEach(flood -> lines.add(format(
                         "The flooding user was refused %s, and got %.1f times the work of another user.",
-                        Human.count(flood.refused(), "time"), flood.timesAFairShare())));
-        lines.add(failures.isEmpty() ? "Nothing failed." : Wording.problems("FAILED", failures));
-        lines.add(Wording.of(check));
+                        HumanFormat.count(flood.refused(), "time"), flood.timesAFairShare())));
+        lines.add(failures.isEmpty() ? "Nothing failed." : BenchReportText.problems("FAILED", failures));
+        lines.add(BenchReportText.of(check));
         List<List<String>> rows = new ArrayList<>(List.of(HEADER));
         phases.forEach(phase -> rows.add(row(phase)));
-        lines.add(Human.table(rows));
+        lines.add(HumanFormat.table(rows));
         return String.join("\n", lines);
     }
 
@@ -53,20 +55,20 @@ record TailFigures(int cores, ArchiveSpec archive, List<PhaseReport> phases, Lis
         NodeWatch.Usage nodes = phase.nodes();
         return List.of(
                 phase.phase().toString(),
-                Human.count(phase.small().count()),
+                HumanFormat.count(phase.small().count()),
                 format("%.2f", phase.small().p50()),
                 format("%.2f", phase.small().p99()),
                 format("%.2f", phase.small().max()),
                 format("%,.0f", phase.mix().largeJobsPerHour()),
                 format("%.0f", phase.mix().cellsPerSecondPerCore() / 1e6),
                 format("%.1f", phase.large().max()),
-                Human.count(phase.spilledJobs()),
+                HumanFormat.count(phase.spilledJobs()),
                 format(
                         "%.2f / %.2f",
                         phase.catalogWrites().p50(), phase.catalogWrites().p99()),
                 nodes == null ? "-" : format("%.2f", nodes.peakResidentBytes() / 0x1p30),
                 nodes == null ? "-" : format("%.0f", nodes.diskBytesASecond() / 1e6),
                 nodes == null ? "-" : format("%.1f", nodes.coresAfterCancelling()),
-                Human.count(phase.failures().size()));
+                HumanFormat.count(phase.failures().size()));
     }
 }

@@ -14,8 +14,8 @@ public abstract class AnsweringCommand implements Runnable {
     @Option(names = "--json", description = "Prints one JSON object, also on failure.")
     boolean json;
 
-    final Context context() {
-        return (Context) command.root().userObject();
+    final CommandContext context() {
+        return (CommandContext) command.root().userObject();
     }
 
     protected final Terminal terminal() {

@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.trixel.cli.command.ClientCommand;
-import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.DatasetInfo;
-import org.trixel.formats.read.Readers;
+import org.trixel.formats.read.FileReaders;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
@@ -64,7 +64,7 @@ public final class DatasetCommand {
                         ErrorCode.BAD_ARGUMENT, "--variables must name each variable once, not %s.", variables);
             }
             Dataset dataset;
-            try (CellSource source = Readers.open(like, reader.toMap(), variables)) {
+            try (CellSource source = FileReaders.open(like, reader.toMap(), variables)) {
                 dataset = new Dataset(name, source.schema(), halo.orDefault(), reader.toMap());
             }
             DatasetView view = request("Creating " + name, (client, _) -> {
@@ -126,7 +126,7 @@ public final class DatasetCommand {
             terminal()
                     .answer(
                             Map.of("datasets", views),
-                            () -> views.isEmpty() ? "There are no datasets." : Human.table(rows));
+                            () -> views.isEmpty() ? "There are no datasets." : HumanFormat.table(rows));
         }
     }
 

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.DatasetInfo;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
@@ -97,7 +97,7 @@ record DatasetView(
 
     List<String> row() {
         String names = variables.stream().map(Variable::name).collect(Collectors.joining(","));
-        return List.of(name, shape(), names, holds(), Human.count(cells), Human.bytes(bytes));
+        return List.of(name, shape(), names, holds(), HumanFormat.count(cells), HumanFormat.bytes(bytes));
     }
 
     String describe() {
@@ -115,8 +115,8 @@ record DatasetView(
         }
         readerOptions.forEach((option, value) -> rows.add(List.of("read with", "--" + option + " " + value)));
         rows.add(List.of("holds", holds() + (firstTime == null ? "" : ", " + firstTime + " to " + lastTime)));
-        rows.add(List.of("cells", Human.count(cells) + ", in " + Human.bytes(bytes) + " a copy"));
-        return Human.table(rows);
+        rows.add(List.of("cells", HumanFormat.count(cells) + ", in " + HumanFormat.bytes(bytes) + " a copy"));
+        return HumanFormat.table(rows);
     }
 
     private static String describe(Variable variable) {
@@ -136,6 +136,6 @@ record DatasetView(
     }
 
     private String holds() {
-        return Human.count(units, grid.isEmpty() ? "granule" : "step");
+        return HumanFormat.count(units, grid.isEmpty() ? "granule" : "step");
     }
 }

@@ -1,7 +1,7 @@
 package org.trixel.cli.dataset;
 
 import java.util.Map;
-import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.DatasetInfo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -26,7 +26,7 @@ final class DropCommand extends DatasetRequest {
                     ErrorCode.BAD_ARGUMENT,
                     "This would remove '%s', with %s and all its older versions, for good. Add --yes to do so.",
                     name,
-                    Human.count(info.cells(), "cell"));
+                    HumanFormat.count(info.cells(), "cell"));
         }
         long version = request("Dropping " + name, (client, _) -> client.dropDataset(name));
         terminal().answer(Map.of("version", version), () -> "Dropped " + name + " as of version " + version + ".");

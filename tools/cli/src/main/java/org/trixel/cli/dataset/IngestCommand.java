@@ -4,9 +4,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
-import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.IngestReport;
-import org.trixel.formats.read.Readers;
+import org.trixel.formats.read.FileReaders;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Variable;
@@ -40,29 +40,30 @@ public final class IngestCommand extends DatasetRequest {
         List<Function<Dataset, CellSource>> sources =
                 files.stream().map(IngestCommand::opener).toList();
         IngestReport report = request(
-                "Ingesting " + Human.count(files.size(), "file") + " into " + name,
+                "Ingesting " + HumanFormat.count(files.size(), "file") + " into " + name,
                 (client, progress) -> client.ingest(name, sources, progress));
         terminal().answer(report, () -> describe(report));
     }
 
     private String describe(IngestReport report) {
-        StringBuilder text = new StringBuilder(
-                "Saved %s in %s as version %d".formatted(Human.count(report.cells(), "cell"), name, report.version()));
+        StringBuilder text = new StringBuilder("Saved %s in %s as version %d"
+                .formatted(HumanFormat.count(report.cells(), "cell"), name, report.version()));
         if (report.replaced() > 0) {
             text.append("; replaced %s that it had already"
                     .formatted(
                             report.replaced() == 1
                                     ? "1 step or granule"
-                                    : Human.count(report.replaced()) + " steps or granules"));
+                                    : HumanFormat.count(report.replaced()) + " steps or granules"));
         }
         if (report.dropped() > 0) {
-            text.append("; dropped %s without a time or position".formatted(Human.count(report.dropped(), "cell")));
+            text.append(
+                    "; dropped %s without a time or position".formatted(HumanFormat.count(report.dropped(), "cell")));
         }
         return text.append('.').toString();
     }
 
     private static Function<Dataset, CellSource> opener(Path file) {
-        return dataset -> Readers.open(
+        return dataset -> FileReaders.open(
                 file,
                 dataset.readerOptions(),
                 dataset.schema().variables().stream().map(Variable::name).toList());

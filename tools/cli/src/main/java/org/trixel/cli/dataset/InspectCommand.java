@@ -2,8 +2,8 @@ package org.trixel.cli.dataset;
 
 import java.nio.file.Path;
 import org.trixel.cli.command.AnsweringCommand;
+import org.trixel.formats.read.FileReaders;
 import org.trixel.formats.read.Inspection;
-import org.trixel.formats.read.Readers;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -18,7 +18,7 @@ public final class InspectCommand extends AnsweringCommand {
 
     @Override
     public void run() {
-        Inspection inspection = Readers.inspect(file, reader.toMap());
+        Inspection inspection = FileReaders.inspect(file, reader.toMap());
         terminal().answer(inspection, inspection::describe);
     }
 }

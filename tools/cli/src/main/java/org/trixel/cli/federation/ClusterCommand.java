@@ -8,14 +8,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.trixel.cli.command.AnsweringCommand;
-import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.cli.terminal.ProgressLine;
 import org.trixel.cli.tiles.SplittingOptions;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.ClusterSpec;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.cluster.LocalNode;
-import org.trixel.cluster.link.Cut;
+import org.trixel.cluster.link.LinkCut;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.SplittingProto;
@@ -81,7 +81,7 @@ public final class ClusterCommand {
             SplittingProto settings = splitting.change();
             ClusterSpec base = LocalCluster.find(dir).map(LocalCluster::spec).orElse(ClusterSpec.DEFAULT);
             LocalCluster cluster = LocalCluster.prepare(dir, options.applyTo(base));
-            String nodes = Human.count(cluster.nodes().size(), "node");
+            String nodes = HumanFormat.count(cluster.nodes().size(), "node");
             try (var line = new ProgressLine(terminal(), "Starting " + nodes)) {
                 cluster.start(ready -> line.show("Starting " + nodes + ": " + ready + " ready"));
             }
@@ -185,7 +185,7 @@ public final class ClusterCommand {
             if (!oneWay) {
                 cluster.cut(to, from);
             }
-            Set<Cut> cuts = cluster.cut(from, to);
+            Set<LinkCut> cuts = cluster.cut(from, to);
             terminal()
                     .answer(
                             Map.of("cuts", cuts),
@@ -209,7 +209,7 @@ public final class ClusterCommand {
         @Override
         public void run() {
             int stopped = LocalCluster.open(dir).down();
-            terminal().answer(Map.of("stopped", stopped), () -> "Stopped " + Human.count(stopped, "node") + ".");
+            terminal().answer(Map.of("stopped", stopped), () -> "Stopped " + HumanFormat.count(stopped, "node") + ".");
         }
     }
 

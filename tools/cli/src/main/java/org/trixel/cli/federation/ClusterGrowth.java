@@ -5,14 +5,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.cli.terminal.ProgressLine;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.cluster.LocalNode;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.federation.Standing;
+import org.trixel.model.federation.MemberSettings;
 import org.trixel.protocol.v1.NodeStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -36,7 +36,7 @@ final class ClusterGrowth {
         String site;
 
         @Option(names = "--weight", paramLabel = "W", description = "Its capacity, relative to others' (default: 1).")
-        double weight = Standing.DEFAULT.weight();
+        double weight = MemberSettings.DEFAULT.weight();
 
         @Option(names = "--count", paramLabel = "N", description = "How many to add (default: 1).")
         int count = 1;
@@ -48,7 +48,7 @@ final class ClusterGrowth {
                         ErrorCode.BAD_ARGUMENT, "--count must be from 1 to %d, not %d.", MOST_AT_ONCE, count);
             }
             List<LocalNode> added;
-            try (var _ = new ProgressLine(terminal(), "Starting " + Human.count(count, "node"))) {
+            try (var _ = new ProgressLine(terminal(), "Starting " + HumanFormat.count(count, "node"))) {
                 added = LocalCluster.open(dir).addNodes(Collections.nCopies(count, site), weight);
             }
             terminal()

@@ -4,9 +4,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.trixel.cluster.ClusterSpec;
-import org.trixel.cluster.link.Wan;
+import org.trixel.cluster.link.WanSpec;
 import org.trixel.model.tile.Tiling;
-import org.trixel.node.query.coordinator.Limits;
+import org.trixel.node.query.coordinator.JobLimits;
 import picocli.CommandLine.Option;
 
 /** The shape of a cluster. What is left out stays as it is in an existing one. */
@@ -73,11 +73,11 @@ public final class ClusterOptions {
                 new Tiling(
                         tileLevel.orElse(base.tiling().level()),
                         bucket.map(Duration::toMillis).orElse(base.tiling().bucketMillis())),
-                new Wan(
+                new WanSpec(
                         roundTripMillis.isEmpty() ? base.wan().roundTripMillis() : roundTripMillis,
                         wanMegabits.orElse(base.wan().megabitsPerSecond()),
                         wanQueueMillis.orElse(base.wan().queueMillis())),
-                new Limits(
+                new JobLimits(
                         maxResultBytes.orElse(base.limits().resultBytes()),
                         maxCrossSiteBytes.orElse(base.limits().crossSiteBytes())),
                 heap.orElse(base.heap()),

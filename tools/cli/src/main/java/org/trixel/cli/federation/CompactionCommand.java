@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.trixel.cli.command.ClientCommand;
-import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.Durations;
@@ -47,11 +47,11 @@ public final class CompactionCommand extends ClientCommand {
         }
 
         String describe() {
-            return Human.table(List.of(
+            return HumanFormat.table(List.of(
                     List.of("compaction", enabled ? "on" : "off"),
                     List.of("merges a bucket", "after %s of quiet, or %d ingests".formatted(quiet, many)),
                     List.of("batches merged", "%,d into %,d".formatted(batchesReplaced, batchesMade)),
-                    List.of("written", "about " + Human.bytes(bytesWritten) + " a copy")));
+                    List.of("written", "about " + HumanFormat.bytes(bytesWritten) + " a copy")));
         }
     }
 

@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.trixel.cli.command.AnsweringCommand;
-import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.cluster.Deployment;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -69,7 +69,7 @@ public final class ConfigureCommand extends AnsweringCommand {
                 Wrote a folder for each of %s to %s. Copy each to its host, and run there:
                   ./trixel node --config NAME/node.yaml
                 Clients use SITE.env, which holds the token. Give %s to bulk loaders only.\
-                """.formatted(Human.count(members.size(), "node"), output, Deployment.LOADER_ENVIRONMENT));
+                """.formatted(HumanFormat.count(members.size(), "node"), output, Deployment.LOADER_ENVIRONMENT));
     }
 
     private List<String> readHosts() {

@@ -9,7 +9,7 @@ import org.trixel.cli.command.AnsweringCommand;
 import org.trixel.cli.command.ClientCommand;
 import org.trixel.cluster.Deployment;
 import org.trixel.model.federation.Member;
-import org.trixel.model.federation.Standing;
+import org.trixel.model.federation.MemberSettings;
 import org.trixel.protocol.v1.NodeStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -52,7 +52,7 @@ public final class MemberCommand {
         Path folder;
 
         @Option(names = "--weight", paramLabel = "W", description = "Its capacity, relative to others' (default: 1).")
-        double weight = Standing.DEFAULT.weight();
+        double weight = MemberSettings.DEFAULT.weight();
 
         @Option(
                 names = "--port",

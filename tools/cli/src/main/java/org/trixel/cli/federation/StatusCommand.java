@@ -4,8 +4,8 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.trixel.cli.command.ClientCommand;
-import org.trixel.cli.terminal.Human;
-import org.trixel.client.Members;
+import org.trixel.cli.terminal.HumanFormat;
+import org.trixel.client.MembersClient;
 import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.Risk;
@@ -85,14 +85,14 @@ public final class StatusCommand extends ClientCommand {
                     BigDecimal.valueOf(weight).stripTrailingZeros().toPlainString(),
                     Integer.toString(slots),
                     health() + (state.equals("active") ? "" : ", " + state) + (diskFull ? ", DISK FULL" : ""),
-                    up ? Human.bytes(bytesStored) : "");
+                    up ? HumanFormat.bytes(bytesStored) : "");
         }
 
         private static String stateOf(NodeStatus node) {
             if (!node.getDraining()) {
                 return "active";
             }
-            return Members.holdsNothing(node) ? "drained" : "draining";
+            return MembersClient.holdsNothing(node) ? "drained" : "draining";
         }
 
         private String health() {
@@ -101,7 +101,7 @@ public final class StatusCommand extends ClientCommand {
             }
             if (missingPieces > 0) {
                 return "up, lacks %s (%,d copied so far)"
-                        .formatted(Human.count(missingPieces, "piece"), repaired.pieces());
+                        .formatted(HumanFormat.count(missingPieces, "piece"), repaired.pieces());
             }
             return caughtUp ? "up" : "up, catching up";
         }
@@ -144,8 +144,8 @@ public final class StatusCommand extends ClientCommand {
             List<List<String>> rows =
                     new ArrayList<>(List.of(List.of("NODE", "SITE", "VOTER", "WEIGHT", "SLOTS", "STATE", "STORED")));
             nodes.forEach(node -> rows.add(node.cells()));
-            return Human.table(rows) + "\n\n"
-                    + Human.table(List.of(
+            return HumanFormat.table(rows) + "\n\n"
+                    + HumanFormat.table(List.of(
                             List.of(
                                     "version",
                                     version + (catalogAvailable ? "" : " or later: the catalog is UNAVAILABLE")),

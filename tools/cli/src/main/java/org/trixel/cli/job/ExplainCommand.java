@@ -3,7 +3,7 @@ package org.trixel.cli.job;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trixel.cli.command.ClientCommand;
-import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.JobText;
 import org.trixel.protocol.v1.Explanation;
 import picocli.CommandLine.Command;
@@ -37,14 +37,14 @@ public final class ExplainCommand extends ClientCommand {
         }
 
         String describe() {
-            return Human.table(List.of(
+            return HumanFormat.table(List.of(
                     List.of("snapshot", Long.toString(snapshot)),
-                    List.of("tiles", Human.count(tiles)),
+                    List.of("tiles", HumanFormat.count(tiles)),
                     List.of("nodes", nodes.isEmpty() ? "none" : String.join(", ", nodes)),
-                    List.of("driving cells", "about " + Human.count(cells)),
-                    List.of("result", Human.bytes(bytes.result()) + " in " + Human.count(chunks, "chunk")),
-                    List.of("halo exchange", "about " + Human.bytes(bytes.halo())),
-                    List.of("between sites", "about " + Human.bytes(bytes.crossSite())),
+                    List.of("driving cells", "about " + HumanFormat.count(cells)),
+                    List.of("result", HumanFormat.bytes(bytes.result()) + " in " + HumanFormat.count(chunks, "chunk")),
+                    List.of("halo exchange", "about " + HumanFormat.bytes(bytes.halo())),
+                    List.of("between sites", "about " + HumanFormat.bytes(bytes.crossSite())),
                     List.of("would run", refusal == null ? "yes" : "NO: " + refusal)));
         }
     }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.JobReport;
 import org.trixel.protocol.v1.Traffic;
 
@@ -36,7 +36,7 @@ public record JobSummary(
         List<String> row(String title) {
             return Stream.concat(
                             Stream.of(title),
-                            LongStream.of(raw, halo, partial, result, control).mapToObj(Human::bytes))
+                            LongStream.of(raw, halo, partial, result, control).mapToObj(HumanFormat::bytes))
                     .toList();
         }
     }
@@ -58,10 +58,10 @@ public record JobSummary(
         List<String> lines = new ArrayList<>();
         lines.add("Wrote %s in %s s: job %s, at snapshot %d.".formatted(output, seconds, job, snapshot));
         lines.add("Scanned %s; retried %s."
-                .formatted(Human.count(cellsScanned, "cell"), Human.count(retriedTasks, "task")));
-        unmatched.forEach(
-                (alias, cells) -> lines.add("%s had no partner in %s.".formatted(Human.count(cells, "cell"), alias)));
-        lines.add(Human.table(List.of(
+                .formatted(HumanFormat.count(cellsScanned, "cell"), HumanFormat.count(retriedTasks, "task")));
+        unmatched.forEach((alias, cells) ->
+                lines.add("%s had no partner in %s.".formatted(HumanFormat.count(cells, "cell"), alias)));
+        lines.add(HumanFormat.table(List.of(
                 List.of("SENT", "RAW", "HALO", "PARTIAL", "RESULT", "CONTROL"),
                 bytes.crossSite().row("between sites"),
                 bytes.withinSite().row("within sites"))));

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.Durations;
@@ -38,7 +38,7 @@ record MapView(
 
         String describe() {
             return "%s, with floors of %s and a load of %s, and an interval of %s"
-                    .formatted(on ? "on" : "off", Human.bytes(floorBytes), floorLoad, interval);
+                    .formatted(on ? "on" : "off", HumanFormat.bytes(floorBytes), floorLoad, interval);
         }
     }
 
@@ -86,7 +86,7 @@ record MapView(
                     String.valueOf(level),
                     start,
                     end,
-                    Human.bytes(bytes),
+                    HumanFormat.bytes(bytes),
                     seconds(load),
                     String.valueOf(slot),
                     String.join(",", holders),
@@ -121,9 +121,9 @@ record MapView(
         }
 
         List<String> cells() {
-            String arriving = arrivingBytes == 0 ? "" : Human.bytes(arrivingBytes);
+            String arriving = arrivingBytes == 0 ? "" : HumanFormat.bytes(arrivingBytes);
             return up
-                    ? List.of(name, site, Human.count(tiles), Human.bytes(bytes), seconds(load), arriving)
+                    ? List.of(name, site, HumanFormat.count(tiles), HumanFormat.bytes(bytes), seconds(load), arriving)
                     : List.of(name, site, "DOWN", "", "", "");
         }
     }
@@ -146,21 +146,23 @@ record MapView(
         String listed = tiles.isEmpty()
                 ? "No such tile holds data. With --time, empty ones are listed too."
                 : table(Leaf.HEADINGS, tiles.stream().map(Leaf::cells));
-        String pending = Human.count(pendingSplits, "split") + ", " + Human.count(pendingMoves, "slot move");
+        String pending =
+                HumanFormat.count(pendingSplits, "split") + ", " + HumanFormat.count(pendingMoves, "slot move");
         return String.join(
                 "\n\n",
                 listed + (hasMoreTiles ? "\nThere are more: see --limit." : ""),
                 table(Node.HEADINGS, nodes.stream().map(Node::cells)),
-                Human.table(List.of(
+                HumanFormat.table(List.of(
                         List.of(
                                 "tiles",
-                                "level %d by %s, and %s".formatted(tileLevel, bucket, Human.count(splits, "split"))),
+                                "level %d by %s, and %s"
+                                        .formatted(tileLevel, bucket, HumanFormat.count(splits, "split"))),
                         List.of("pending", pending),
                         List.of("splitting", splitting.describe()))));
     }
 
     private static String table(List<String> headings, Stream<List<String>> rows) {
-        return Human.table(Stream.concat(Stream.of(headings), rows).toList());
+        return HumanFormat.table(Stream.concat(Stream.of(headings), rows).toList());
     }
 
     private static String seconds(double load) {

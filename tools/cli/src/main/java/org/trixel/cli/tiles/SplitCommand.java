@@ -3,7 +3,7 @@ package org.trixel.cli.tiles;
 import java.util.List;
 import java.util.Optional;
 import org.trixel.cli.command.ClientCommand;
-import org.trixel.cli.terminal.Human;
+import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.ProgressListener;
 import org.trixel.client.TileMapClient;
 import org.trixel.model.error.ErrorCode;
@@ -42,9 +42,9 @@ public final class SplitCommand extends ClientCommand {
         String describe() {
             return "Split %s into %s and %s%s."
                     .formatted(
-                            Human.count(split.size(), "tile"),
-                            Human.count(1L << 2 * levels, "trixel"),
-                            Human.count(parts, "period"),
+                            HumanFormat.count(split.size(), "tile"),
+                            HumanFormat.count(1L << 2 * levels, "trixel"),
+                            HumanFormat.count(parts, "period"),
                             split.size() == 1 ? "" : " each");
         }
     }

@@ -5,7 +5,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.trixel.catalog.placement.Splitting;
+import org.trixel.catalog.placement.SplitSettings;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.v1.SplittingProto;
@@ -40,7 +40,7 @@ public final class SplittingOptions {
         floor.map(SplittingOptions::bytes).ifPresent(change::setFloorBytes);
         floorLoad.map(Duration::toMillis).ifPresent(change::setFloorLoadMillis);
         interval.map(Duration::toMillis).ifPresent(change::setIntervalMillis);
-        Splitting.check(change.build());
+        SplitSettings.check(change.build());
         return change.build();
     }
 

@@ -18,19 +18,19 @@ import java.util.concurrent.Executors;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 
-/** A TCP relay that delays, caps and counts all traffic between sites. {@link Routes} says how it gets here. */
+/** A TCP relay that delays, caps and counts all traffic between sites. {@link EmulatorRoutes} says how it gets here. */
 public final class LinkEmulator implements AutoCloseable {
     private static final int BACKLOG = 512;
 
-    private final Wan wan;
+    private final WanSpec wan;
     private final int firstSites;
-    private final Map<Cut, Link> links = new LinkedHashMap<>();
+    private final Map<LinkCut, EmulatedLink> links = new LinkedHashMap<>();
     private final Map<Member, Set<String>> reachedFrom = new HashMap<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final List<ServerSocket> listeners = new ArrayList<>();
 
     /** @param firstSites how many sites the round trips were given for */
-    public LinkEmulator(Federation federation, Wan wan, int firstSites) throws IOException {
+    public LinkEmulator(Federation federation, WanSpec wan, int firstSites) throws IOException {
         this.wan = wan;
         this.firstSites = firstSites;
         cover(federation);
@@ -43,8 +43,8 @@ public final class LinkEmulator implements AutoCloseable {
             for (String to : sites) {
                 if (!from.equals(to)) {
                     links.computeIfAbsent(
-                            new Cut(from, to),
-                            _ -> new Link(
+                            new LinkCut(from, to),
+                            _ -> new EmulatedLink(
                                     wan.oneWayDelay(sites.indexOf(from), sites.indexOf(to), firstSites),
                                     wan.megabitsPerSecond(),
                                     Duration.ofMillis(wan.queueMillis())));
@@ -57,8 +57,8 @@ public final class LinkEmulator implements AutoCloseable {
                         && reachedFrom
                                 .computeIfAbsent(member, _ -> new HashSet<>())
                                 .add(from)) {
-                    Link out = links.get(new Cut(from, member.site()));
-                    Link back = links.get(new Cut(member.site(), from));
+                    EmulatedLink out = links.get(new LinkCut(from, member.site()));
+                    EmulatedLink back = links.get(new LinkCut(member.site(), from));
                     listen(sites.indexOf(from), member.port(), out, back);
                     listen(sites.indexOf(from), member.raftPort(), out, back);
                 }
@@ -66,9 +66,9 @@ public final class LinkEmulator implements AutoCloseable {
         }
     }
 
-    public List<Traffic> traffic() {
+    public List<LinkTraffic> traffic() {
         return links.entrySet().stream()
-                .map(link -> new Traffic(
+                .map(link -> new LinkTraffic(
                         link.getKey().from(),
                         link.getKey().to(),
                         link.getValue().bytes()))
@@ -76,25 +76,25 @@ public final class LinkEmulator implements AutoCloseable {
     }
 
     /** Cuts these links, and heals all others. */
-    public void apply(Set<Cut> cuts) {
+    public void apply(Set<LinkCut> cuts) {
         links.forEach((ends, link) -> link.setCut(cuts.contains(ends)));
     }
 
-    private void listen(int from, int port, Link out, Link back) throws IOException {
+    private void listen(int from, int port, EmulatedLink out, EmulatedLink back) throws IOException {
         var listener = new ServerSocket();
         listeners.add(listener);
         try {
-            listener.bind(new InetSocketAddress(Routes.gatewayOf(from), port), BACKLOG);
+            listener.bind(new InetSocketAddress(EmulatorRoutes.gatewayOf(from), port), BACKLOG);
         } catch (IOException e) {
             throw new IOException(
                     "Cannot listen on %s:%d. On macOS, first run: sudo ifconfig lo0 alias %1$s"
-                            .formatted(Routes.gatewayOf(from), port),
+                            .formatted(EmulatorRoutes.gatewayOf(from), port),
                     e);
         }
         threads.execute(() -> accept(listener, out, back));
     }
 
-    private void accept(ServerSocket listener, Link out, Link back) {
+    private void accept(ServerSocket listener, EmulatedLink out, EmulatedLink back) {
         try {
             while (true) {
                 Socket caller = listener.accept();
@@ -107,18 +107,18 @@ public final class LinkEmulator implements AutoCloseable {
         }
     }
 
-    private static void relay(Socket caller, Link out, Link back) {
+    private static void relay(Socket caller, EmulatedLink out, EmulatedLink back) {
         try (caller;
                 var callee = new Socket()) {
             // TCP's handshake takes a round trip.
             Thread.sleep(Duration.ofNanos(out.delayNanos() + back.delayNanos()));
             out.awaitWhole();
             back.awaitWhole();
-            callee.connect(new InetSocketAddress(Routes.LOOPBACK, caller.getLocalPort()));
+            callee.connect(new InetSocketAddress(EmulatorRoutes.LOOPBACK, caller.getLocalPort()));
             caller.setTcpNoDelay(true);
             callee.setTcpNoDelay(true);
-            Thread replies = Thread.startVirtualThread(new Pipe(callee, caller, back)::run);
-            new Pipe(caller, callee, out).run();
+            Thread replies = Thread.startVirtualThread(new EmulatedPipe(callee, caller, back)::run);
+            new EmulatedPipe(caller, callee, out).run();
             replies.join();
         } catch (IOException | InterruptedException nodeIsDown) {
             // The caller finds its connection closed.

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.trixel.cluster.process.Concurrently;
-import org.trixel.cluster.process.Ports;
+import org.trixel.cluster.process.PortAllocator;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
@@ -30,12 +30,12 @@ class LinkEmulatorTest {
 
     @BeforeEach
     void takePorts() throws IOException {
-        List<Integer> ports = Ports.take(4);
+        List<Integer> ports = PortAllocator.take(4);
         port = ports.get(2);
         federation = new Federation(
                 List.of(
-                        new Member("a-1", "a", Routes.hostOf("a"), ports.get(0), ports.get(1)),
-                        new Member("b-1", "b", Routes.hostOf("b"), port, ports.get(3))),
+                        new Member("a-1", "a", EmulatorRoutes.hostOf("a"), ports.get(0), ports.get(1)),
+                        new Member("b-1", "b", EmulatorRoutes.hostOf("b"), port, ports.get(3))),
                 Tiling.DEFAULT);
     }
 
@@ -43,7 +43,7 @@ class LinkEmulatorTest {
     void bytesArriveIntactLateAndCountedUnderOneCap() throws IOException {
         byte[] sent = new byte[500_000];
         new Random(1).nextBytes(sent);
-        try (var emulator = new LinkEmulator(federation, new Wan(List.of(100.0), 16), 2);
+        try (var emulator = new LinkEmulator(federation, new WanSpec(List.of(100.0), 16), 2);
                 var server = new ServerSocket(port, 8, InetAddress.getLoopbackAddress())) {
             Thread.startVirtualThread(() -> Concurrently.map(List.of(1, 2), _ -> echoAtEnd(server)));
             long start = System.nanoTime();
@@ -51,20 +51,20 @@ class LinkEmulatorTest {
             // 1 MB at 2 MB/s out, a handshake and a round trip, and then at least one reply of 0.5 MB.
             assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofMillis(900));
             assertThat(emulator.traffic())
-                    .containsExactly(new Traffic("a", "b", 1_000_000), new Traffic("b", "a", 1_000_000));
+                    .containsExactly(new LinkTraffic("a", "b", 1_000_000), new LinkTraffic("b", "a", 1_000_000));
         }
     }
 
     @Test
     void aCallToAStoppedNodeIsClosed() throws IOException {
-        try (var _ = new LinkEmulator(federation, new Wan(List.of(1.0), 0), 2);
-                var socket = new Socket(Routes.gatewayOf(0), port)) {
+        try (var _ = new LinkEmulator(federation, new WanSpec(List.of(1.0), 0), 2);
+                var socket = new Socket(EmulatorRoutes.gatewayOf(0), port)) {
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
         }
     }
 
     private byte[] exchange(byte[] bytes) {
-        try (var socket = new Socket(Routes.gatewayOf(0), port)) {
+        try (var socket = new Socket(EmulatorRoutes.gatewayOf(0), port)) {
             socket.getOutputStream().write(bytes);
             socket.shutdownOutput();
             return socket.getInputStream().readAllBytes();

@@ -13,10 +13,13 @@ import java.util.function.Supplier;
  *     slash. They may be read only when asked for.
  */
 public record ArrayFile(
-        String format, List<FileArray> arrays, Supplier<Map<String, Attributes>> groupAttributes, Closeable resource)
+        String format,
+        List<FileArray> arrays,
+        Supplier<Map<String, ArrayAttributes>> groupAttributes,
+        Closeable resource)
         implements Closeable {
-    public Attributes globalAttributes() {
-        return groupAttributes.get().getOrDefault("/", new Attributes(Map.of()));
+    public ArrayAttributes globalAttributes() {
+        return groupAttributes.get().getOrDefault("/", new ArrayAttributes(Map.of()));
     }
 
     @Override

@@ -11,7 +11,7 @@ import java.util.Arrays;
  * before their second use. So only a <i>part</i> of each is kept: as many steps as let one step's parts all fit.
  */
 public final class ArrayReader {
-    private final Chunks chunks;
+    private final ArrayChunks chunks;
     private final ChunkCache cache;
     private final int[] lengths;
     private final int[] chunkShape;
@@ -26,7 +26,7 @@ public final class ArrayReader {
         chunkShape = chunks.shape();
         partShape = chunkShape.clone();
         numberBytes = array.numbers().type().bytes();
-        chunkBytes = Chunks.bytesOf(chunkShape, numberBytes);
+        chunkBytes = ArrayChunks.bytesOf(chunkShape, numberBytes);
     }
 
     /** Keeps at most so many indices of a dimension from each chunk. Call it before the first read. */
@@ -41,11 +41,11 @@ public final class ArrayReader {
 
     /** The stored numbers in row-major order. The next read through the same cache may overwrite them. */
     public byte[] read(int[] origin, int[] shape) throws IOException {
-        byte[] box = cache.scratch(Math.multiplyExact(Strided.count(shape), numberBytes));
+        byte[] box = cache.scratch(Math.multiplyExact(StridedView.count(shape), numberBytes));
         if (box.length == 0 || (chunks instanceof FlatChunks flat && flat.readIfInOneRun(origin, shape, box))) {
             return box;
         }
-        Strided target = Strided.rowMajor(box, shape, numberBytes);
+        StridedView target = StridedView.rowMajor(box, shape, numberBytes);
         int[] at = origin.clone();
         int[] taken = new int[at.length];
         do {
@@ -58,7 +58,7 @@ public final class ArrayReader {
         return box;
     }
 
-    private void copyFromPart(int[] at, int[] taken, Strided target) throws IOException {
+    private void copyFromPart(int[] at, int[] taken, StridedView target) throws IOException {
         int[] start = new int[at.length];
         Arrays.setAll(start, axis -> partStart(axis, at[axis]));
         var key = new ChunkCache.Key(chunks, ImmutableIntArray.copyOf(start));
@@ -67,7 +67,7 @@ public final class ArrayReader {
             part = load(start);
         }
         part.numbers.from(minus(at, start)).copyTo(target, taken, numberBytes);
-        part.unread -= Strided.count(taken);
+        part.unread -= StridedView.count(taken);
         if (part.unread > 0) {
             cache.put(key, part);
         }
@@ -83,19 +83,19 @@ public final class ArrayReader {
             inChunk[axis] = start[axis] % chunkShape[axis];
             shape[axis] = partLength(axis, start[axis]);
         }
-        int count = Strided.count(shape);
+        int count = StridedView.count(shape);
         byte[] chunk = chunks.read(index);
         if (chunk == null) {
-            return new ChunkCache.Entry(new Strided(chunks.fill(), 0, new int[rank]), count);
+            return new ChunkCache.Entry(new StridedView(chunks.fill(), 0, new int[rank]), count);
         }
         if (chunk.length != chunkBytes) {
-            throw Unreadable.damaged("a chunk has %d bytes in place of %d".formatted(chunk.length, chunkBytes));
+            throw UnreadableFile.damaged("a chunk has %d bytes in place of %d".formatted(chunk.length, chunkBytes));
         }
-        Strided whole = Strided.rowMajor(chunk, chunkShape, numberBytes).from(inChunk);
+        StridedView whole = StridedView.rowMajor(chunk, chunkShape, numberBytes).from(inChunk);
         if (count * numberBytes > chunkBytes * 0.9) {
             return new ChunkCache.Entry(whole, count);
         }
-        Strided part = Strided.rowMajor(new byte[count * numberBytes], shape, numberBytes);
+        StridedView part = StridedView.rowMajor(new byte[count * numberBytes], shape, numberBytes);
         whole.copyTo(part, shape, numberBytes);
         return new ChunkCache.Entry(part, count);
     }

@@ -3,7 +3,7 @@ package org.trixel.formats.read.array;
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
-import org.trixel.model.cells.SpareFloats;
+import org.trixel.model.cells.FloatArrayPool;
 
 /**
  * Chunks, or parts of them, that have been decoded but not wholly read. Ingest reads each number once, so an entry
@@ -17,17 +17,17 @@ public final class ChunkCache {
 
     private final long capacityBytes;
     private final LinkedHashMap<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
-    private final SpareFloats spares = new SpareFloats();
+    private final FloatArrayPool spares = new FloatArrayPool();
     private long heldBytes;
     private byte[] scratch = new byte[0];
 
-    record Key(Chunks chunks, ImmutableIntArray origin) {}
+    record Key(ArrayChunks chunks, ImmutableIntArray origin) {}
 
     static final class Entry {
-        final Strided numbers;
+        final StridedView numbers;
         long unread;
 
-        Entry(Strided numbers, long unread) {
+        Entry(StridedView numbers, long unread) {
             this.numbers = numbers;
             this.unread = unread;
         }
@@ -41,7 +41,7 @@ public final class ChunkCache {
         return capacityBytes;
     }
 
-    public SpareFloats spares() {
+    public FloatArrayPool spares() {
         return spares;
     }
 

@@ -9,14 +9,15 @@ import java.util.function.Supplier;
  *
  * @param group the path of its group, with a slash at each end; only a slash for the root
  */
-public record FileArray(String group, String name, List<Dimension> dimensions, Attributes attributes, Content content) {
+public record FileArray(
+        String group, String name, List<ArrayDimension> dimensions, ArrayAttributes attributes, Content content) {
 
     /** Larger arrays of text are not read. */
     public static final int MAX_TEXT_BYTES = 1 << 20;
 
     public sealed interface Content {}
 
-    public record Numbers(NumberType type, ByteOrder order, Chunks chunks) implements Content {}
+    public record Numbers(NumberType type, ByteOrder order, ArrayChunks chunks) implements Content {}
 
     /** One string, which is read only if it is asked for. */
     public record Text(Supplier<String> value) implements Content {}
@@ -37,12 +38,13 @@ public record FileArray(String group, String name, List<Dimension> dimensions, A
     public Numbers numbers() {
         return switch (content) {
             case Numbers numbers -> numbers;
-            case Text _, Labels _ -> throw new Unreadable("%s cannot be read: %s", path(), Opaque.NOT_NUMBERS.reason());
-            case Opaque opaque -> throw new Unreadable("%s cannot be read: %s", path(), opaque.reason());
+            case Text _, Labels _ ->
+                throw new UnreadableFile("%s cannot be read: %s", path(), Opaque.NOT_NUMBERS.reason());
+            case Opaque opaque -> throw new UnreadableFile("%s cannot be read: %s", path(), opaque.reason());
         };
     }
 
-    public FileArray with(Attributes others) {
+    public FileArray with(ArrayAttributes others) {
         return new FileArray(group, name, dimensions, others, content);
     }
 
@@ -56,7 +58,7 @@ public record FileArray(String group, String name, List<Dimension> dimensions, A
     }
 
     public int[] shape() {
-        return dimensions.stream().mapToInt(Dimension::length).toArray();
+        return dimensions.stream().mapToInt(ArrayDimension::length).toArray();
     }
 
     /** Whether it is a scalar, or all its dimensions have length 1. */

@@ -25,10 +25,10 @@ public final class FileBytes implements Closeable {
 
     public void require(long offset, long length) {
         if (offset < 0 || length < 0) {
-            throw Unreadable.damaged("it refers to %d bytes at %d".formatted(length, offset));
+            throw UnreadableFile.damaged("it refers to %d bytes at %d".formatted(length, offset));
         }
         if (length > size - offset) {
-            throw Unreadable.truncated(offset + length, size);
+            throw UnreadableFile.truncated(offset + length, size);
         }
     }
 
@@ -44,7 +44,7 @@ public final class FileBytes implements Closeable {
         for (int done = 0; done < length; ) {
             int count = channel.read(ByteBuffer.wrap(into, done, Math.min(SLICE_BYTES, length - done)), offset + done);
             if (count < 0) {
-                throw Unreadable.truncated(offset + length, offset + done);
+                throw UnreadableFile.truncated(offset + length, offset + done);
             }
             done += count;
         }

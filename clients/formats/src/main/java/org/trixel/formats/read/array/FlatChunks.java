@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 
 /** An array stored plainly in row-major order, cut into chunks that suit one read each. */
-public final class FlatChunks implements Chunks {
+public final class FlatChunks implements ArrayChunks {
     private static final int CHUNK_BYTES = 256 << 10;
 
     private final FileBytes file;
@@ -50,14 +50,14 @@ public final class FlatChunks implements Chunks {
             offset += (long) index[axis] * shape[axis] * strides[axis];
             present[axis] = Math.min(shape[axis], lengths[axis] - index[axis] * shape[axis]);
         }
-        byte[] chunk = new byte[Chunks.bytesOf(shape, numberBytes)];
+        byte[] chunk = new byte[ArrayChunks.bytesOf(shape, numberBytes)];
         if (shape.length == 0 || shape[0] == 1 || strides[0] == chunk.length / shape[0]) {
             file.read(offset, chunk, (int) span(present));
         } else {
             int[] interleaved =
                     Arrays.stream(strides).mapToInt(Math::toIntExact).toArray();
-            new Strided(file.read(offset, span(present)), 0, interleaved)
-                    .copyTo(Strided.rowMajor(chunk, shape, numberBytes), present, numberBytes);
+            new StridedView(file.read(offset, span(present)), 0, interleaved)
+                    .copyTo(StridedView.rowMajor(chunk, shape, numberBytes), present, numberBytes);
         }
         return chunk;
     }

@@ -7,10 +7,10 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.trixel.formats.read.array.Attributes;
+import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.FileArray;
-import org.trixel.formats.read.array.Unreadable;
-import org.trixel.model.cells.Unit;
+import org.trixel.formats.read.array.UnreadableFile;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Accumulation;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.Calendar;
@@ -24,13 +24,14 @@ final class Accumulations {
     private Accumulations() {}
 
     /** The commonest length, since a month's last dekad, say, is not typical. Refuses steps of unlike lengths. */
-    static Optional<Accumulation> lengthOf(Selection selection, Steps steps, Calendar calendar) {
-        if (steps.timing() != Schema.Timing.BOUNDED
+    static Optional<Accumulation> lengthOf(VariableSelection selection, FileUnits fileUnits, Calendar calendar) {
+        if (fileUnits.timing() != Schema.Timing.BOUNDED
                 || selection.variables().stream().noneMatch(variable -> isSum(variable, selection.frame()))) {
             return Optional.empty();
         }
-        List<TimeRange> bounds =
-                steps.units().stream().map(unit -> ((Unit.Step) unit).bounds()).toList();
+        List<TimeRange> bounds = fileUnits.units().stream()
+                .map(unit -> ((IngestUnit.Step) unit).bounds())
+                .toList();
         Optional<Accumulation> usual = bounds.stream()
                 .filter(step -> step.length() > 0)
                 .collect(Collectors.groupingBy(TimeRange::length, TreeMap::new, Collectors.counting()))
@@ -40,7 +41,7 @@ final class Accumulations {
                 .map(commonest -> new Accumulation(commonest.getKey()));
         for (TimeRange step : bounds) {
             if (usual.isPresent() && !usual.get().admits(step, calendar)) {
-                throw new Unreadable(
+                throw new UnreadableFile(
                         "it has accumulations over %s and over %s, which are not one series. Keep the steps of one"
                                 + " length, or subtract running totals from each other",
                         usual.get(), Accumulation.describe(step.length()));
@@ -50,23 +51,23 @@ final class Accumulations {
     }
 
     /** cfgrib drops the intervals, and most forecasts' accumulations are running totals from their start. */
-    static void checkNotRunningTotals(FileArray variable, Frame frame, Directory directory) {
+    static void checkNotRunningTotals(FileArray variable, CoordinateFrame frame, ArrayDirectory directory) {
         if (variable.attributes().text("GRIB_stepType").equals("accum")
-                && !(frame.clock().orElse(null) instanceof Clock.Elapsed time
+                && !(frame.clock().orElse(null) instanceof TimeCoordinates.Elapsed time
                         && time.array().attributes().has("bounds"))
                 && directory
                         .axesOf(variable)
                         .filter(axis -> axis.shape()[0] > 1)
-                        .anyMatch(axis -> Role.standardName(axis).equals("forecast_period"))) {
-            throw new Unreadable(
+                        .anyMatch(axis -> CoordinateRole.standardName(axis).equals("forecast_period"))) {
+            throw new UnreadableFile(
                     "it has accumulations for several forecast steps, which may be running totals, and does not say"
                             + " over how long. Give its time bounds of one length");
         }
     }
 
     /** Any statistic of GRIB's counts, since forecasts give them all over overlapping intervals. */
-    static boolean isSum(FileArray variable, Frame frame) {
-        Attributes attributes = variable.attributes();
+    static boolean isSum(FileArray variable, CoordinateFrame frame) {
+        ArrayAttributes attributes = variable.attributes();
         if (attributes.has("Grib_Statistical_Interval_Type")
                 || attributes.text("GRIB_stepType").equals("accum")) {
             return true;

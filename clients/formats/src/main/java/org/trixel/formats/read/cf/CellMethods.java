@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.trixel.formats.read.array.Dimension;
+import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.FileArray;
 
 /** Reads what a variable's {@code cell_methods} say of time. */
@@ -16,22 +16,22 @@ final class CellMethods {
     private CellMethods() {}
 
     /** In the order in which they were applied. */
-    static Stream<String> allInTime(FileArray variable, Frame frame) {
+    static Stream<String> allInTime(FileArray variable, CoordinateFrame frame) {
         return entriesInTime(variable, frame).map(entry -> entry.group(2));
     }
 
     /** The one over a whole step, so not one "within" its days or years. */
-    static Optional<String> lastInTime(FileArray variable, Frame frame) {
+    static Optional<String> lastInTime(FileArray variable, CoordinateFrame frame) {
         return entriesInTime(variable, frame)
                 .filter(entry -> entry.group(3) == null)
                 .map(entry -> entry.group(2))
                 .reduce((_, later) -> later);
     }
 
-    private static Stream<MatchResult> entriesInTime(FileArray variable, Frame frame) {
+    private static Stream<MatchResult> entriesInTime(FileArray variable, CoordinateFrame frame) {
         List<String> times = Stream.concat(
                         Stream.of("time", frame.timeNames()),
-                        frame.timeDimensions().stream().map(Dimension::name))
+                        frame.timeDimensions().stream().map(ArrayDimension::name))
                 .toList();
         return ENTRY.matcher(variable.attributes().text("cell_methods"))
                 .results()

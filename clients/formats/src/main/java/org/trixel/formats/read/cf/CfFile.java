@@ -11,14 +11,14 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.ArrayFile;
-import org.trixel.formats.read.array.Attributes;
 import org.trixel.formats.read.array.ChunkCache;
-import org.trixel.formats.read.array.Dimension;
 import org.trixel.formats.read.array.FileArray;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Unit;
-import org.trixel.model.cells.Values;
+import org.trixel.model.cells.CellPositions;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.TimeSampling;
@@ -27,57 +27,58 @@ import org.trixel.model.time.Calendar;
 
 /** The cells of a file's arrays, as the CF conventions place them. Not thread-safe. */
 public final class CfFile {
-    private final Directory directory;
-    private final Selection selection;
-    private final Frame frame;
+    private final ArrayDirectory directory;
+    private final VariableSelection selection;
+    private final CoordinateFrame frame;
     private final ChunkCache cache;
-    private final Places places;
-    private final Steps steps;
+    private final FileGeometry fileGeometry;
+    private final FileUnits fileUnits;
     private final Experiment experiment;
     private final String timeSource;
     private final Schema schema;
     private final List<Layer> layers = new ArrayList<>();
     private final PositionReader positions;
 
-    private record Layer(PlaneReader reader, List<Dimension> further, int index) {}
+    private record Layer(PlaneReader reader, List<ArrayDimension> further, int index) {}
 
     /** @param variables empty for all that can be used */
-    public CfFile(ArrayFile file, String granule, Hints hints, List<String> variables, ChunkCache cache)
+    public CfFile(ArrayFile file, String granule, CoordinateHints hints, List<String> variables, ChunkCache cache)
             throws IOException {
         this.cache = cache;
-        directory = new Directory(ProjectedPositions.addTo(ProductAttributes.restate(file), hints, cache));
-        var finder = new FrameFinder(directory, hints);
+        directory = new ArrayDirectory(ProjectedPositions.addTo(ProductAttributes.restate(file), hints, cache));
+        var finder = new CoordinateFinder(directory, hints);
         selection = variables.isEmpty()
-                ? Selection.ofAllUsable(directory, finder)
-                : Selection.of(variables, directory, finder);
+                ? VariableSelection.ofAllUsable(directory, finder)
+                : VariableSelection.of(variables, directory, finder);
         frame = selection.frame();
-        Optional<Coverage> coverage = frame.clock().isPresent() || hints.timeless()
+        Optional<TimeCoverage> coverage = frame.clock().isPresent() || hints.timeless()
                 ? Optional.empty()
                 : new FileDate(directory, file.groupAttributes().get()).coverageOf(selection);
-        Steps dated = coverage.isPresent() ? Steps.of(coverage.get()) : Steps.of(frame, granule, directory, cache);
-        Attributes global = file.globalAttributes();
+        FileUnits dated =
+                coverage.isPresent() ? FileUnits.of(coverage.get()) : FileUnits.of(frame, granule, directory, cache);
+        ArrayAttributes global = file.globalAttributes();
         OptionalLong granuleTime = GranuleTime.of(frame, dated, global, hints);
-        steps = granuleTime.isPresent() ? Steps.ofGranule(granule) : dated;
-        experiment = steps.areTimeSteps() ? SeriesAttributes.experimentOf(global) : Experiment.UNKNOWN;
-        timeSource = coverage.map(Coverage::source).orElse(frame.timeNames());
-        places = Places.of(frame, steps, cache);
-        positions = new PositionReader(frame, granuleTime, places.plane(), cache);
+        fileUnits = granuleTime.isPresent() ? FileUnits.ofGranule(granule) : dated;
+        experiment = fileUnits.areTimeSteps() ? SeriesAttributes.experimentOf(global) : Experiment.UNKNOWN;
+        timeSource = coverage.map(TimeCoverage::source).orElse(frame.timeNames());
+        fileGeometry = FileGeometry.of(frame, fileUnits, cache);
+        positions = new PositionReader(frame, granuleTime, fileGeometry.plane(), cache);
 
-        Calendar calendar = frame.clock().map(Clock::calendar).orElse(Calendar.STANDARD);
-        var scalars = new ScalarCoordinates(global, directory, frame, steps, cache);
-        Function<FileArray, TimeSampling> samplingOf = steps.areTimeSteps()
-                ? new SamplingFinder(global, frame, steps, calendar)::of
+        Calendar calendar = frame.clock().map(TimeCoordinates::calendar).orElse(Calendar.STANDARD);
+        var scalars = new ScalarCoordinates(global, directory, frame, fileUnits, cache);
+        Function<FileArray, TimeSampling> samplingOf = fileUnits.areTimeSteps()
+                ? new SamplingFinder(global, frame, fileUnits, calendar)::of
                 : _ -> TimeSampling.UNKNOWN;
         var described = new ArrayList<Variable>();
         for (FileArray variable : selection.variables()) {
             described.add(describe(variable, scalars, samplingOf.apply(variable)));
         }
         schema = new Schema(
-                places.geometry(),
-                steps.timing(),
+                fileGeometry.geometry(),
+                fileUnits.timing(),
                 calendar,
                 List.copyOf(described),
-                Accumulations.lengthOf(selection, steps, calendar));
+                Accumulations.lengthOf(selection, fileUnits, calendar));
         addLayers();
     }
 
@@ -85,8 +86,8 @@ public final class CfFile {
         return schema;
     }
 
-    public List<Unit> units() {
-        return steps.units();
+    public List<IngestUnit> units() {
+        return fileUnits.units();
     }
 
     public Experiment experiment() {
@@ -94,22 +95,22 @@ public final class CfFile {
     }
 
     public int rows() {
-        return places.plane().rows();
+        return fileGeometry.plane().rows();
     }
 
     public int columns() {
-        return places.plane().columns();
+        return fileGeometry.plane().columns();
     }
 
-    public Values read(int unit, int layer, int firstRow, int rowCount) throws IOException {
+    public LayerValues read(int unit, int layer, int firstRow, int rowCount) throws IOException {
         Layer chosen = layers.get(layer);
-        var fixed = new HashMap<Dimension, Integer>();
-        Plane.locate(unit, frame.stepDimensions(), fixed);
-        Plane.locate(chosen.index(), chosen.further(), fixed);
+        var fixed = new HashMap<ArrayDimension, Integer>();
+        ArrayPlane.locate(unit, frame.stepDimensions(), fixed);
+        ArrayPlane.locate(chosen.index(), chosen.further(), fixed);
         return chosen.reader().read(fixed, firstRow, rowCount);
     }
 
-    public void recycle(Values values) {
+    public void recycle(LayerValues values) {
         cache.spares().take(values);
     }
 
@@ -117,11 +118,11 @@ public final class CfFile {
         return layers.get(layer).reader().chunkRows();
     }
 
-    public Positions positions(int firstRow, int rowCount) throws IOException {
+    public CellPositions positions(int firstRow, int rowCount) throws IOException {
         return positions.read(firstRow, rowCount);
     }
 
-    public void forEachBand(Consumer<Positions> action) throws IOException {
+    public void forEachBand(Consumer<CellPositions> action) throws IOException {
         positions.forEachBand(action);
     }
 
@@ -149,10 +150,10 @@ public final class CfFile {
 
     private Variable describe(FileArray variable, ScalarCoordinates scalars, TimeSampling sampling) throws IOException {
         var dimensions = new ArrayList<Variable.Dimension>();
-        for (Dimension further : frame.furtherDimensionsOf(variable)) {
+        for (ArrayDimension further : frame.furtherDimensionsOf(variable)) {
             Optional<FileArray> axis = directory.axisOf(variable, further).filter(FileArray::holdsNumbers);
             IntToDoubleFunction valueAt = axis.isPresent()
-                    ? PlaneReader.readAll(axis.get(), Plane.oneColumn(List.of(further)), cache)::value
+                    ? PlaneReader.readAll(axis.get(), ArrayPlane.oneColumn(List.of(further)), cache)::value
                     : index -> index;
             dimensions.add(new Variable.Dimension(
                     further.name(),
@@ -181,11 +182,11 @@ public final class CfFile {
         long stepsThatFit = (long) (0.8 * cache.capacityBytes() / stepBytes);
         for (int index = 0; index < schema.variables().size(); index++) {
             FileArray variable = selection.variables().get(index);
-            var reader = new PlaneReader(variable, places.plane(), cache);
+            var reader = new PlaneReader(variable, fileGeometry.plane(), cache);
             if (!frame.stepDimensions().isEmpty()) {
                 reader.keepAtMost(frame.stepDimensions().getLast(), stepsThatFit);
             }
-            List<Dimension> further = frame.furtherDimensionsOf(variable);
+            List<ArrayDimension> further = frame.furtherDimensionsOf(variable);
             IntStream.range(0, schema.variables().get(index).layerCount())
                     .forEach(layer -> layers.add(new Layer(reader, further, layer)));
         }

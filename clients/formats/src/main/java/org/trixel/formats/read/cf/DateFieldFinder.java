@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.trixel.formats.read.array.FileArray;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /** Finds times that are split over one group's variables, as in GPM's {@code ScanTime} and ocean colour's swaths. */
 final class DateFieldFinder {
@@ -16,42 +16,42 @@ final class DateFieldFinder {
     private static final String MILLISECOND = "milli.*|msec";
     private static final List<String> ORDINAL = List.of("year", "day|dayofyear", "msec");
 
-    private final List<Clock> clocks;
+    private final List<TimeCoordinates> clocks;
 
-    DateFieldFinder(Directory directory) {
+    DateFieldFinder(ArrayDirectory directory) {
         clocks = directory.all().stream().collect(Collectors.groupingBy(FileArray::group)).values().stream()
                 .flatMap(group -> clockIn(group).stream())
                 .toList();
     }
 
     /** Of several swaths in one file, each has its own, in the group nearest to its latitudes. */
-    Optional<Clock> clockOf(FileArray variable, Frame places) {
-        Comparator<Clock> nearest = Comparator.comparing(
-                clock -> -Directory.sharedDepth(clock.arrays().getFirst(), places.latitude()));
-        List<Clock> fitting = clocks.stream()
-                .filter(clock -> variable.dimensions().containsAll(clock.dimensions()))
+    Optional<TimeCoordinates> clockOf(FileArray variable, CoordinateFrame places) {
+        Comparator<TimeCoordinates> nearest = Comparator.comparing(timeCoordinates ->
+                -ArrayDirectory.sharedDepth(timeCoordinates.arrays().getFirst(), places.latitude()));
+        List<TimeCoordinates> fitting = clocks.stream()
+                .filter(timeCoordinates -> variable.dimensions().containsAll(timeCoordinates.dimensions()))
                 .sorted(nearest)
                 .toList();
         if (fitting.size() > 1 && nearest.compare(fitting.get(0), fitting.get(1)) == 0) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "its time could be in %s or in %s. Name the fields with the option 'time'",
-                    Directory.list(fitting.get(0).arrays()),
-                    Directory.list(fitting.get(1).arrays()));
+                    ArrayDirectory.list(fitting.get(0).arrays()),
+                    ArrayDirectory.list(fitting.get(1).arrays()));
         }
         return fitting.stream().findFirst();
     }
 
     /** A date alone is not taken: its time of day may be in a variable of some other name. */
-    private static Optional<Clock> clockIn(List<FileArray> group) {
+    private static Optional<TimeCoordinates> clockIn(List<FileArray> group) {
         List<FileArray> fields = fieldsIn(group, TO_THE_SECOND);
         if (fields.size() == TO_THE_SECOND.size()) {
             named(group, MILLISECOND).ifPresent(fields::add);
-            return Optional.of(new Clock.DateFields(List.copyOf(fields)));
+            return Optional.of(new TimeCoordinates.DateFields(List.copyOf(fields)));
         }
         List<FileArray> ordinal = fieldsIn(group, ORDINAL);
         boolean isOrdinal = ordinal.size() == ORDINAL.size()
                 && named(group, "month|hour|second").isEmpty();
-        return isOrdinal ? Optional.of(new Clock.OrdinalFields(List.copyOf(ordinal))) : Optional.empty();
+        return isOrdinal ? Optional.of(new TimeCoordinates.OrdinalFields(List.copyOf(ordinal))) : Optional.empty();
     }
 
     private static List<FileArray> fieldsIn(List<FileArray> group, List<String> patterns) {

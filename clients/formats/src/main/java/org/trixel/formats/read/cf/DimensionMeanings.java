@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.trixel.formats.read.array.Dimension;
+import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.FileArray;
 
 /** Says what the values of a further dimension stand for, since equal numbers may be other levels or other members. */
@@ -12,7 +12,7 @@ final class DimensionMeanings {
     private DimensionMeanings() {}
 
     /** The units of its numeric coordinate, or else its labels; empty if it has neither. */
-    static String of(FileArray variable, Dimension dimension, Directory directory) {
+    static String of(FileArray variable, ArrayDimension dimension, ArrayDirectory directory) {
         Optional<FileArray> axis = directory.axisOf(variable, dimension).filter(FileArray::holdsNumbers);
         if (axis.isPresent()) {
             return LongText.abbreviated(usualSpelling(axis.get().attributes().text("units")));

@@ -2,7 +2,7 @@ package org.trixel.formats.read.cf;
 
 import java.util.Locale;
 import java.util.OptionalLong;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
@@ -38,7 +38,7 @@ enum FileCalendar {
             case "all_leap", "366_day" -> ALL_LEAP;
             case "360_day" -> DAY_360;
             default ->
-                throw new Unreadable(
+                throw new UnreadableFile(
                         "the calendar '%s' is not one of standard, proleptic_gregorian, julian, noleap, all_leap and"
                                 + " 360_day. Convert the times to one of those",
                         name);
@@ -91,8 +91,8 @@ enum FileCalendar {
         return OptionalLong.of(Calendar.STANDARD.startOf(likeYear, month, day) + days * Calendar.DAY_MILLIS);
     }
 
-    private static Unreadable outsideJulianYears() {
-        return new Unreadable("the julian calendar is read only with an epoch after 1900 and dates up to 2099."
+    private static UnreadableFile outsideJulianYears() {
+        return new UnreadableFile("the julian calendar is read only with an epoch after 1900 and dates up to 2099."
                 + " Convert the times to the standard calendar");
     }
 }

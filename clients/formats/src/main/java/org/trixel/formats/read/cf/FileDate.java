@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import org.trixel.formats.read.array.Attributes;
+import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.FileArray;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /**
  * Dates variables that have no time coordinate, from the file's attributes. They pass as timeless only if nothing in the
@@ -16,7 +16,7 @@ import org.trixel.formats.read.array.Unreadable;
  *
  * @param groups the attributes of each group
  */
-record FileDate(Directory directory, Map<String, Attributes> groups) {
+record FileDate(ArrayDirectory directory, Map<String, ArrayAttributes> groups) {
     static final String REMEDY = "Set the global attributes time_coverage_start and time_coverage_end to times like"
             + " 2020-01-31T00:00:00Z (`ncatted` can), or give --timeless if it holds at every time";
 
@@ -33,21 +33,21 @@ record FileDate(Directory directory, Map<String, Attributes> groups) {
     /** A year, or seconds since 1970, at the start of a number. */
     private static final Pattern DATE_LIKE = Pattern.compile("(?<![\\d.])((1[89]|20)\\d\\d|1\\d{9}|1\\.\\d+E9)");
 
-    /** Empty if the variables are timeless. Throws {@link Unreadable} if they have a time that is not understood. */
-    Optional<Coverage> coverageOf(Selection selection) {
+    /** Empty if the variables are timeless. Throws {@link UnreadableFile} if they have a time that is not understood. */
+    Optional<TimeCoverage> coverageOf(VariableSelection selection) {
         List<FileArray> timeLike = directory.all().stream()
                 .filter(array -> looksLikeTime(array) && !isGriddedValue(array, selection.frame()))
                 .toList();
         selection.variables().forEach(variable -> timeLike.forEach(time -> checkUnrelated(variable, time)));
 
-        List<Optional<Coverage>> found =
+        List<Optional<TimeCoverage>> found =
                 selection.variables().stream().map(this::coverageOf).toList();
         if (found.stream()
-                        .map(coverage -> coverage.map(Coverage::period))
+                        .map(coverage -> coverage.map(TimeCoverage::period))
                         .distinct()
                         .count()
                 > 1) {
-            throw new Unreadable("its variables' attributes give different times. Choose some with --variables");
+            throw new UnreadableFile("its variables' attributes give different times. Choose some with --variables");
         }
         if (found.getFirst().isEmpty()) {
             if (!timeLike.isEmpty()) {
@@ -58,7 +58,7 @@ record FileDate(Directory directory, Map<String, Attributes> groups) {
                 checkUndated(variable.attributes());
                 if (!Collections.disjoint(
                         variable.dimensions(), selection.frame().ignoredDimensions())) {
-                    throw new Unreadable(
+                    throw new UnreadableFile(
                             "%s has a time dimension, but nothing gives its time. %s", variable.path(), REMEDY);
                 }
             }
@@ -67,17 +67,17 @@ record FileDate(Directory directory, Map<String, Attributes> groups) {
     }
 
     /** From the variable's group and those above it, the nearest first. */
-    private Optional<Coverage> coverageOf(FileArray variable) {
+    private Optional<TimeCoverage> coverageOf(FileArray variable) {
         var paths = new ArrayList<String>();
-        for (String group = variable.group(); !group.isEmpty(); group = Directory.parentOf(group)) {
+        for (String group = variable.group(); !group.isEmpty(); group = ArrayDirectory.parentOf(group)) {
             paths.addAll(List.of(group, group + "what/"));
         }
         paths.add(HDF_EOS_ATTRIBUTES);
         return paths.stream()
                 .filter(groups::containsKey)
-                .flatMap(path -> Coverage.in(groups.get(path), path).stream())
+                .flatMap(path -> TimeCoverage.in(groups.get(path), path).stream())
                 .findFirst()
-                .or(() -> Coverage.in(variable.attributes(), variable.path()));
+                .or(() -> TimeCoverage.in(variable.attributes(), variable.path()));
     }
 
     /** The attributes would give the whole file's period, where these give each step's or each cell's time. */
@@ -85,8 +85,8 @@ record FileDate(Directory directory, Map<String, Attributes> groups) {
         if (!Collections.disjoint(variable.dimensions(), time.dimensions())) {
             throw notUnderstood(time);
         }
-        if (Role.isMeantAsTime(time) && variable.group().startsWith(time.group())) {
-            throw new Unreadable(
+        if (CoordinateRole.isMeantAsTime(time) && variable.group().startsWith(time.group())) {
+            throw new UnreadableFile(
                     "%s does not lie along the file's time, %s. Give --timeless if it holds at every time%s",
                     variable.path(),
                     time.path(),
@@ -94,7 +94,7 @@ record FileDate(Directory directory, Map<String, Attributes> groups) {
         }
     }
 
-    private static void checkUndated(Attributes attributes) {
+    private static void checkUndated(ArrayAttributes attributes) {
         for (String name : attributes.readableNames()) {
             String key = TimeWords.joined(name);
             boolean isTimeOfBand = name.startsWith(SeriesAttributes.GDAL_COORDINATE) && TimeWords.areIn(name);
@@ -102,7 +102,7 @@ record FileDate(Directory directory, Map<String, Attributes> groups) {
                     || ((TimeWords.areIn(name) || OF_A_PERIOD.matcher(key).find())
                             && !OF_THE_FILE_ITSELF.matcher(key).find()
                             && DATE_LIKE.matcher(attributes.text(name)).find())) {
-                throw new Unreadable(
+                throw new UnreadableFile(
                         "it has no time variable, but its attribute %s, '%.60s', may say when it was observed. %s",
                         name, attributes.text(name), REMEDY);
             }
@@ -111,8 +111,8 @@ record FileDate(Directory directory, Map<String, Attributes> groups) {
 
     /** HDF-EOS5 keeps its dates in a variable of text, which is not read. */
     private static boolean looksLikeTime(FileArray array) {
-        return Role.isMeantAsTime(array)
-                || Role.TIME.fits(array)
+        return CoordinateRole.isMeantAsTime(array)
+                || CoordinateRole.TIME.fits(array)
                 || TimeWords.areIn(array.name())
                 || (array.dimensions().isEmpty()
                         && PART_OF_A_DATE
@@ -122,12 +122,12 @@ record FileDate(Directory directory, Map<String, Attributes> groups) {
     }
 
     /** Such as a map of travel times, or of the year in which forest was lost. */
-    private static boolean isGriddedValue(FileArray array, Frame frame) {
+    private static boolean isGriddedValue(FileArray array, CoordinateFrame frame) {
         return frame.hasAxes() && array.dimensions().containsAll(frame.positionDimensions());
     }
 
-    private static Unreadable notUnderstood(FileArray time) {
-        return new Unreadable(
+    private static UnreadableFile notUnderstood(FileArray time) {
+        return new UnreadableFile(
                 "%s may say when it was observed, but is not understood as its time. Name with --time a variable that has"
                         + " units like 'hours since 2020-01-01', or the fields of a date; or give --timeless if it holds at"
                         + " every time",

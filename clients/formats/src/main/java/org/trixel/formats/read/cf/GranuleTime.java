@@ -2,9 +2,9 @@ package org.trixel.formats.read.cf;
 
 import java.util.OptionalLong;
 import java.util.stream.Stream;
-import org.trixel.formats.read.array.Attributes;
-import org.trixel.formats.read.array.Unreadable;
-import org.trixel.model.cells.Unit;
+import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.UnreadableFile;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Schema;
 
 /** Recognises a granule of a swath that has one time for all its cells, and so looks like a step of a curvilinear grid. */
@@ -14,32 +14,32 @@ final class GranuleTime {
     private GranuleTime() {}
 
     /** Empty for a grid, and for a swath whose cells have times of their own. */
-    static OptionalLong of(Frame frame, Steps steps, Attributes global, Hints hints) {
+    static OptionalLong of(CoordinateFrame frame, FileUnits fileUnits, ArrayAttributes global, CoordinateHints hints) {
         if (frame.isSwath()) {
             return OptionalLong.empty();
         }
-        boolean isTimed = steps.timing() != Schema.Timing.TIMELESS;
+        boolean isTimed = fileUnits.timing() != Schema.Timing.TIMELESS;
         if (hints.swath()) {
-            checkPossible(frame, steps, isTimed);
+            checkPossible(frame, fileUnits, isTimed);
         } else if (!isTimed || frame.clock().isPresent() || frame.hasAxes() || !isDeclaredSwath(frame, global)) {
             return OptionalLong.empty();
         }
-        return OptionalLong.of(((Unit.Step) steps.units().getFirst()).time());
+        return OptionalLong.of(((IngestUnit.Step) fileUnits.units().getFirst()).time());
     }
 
-    private static boolean isDeclaredSwath(Frame frame, Attributes global) {
+    private static boolean isDeclaredSwath(CoordinateFrame frame, ArrayAttributes global) {
         return frame.latitude().group().startsWith(HDF_EOS_SWATHS)
                 || Stream.of("cdm_data_type", "featureType")
                         .anyMatch(name -> global.text(name).matches("(?i)swath|trajectory(profile)?"));
     }
 
-    private static void checkPossible(Frame frame, Steps steps, boolean isTimed) {
-        if (frame.hasAxes() || steps.units().size() > 1) {
-            throw new Unreadable(
+    private static void checkPossible(CoordinateFrame frame, FileUnits fileUnits, boolean isTimed) {
+        if (frame.hasAxes() || fileUnits.units().size() > 1) {
+            throw new UnreadableFile(
                     "it is a grid, since it has axes of latitude and longitude or several time steps. Leave out --swath");
         }
         if (!isTimed) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "it gives no time, which a swath needs. Set the global attribute time_coverage_start to a time like"
                             + " 2020-01-31T00:00:00Z (`ncatted` can)");
         }

@@ -4,26 +4,26 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.ArrayReader;
 import org.trixel.formats.read.array.ChunkCache;
-import org.trixel.formats.read.array.Dimension;
 import org.trixel.formats.read.array.FileArray;
-import org.trixel.formats.read.array.Strided;
-import org.trixel.model.cells.SpareFloats;
-import org.trixel.model.cells.Values;
+import org.trixel.formats.read.array.StridedView;
+import org.trixel.model.cells.FloatArrayPool;
+import org.trixel.model.cells.LayerValues;
 
-/** Reads an array as bands of a {@link Plane}, whatever the order of its dimensions, repeating it along any it lacks. */
+/** Reads an array as bands of a {@link ArrayPlane}, whatever the order of its dimensions, repeating it along any it lacks. */
 final class PlaneReader {
-    private final List<Dimension> dimensions;
-    private final Plane plane;
+    private final List<ArrayDimension> dimensions;
+    private final ArrayPlane plane;
     private final ArrayReader reader;
     private final ValueDecoder decoder;
-    private final SpareFloats spares;
+    private final FloatArrayPool spares;
     private final int numberBytes;
     private final int rowAxis;
     private final int columnAxis;
 
-    PlaneReader(FileArray array, Plane plane, ChunkCache cache) {
+    PlaneReader(FileArray array, ArrayPlane plane, ChunkCache cache) {
         this.plane = plane;
         dimensions = array.dimensions();
         reader = new ArrayReader(array, cache);
@@ -37,11 +37,11 @@ final class PlaneReader {
     }
 
     /** For an array small enough to hold. */
-    static Values readAll(FileArray array, Plane plane, ChunkCache cache) throws IOException {
+    static LayerValues readAll(FileArray array, ArrayPlane plane, ChunkCache cache) throws IOException {
         return new PlaneReader(array, plane, cache).read(Map.of(), 0, plane.rows());
     }
 
-    void keepAtMost(Dimension dimension, long indices) {
+    void keepAtMost(ArrayDimension dimension, long indices) {
         if (dimensions.contains(dimension)) {
             reader.keepAtMost(dimensions.indexOf(dimension), indices);
         }
@@ -52,41 +52,41 @@ final class PlaneReader {
     }
 
     /** @param fixed the index along each dimension outside the plane; 0 if it is not given */
-    Values read(Map<Dimension, Integer> fixed, int firstRow, int rowCount) throws IOException {
+    LayerValues read(Map<ArrayDimension, Integer> fixed, int firstRow, int rowCount) throws IOException {
         int end = firstRow + rowCount;
         int rowBytes = Math.multiplyExact(plane.columns(), numberBytes);
         var place = new HashMap<>(fixed);
         byte[] band = new byte[0];
         for (int row = firstRow; row < end; ) {
-            Plane.Run rows = plane.rowRun(row, end);
-            Plane.locate(rows.least(), plane.rowDimensions(), place);
-            Strided box = readBox(place, rows.count());
+            ArrayPlane.Run rows = plane.rowRun(row, end);
+            ArrayPlane.locate(rows.least(), plane.rowDimensions(), place);
+            StridedView box = readBox(place, rows.count());
             if (rows.count() == rowCount && isInOrder(box, rows, rowBytes)) {
                 return decoder.decode(box.bytes(), spares);
             }
             if (row == firstRow) {
                 band = new byte[Math.multiplyExact(rowCount, rowBytes)];
             }
-            arrange(box, rows, new Strided(band, (row - firstRow) * rowBytes, new int[] {rowBytes, numberBytes}));
+            arrange(box, rows, new StridedView(band, (row - firstRow) * rowBytes, new int[] {rowBytes, numberBytes}));
             row += rows.count();
         }
         return decoder.decode(band, spares);
     }
 
     /** Whole rows of the file, by row and column. */
-    private Strided readBox(Map<Dimension, Integer> place, int rows) throws IOException {
+    private StridedView readBox(Map<ArrayDimension, Integer> place, int rows) throws IOException {
         int[] origin = new int[dimensions.size()];
         int[] shape = new int[dimensions.size()];
         for (int axis = 0; axis < origin.length; axis++) {
             origin[axis] = place.getOrDefault(dimensions.get(axis), 0);
             shape[axis] = axis == rowAxis ? rows : axis == columnAxis ? plane.columns() : 1;
         }
-        Strided box = Strided.rowMajor(reader.read(origin, shape), shape, numberBytes);
+        StridedView box = StridedView.rowMajor(reader.read(origin, shape), shape, numberBytes);
         int[] strides = {rowAxis < 0 ? 0 : box.strides()[rowAxis], columnAxis < 0 ? 0 : box.strides()[columnAxis]};
-        return new Strided(box.bytes(), 0, strides);
+        return new StridedView(box.bytes(), 0, strides);
     }
 
-    private boolean isInOrder(Strided box, Plane.Run rows, int rowBytes) {
+    private boolean isInOrder(StridedView box, ArrayPlane.Run rows, int rowBytes) {
         return rows.step() > 0
                 && box.strides()[0] == rowBytes
                 && (box.strides()[1] == numberBytes || plane.columns() == 1)
@@ -94,13 +94,13 @@ final class PlaneReader {
                 && plane.columnRuns().getFirst().step() > 0;
     }
 
-    private void arrange(Strided box, Plane.Run rows, Strided band) {
+    private void arrange(StridedView box, ArrayPlane.Run rows, StridedView band) {
         int column = 0;
-        for (Plane.Run columns : plane.columnRuns()) {
+        for (ArrayPlane.Run columns : plane.columnRuns()) {
             int start = box.from(new int[] {rows.first() - rows.least(), columns.first()})
                     .offset();
             int[] strides = {rows.step() * box.strides()[0], columns.step() * box.strides()[1]};
-            new Strided(box.bytes(), start, strides)
+            new StridedView(box.bytes(), start, strides)
                     .copyTo(band.from(new int[] {0, column}), new int[] {rows.count(), columns.count()}, numberBytes);
             column += columns.count();
         }

@@ -6,9 +6,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import org.trixel.formats.read.array.Dimension;
+import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.FileArray;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /** Refuses what looks like the cells' latitude or longitude but is not: a platform's position, or a map's axis. */
 final class PositionCheck {
@@ -19,54 +19,54 @@ final class PositionCheck {
     private static final String GIVE_POSITIONS =
             "Add arrays of each cell's latitude and longitude, from pyproj or, for a radar, from Py-ART or xradar";
 
-    private final Directory directory;
+    private final ArrayDirectory directory;
     private final boolean hasAzimuths;
     private final boolean hasRotatedPole;
     private final Map<FileArray, Boolean> platforms = new IdentityHashMap<>();
 
-    PositionCheck(Directory directory) {
+    PositionCheck(ArrayDirectory directory) {
         this.directory = directory;
         hasAzimuths = directory.all().stream().anyMatch(array -> array.name().equalsIgnoreCase("azimuth"));
         hasRotatedPole = directory.all().stream().anyMatch(ProjectedPositions::isRotatedPole);
     }
 
     /** Whoever says that these are the variable's positions, they cannot be. */
-    void checkPossible(FileArray variable, Frame places) {
-        checkDegrees(Role.LATITUDE, places.latitude());
-        checkDegrees(Role.LONGITUDE, places.longitude());
-        Optional<Dimension> across = horizontalDimension(variable, places);
+    void checkPossible(FileArray variable, CoordinateFrame places) {
+        checkDegrees(CoordinateRole.LATITUDE, places.latitude());
+        checkDegrees(CoordinateRole.LONGITUDE, places.longitude());
+        Optional<ArrayDimension> across = horizontalDimension(variable, places);
         if (across.isPresent()) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "its cells spread along '%s', but %s does not, so that is only the platform's position. %s",
                     across.get().name(), places.latitude().path(), GIVE_POSITIONS);
         }
     }
 
     /** For positions that the user did not name. */
-    void checkLikely(FileArray variable, Frame places) {
+    void checkLikely(FileArray variable, CoordinateFrame places) {
         FileArray latitude = places.latitude();
         if (hasRotatedPole && places.hasAxes()) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "the file has a rotated pole, so %s and %s may be rotated. If they are, give them the standard names"
                             + " grid_latitude and grid_longitude; if not, name them with the options 'latitude' and 'longitude'",
                     latitude.path(), places.longitude().path());
         }
         // An image's file also holds figures about the image, which are no more at the platform than it is.
         if (isPlatformOf(variable, places) || (!directory.lists(variable, latitude) && isPlatformOfAny(places))) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "%s seems to be the platform's position, not the cells'. %s. If it is the cells' after all, name it"
                             + " with the option 'latitude'",
                     latitude.path(), GIVE_POSITIONS);
         }
     }
 
-    private boolean isPlatformOfAny(Frame places) {
+    private boolean isPlatformOfAny(CoordinateFrame places) {
         return platforms.computeIfAbsent(
                 places.latitude(), _ -> directory.all().stream().anyMatch(variable -> isPlatformOf(variable, places)));
     }
 
-    private boolean isPlatformOf(FileArray variable, Frame places) {
-        List<Dimension> own = places.positionDimensions().stream()
+    private boolean isPlatformOf(FileArray variable, CoordinateFrame places) {
+        List<ArrayDimension> own = places.positionDimensions().stream()
                 .filter(dimension -> dimension.length() > 1)
                 .toList();
         if (!variable.dimensions().containsAll(own)
@@ -86,15 +86,15 @@ final class PositionCheck {
                 || (own.isEmpty() && further > 1 && !directory.lists(variable, latitude));
     }
 
-    private boolean isTimeOrLevel(FileArray variable, Dimension dimension) {
+    private boolean isTimeOrLevel(FileArray variable, ArrayDimension dimension) {
         return TIME_OR_LEVEL.matcher(dimension.name()).find()
                 || directory
                         .axisOf(variable, dimension)
-                        .filter(axis -> Role.TIME.fits(axis) || ScalarCoordinates.isLevel(axis))
+                        .filter(axis -> CoordinateRole.TIME.fits(axis) || ScalarCoordinates.isLevel(axis))
                         .isPresent();
     }
 
-    private Optional<Dimension> horizontalDimension(FileArray variable, Frame places) {
+    private Optional<ArrayDimension> horizontalDimension(FileArray variable, CoordinateFrame places) {
         // A radar that gives a position for each beam of a swath looks down, so its range is a height.
         boolean isScanningRadar = hasAzimuths && places.positionDimensions().size() < 2;
         return places.furtherDimensionsOf(variable).stream()
@@ -108,19 +108,20 @@ final class PositionCheck {
     }
 
     private static boolean isMapAxis(FileArray axis) {
-        return Role.standardName(axis).matches("projection_[xy]_.*|grid_l(at|ong)itude");
+        return CoordinateRole.standardName(axis).matches("projection_[xy]_.*|grid_l(at|ong)itude");
     }
 
-    private static void checkDegrees(Role role, FileArray position) {
+    private static void checkDegrees(CoordinateRole role, FileArray position) {
         String units = position.attributes().text("units");
         if (isMapAxis(position) || LENGTH.matcher(units).matches()) {
-            throw new Unreadable("%s is an axis of a map, not a true %s. %s", position.path(), role, GIVE_POSITIONS);
+            throw new UnreadableFile(
+                    "%s is an axis of a map, not a true %s. %s", position.path(), role, GIVE_POSITIONS);
         }
         if (units.toLowerCase(Locale.ROOT).startsWith("rad")) {
-            throw new Unreadable("its %s, %s, is in radians. Convert that to degrees", role, position.path());
+            throw new UnreadableFile("its %s, %s, is in radians. Convert that to degrees", role, position.path());
         }
         if (units.matches("(?i)degrees?[_ ]?(w|west|south|[_ ]s)")) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "its %s, %s, is in %s. Change its sign, and make its units degrees_east or degrees_north",
                     role, position.path(), units);
         }

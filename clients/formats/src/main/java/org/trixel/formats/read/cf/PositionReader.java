@@ -10,23 +10,23 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.mesh.Microdegrees;
-import org.trixel.model.cells.Positions;
-import org.trixel.model.cells.Values;
+import org.trixel.model.cells.CellPositions;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.error.TrixelException;
 
 /** Reads the positions of a curvilinear grid or a swath, and a swath's times. */
 final class PositionReader {
     private static final int BAND_CELLS = 1 << 19;
 
-    private final Plane plane;
+    private final ArrayPlane plane;
     private final PlaneReader latitudes;
     private final PlaneReader longitudes;
-    private final Optional<Clock> clock;
+    private final Optional<TimeCoordinates> clock;
     private final List<PlaneReader> clockReaders;
     private final OptionalLong granuleTime;
 
     /** @param granuleTime that of every cell, if this is a swath whose frame has no times for them */
-    PositionReader(Frame frame, OptionalLong granuleTime, Plane plane, ChunkCache cache) {
+    PositionReader(CoordinateFrame frame, OptionalLong granuleTime, ArrayPlane plane, ChunkCache cache) {
         this.granuleTime = granuleTime;
         this.plane = plane;
         latitudes = new PlaneReader(frame.latitude(), plane, cache);
@@ -38,10 +38,10 @@ final class PositionReader {
                 .toList();
     }
 
-    Positions read(int firstRow, int rowCount) throws IOException {
-        Values north = latitudes.read(Map.of(), firstRow, rowCount);
-        Values east = longitudes.read(Map.of(), firstRow, rowCount);
-        var positions = new Positions(new int[north.length()], new int[north.length()], times(firstRow, rowCount));
+    CellPositions read(int firstRow, int rowCount) throws IOException {
+        LayerValues north = latitudes.read(Map.of(), firstRow, rowCount);
+        LayerValues east = longitudes.read(Map.of(), firstRow, rowCount);
+        var positions = new CellPositions(new int[north.length()], new int[north.length()], times(firstRow, rowCount));
         boolean isTimed = clock.isPresent() || granuleTime.isPresent();
         for (int cell = 0; cell < north.length(); cell++) {
             double latitude = north.value(cell);
@@ -50,7 +50,7 @@ final class PositionReader {
                 positions.latitudes()[cell] = Microdegrees.round(latitude);
                 positions.longitudes()[cell] = Microdegrees.longitude(longitude);
             } else {
-                positions.latitudes()[cell] = Positions.DROPPED;
+                positions.latitudes()[cell] = CellPositions.DROPPED;
                 if (isTimed) {
                     positions.times()[cell] = 0;
                 }
@@ -59,7 +59,7 @@ final class PositionReader {
         return positions;
     }
 
-    void forEachBand(Consumer<Positions> action) throws IOException {
+    void forEachBand(Consumer<CellPositions> action) throws IOException {
         int rows = plane.rows();
         int bandRows = Math.max(1, BAND_CELLS / plane.columns());
         for (long row = 0; row < rows; row += bandRows) {
@@ -83,7 +83,7 @@ final class PositionReader {
         if (clock.isEmpty()) {
             return new long[0];
         }
-        var columns = new ArrayList<Values>();
+        var columns = new ArrayList<LayerValues>();
         for (PlaneReader reader : clockReaders) {
             columns.add(reader.read(Map.of(), firstRow, rowCount));
         }

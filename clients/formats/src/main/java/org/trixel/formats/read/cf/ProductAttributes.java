@@ -12,10 +12,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayFile;
-import org.trixel.formats.read.array.Attributes;
 import org.trixel.formats.read.array.FileArray;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.formats.read.grib.AccumulatedUnits;
 
 /**
@@ -56,7 +56,7 @@ final class ProductAttributes {
 
     private final ArrayFile file;
     private final FileArray array;
-    private final Attributes given;
+    private final ArrayAttributes given;
     private final Multimap<String, String> namesByLetters;
     private final Map<String, List<Object>> restated;
 
@@ -91,8 +91,8 @@ final class ProductAttributes {
             if (given.text("GRIB_stepType").equals("accum")) {
                 restated.put("units", List.of(AccumulatedUnits.of(given.text("units"))));
             }
-            return array.with(new Attributes(restated));
-        } catch (Unreadable e) {
+            return array.with(new ArrayAttributes(restated));
+        } catch (UnreadableFile e) {
             return array.refused(e.getMessage());
         }
     }
@@ -110,7 +110,7 @@ final class ProductAttributes {
             restated.put(ValueDecoder.STORED_OFFSET, List.of(offset));
             restated.putIfAbsent("scale_factor", List.of(scale));
         } else if (isMarked(HDF4_MARKS)) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "its scale_factor and add_offset come from HDF4 or HDF-EOS, whose products apply them in different ways. %s",
                     UNPACK_IT);
         }
@@ -125,12 +125,12 @@ final class ProductAttributes {
             restated.put("scale_factor", List.of(gain.get()));
             restated.put("add_offset", List.of(offset));
         } else if (ODIM_GROUP.matcher(array.group()).matches()) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "it is ODIM radar data, which has no latitude or longitude for its bins. Convert it to NetCDF that"
                             + " has them, with xradar's `georeference` and pyproj for example");
         } else if ((offset != 0 && (isInteger || scale.isPresent()))
                 || (isInteger && number(AMBIGUOUS_SCALES).or(() -> gain).orElse(1.0) != 1)) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "it has a scale or offset that is not CF's, and products apply those in different ways. Give it the"
                             + " scale_factor and add_offset for which value = stored * scale_factor + add_offset");
         } else {
@@ -142,7 +142,7 @@ final class ProductAttributes {
         var marks = new ArrayList<Object>();
         namesAmong(MISSING_MARKS).forEach(name -> marks.addAll(given.numbers(name)));
         // ODIM's mark for "no echo" is a flag and no measurement, except that no rain is 0.
-        var packing = new Attributes(restated);
+        var packing = new ArrayAttributes(restated);
         double scale = first(packing, "scale_factor").orElse(1.0);
         double offset = first(packing, "add_offset").orElse(0.0);
         number(Set.of("undetect")).filter(mark -> mark * scale + offset != 0).ifPresent(marks::add);
@@ -155,10 +155,10 @@ final class ProductAttributes {
 
     /** GFDL's models write calendar_type, and some others name the calendar once for the whole file. */
     private void restateCalendar() {
-        if (given.has("calendar") || !TimeUnits.resembles(new Attributes(restated).text("units"))) {
+        if (given.has("calendar") || !TimeUnits.resembles(new ArrayAttributes(restated).text("units"))) {
             return;
         }
-        Attributes global = file.globalAttributes();
+        ArrayAttributes global = file.globalAttributes();
         String name = given.has("calendar_type") ? given.text("calendar_type") : global.text("calendar");
         if (!name.matches("(?i)|standard|gregorian")) {
             restated.put("calendar", List.of(name.equalsIgnoreCase("thirty_day_months") ? "360_day" : name));
@@ -179,7 +179,7 @@ final class ProductAttributes {
         return names.stream().flatMap(name -> namesByLetters.get(name).stream()).sorted();
     }
 
-    private static Optional<Double> first(Attributes attributes, String name) {
+    private static Optional<Double> first(ArrayAttributes attributes, String name) {
         return attributes.number(name, 0).map(Number::doubleValue);
     }
 

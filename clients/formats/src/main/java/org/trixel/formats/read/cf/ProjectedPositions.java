@@ -8,20 +8,20 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.trixel.formats.read.array.Attributes;
+import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.ChunkCache;
-import org.trixel.formats.read.array.Dimension;
 import org.trixel.formats.read.array.FileArray;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.formats.read.projection.GridMapping;
 import org.trixel.formats.read.projection.ProjectedChunks;
-import org.trixel.model.cells.Values;
+import org.trixel.model.cells.LayerValues;
 
 /** Gives arrays of latitude and longitude to the variables that have only a CF grid mapping and its two axes. */
 final class ProjectedPositions {
     private static final int MAX_AXIS_LENGTH = 1 << 22;
 
-    private final Directory directory;
+    private final ArrayDirectory directory;
     private final ChunkCache cache;
     private final List<FileArray> positions;
     private final Map<List<String>, String> coordinatesByGrid = new HashMap<>();
@@ -29,12 +29,12 @@ final class ProjectedPositions {
 
     private ProjectedPositions(List<FileArray> arrays, ChunkCache cache) {
         this.cache = cache;
-        directory = new Directory(arrays);
-        positions = arrays.stream().filter(Role.LATITUDE::fits).toList();
+        directory = new ArrayDirectory(arrays);
+        positions = arrays.stream().filter(CoordinateRole.LATITUDE::fits).toList();
     }
 
     /** A variable whose mapping cannot be used is made {@link FileArray.Opaque}, with the remedy. */
-    static List<FileArray> addTo(List<FileArray> arrays, Hints hints, ChunkCache cache) throws IOException {
+    static List<FileArray> addTo(List<FileArray> arrays, CoordinateHints hints, ChunkCache cache) throws IOException {
         List<FileArray> marked =
                 arrays.stream().map(ProjectedPositions::markIfRotated).toList();
         if (hints.latitude().isPresent()
@@ -46,7 +46,7 @@ final class ProjectedPositions {
         for (FileArray array : marked) {
             try {
                 all.add(projected.withPositions(array));
-            } catch (Unreadable e) {
+            } catch (UnreadableFile e) {
                 all.add(array.refused(e.getMessage()));
             }
         }
@@ -99,10 +99,10 @@ final class ProjectedPositions {
     private Optional<FileArray> axis(FileArray variable, String letter, String rotatedName) {
         return directory
                 .axesOf(variable)
-                .filter(axis -> Role.standardName(axis).isEmpty()
+                .filter(axis -> CoordinateRole.standardName(axis).isEmpty()
                         ? axis.name().equalsIgnoreCase(letter)
                                 || axis.attributes().text("axis").equalsIgnoreCase(letter)
-                        : Role.standardName(axis).matches("projection_" + letter + "_.*|" + rotatedName))
+                        : CoordinateRole.standardName(axis).matches("projection_" + letter + "_.*|" + rotatedName))
                 .findFirst();
     }
 
@@ -113,25 +113,26 @@ final class ProjectedPositions {
                 mapping.projection(),
                 mapping.eastings(valuesOf(x), x.attributes().text("units")),
                 mapping.northings(valuesOf(y), y.attributes().text("units")));
-        List<Dimension> dimensions =
+        List<ArrayDimension> dimensions =
                 List.of(y.dimensions().getFirst(), x.dimensions().getFirst());
         String prefix = mappingArray.name() + (coordinatesByGrid.isEmpty() ? "" : coordinatesByGrid.size() + 1);
-        return add(prefix, Role.LATITUDE, dimensions, chunks.latitudes())
+        return add(prefix, CoordinateRole.LATITUDE, dimensions, chunks.latitudes())
                 + " "
-                + add(prefix, Role.LONGITUDE, dimensions, chunks.longitudes());
+                + add(prefix, CoordinateRole.LONGITUDE, dimensions, chunks.longitudes());
     }
 
-    private String add(String prefix, Role role, List<Dimension> dimensions, FileArray.Numbers numbers) {
-        var attributes = new Attributes(Map.of("standard_name", List.of(role.toString())));
+    private String add(String prefix, CoordinateRole role, List<ArrayDimension> dimensions, FileArray.Numbers numbers) {
+        var attributes = new ArrayAttributes(Map.of("standard_name", List.of(role.toString())));
         added.add(new FileArray("/", prefix + "." + role, dimensions, attributes, numbers));
         return "/" + added.getLast().name();
     }
 
     private double[] valuesOf(FileArray axis) throws IOException {
         if (axis.shape()[0] > MAX_AXIS_LENGTH) {
-            throw new Unreadable("%s has %d values, which is too many. Split the grid", axis.path(), axis.shape()[0]);
+            throw new UnreadableFile(
+                    "%s has %d values, which is too many. Split the grid", axis.path(), axis.shape()[0]);
         }
-        Values values = PlaneReader.readAll(axis, Plane.oneColumn(axis.dimensions()), cache);
+        LayerValues values = PlaneReader.readAll(axis, ArrayPlane.oneColumn(axis.dimensions()), cache);
         return IntStream.range(0, values.length()).mapToDouble(values::value).toArray();
     }
 }

@@ -8,9 +8,9 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.trixel.formats.read.array.Attributes;
+import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.FileArray;
-import org.trixel.model.cells.Unit;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Accumulation;
 import org.trixel.model.dataset.TimeSampling;
 import org.trixel.model.time.Calendar;
@@ -41,16 +41,16 @@ final class SamplingFinder {
         }
     }
 
-    private final Frame frame;
+    private final CoordinateFrame frame;
     private final Optional<UsualPeriod> ofBounds;
     private final Optional<UsualPeriod> stated;
 
-    /** @param steps a grid's */
-    SamplingFinder(Attributes global, Frame frame, Steps steps, Calendar calendar) {
+    /** @param fileUnits a grid's */
+    SamplingFinder(ArrayAttributes global, CoordinateFrame frame, FileUnits fileUnits, Calendar calendar) {
         this.frame = frame;
         // A model's first step often has empty bounds.
-        List<TimeRange> bounds = steps.units().stream()
-                .map(unit -> ((Unit.Step) unit).bounds())
+        List<TimeRange> bounds = fileUnits.units().stream()
+                .map(unit -> ((IngestUnit.Step) unit).bounds())
                 .filter(step -> step.length() > 0)
                 .toList();
         ofBounds = Stream.of(UsualPeriod.values())

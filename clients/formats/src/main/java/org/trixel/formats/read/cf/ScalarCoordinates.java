@@ -7,7 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.trixel.formats.read.array.Attributes;
+import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
@@ -28,21 +28,26 @@ final class ScalarCoordinates {
     private static final Pattern FORECAST_PERIOD = words("forecast_period|step");
     private static final Pattern INTERVAL = Pattern.compile("sum \\(interval: ([^)]+)\\)");
 
-    private final Directory directory;
-    private final Frame frame;
+    private final ArrayDirectory directory;
+    private final CoordinateFrame frame;
     private final boolean hasBounds;
     private final boolean isSwath;
     private final ChunkCache cache;
     private final List<FileArray> candidates;
-    private final Attributes global;
+    private final ArrayAttributes global;
 
-    ScalarCoordinates(Attributes global, Directory directory, Frame frame, Steps steps, ChunkCache cache) {
+    ScalarCoordinates(
+            ArrayAttributes global,
+            ArrayDirectory directory,
+            CoordinateFrame frame,
+            FileUnits fileUnits,
+            ChunkCache cache) {
         this.directory = directory;
         this.frame = frame;
         this.cache = cache;
         this.global = global;
-        hasBounds = steps.timing() == Schema.Timing.BOUNDED;
-        isSwath = steps.isGranule();
+        hasBounds = fileUnits.timing() == Schema.Timing.BOUNDED;
+        isSwath = fileUnits.isGranule();
         candidates = directory.all().stream().filter(this::isSingleValue).toList();
     }
 
@@ -58,7 +63,7 @@ final class ScalarCoordinates {
                     : scalar != variable && countsUnlisted(scalar, variable);
             // The schema has a numeric axis's value already, among the variable's dimensions.
             if (counts && !(axes.contains(scalar) && scalar.holdsNumbers())) {
-                String standardName = Role.standardName(scalar);
+                String standardName = CoordinateRole.standardName(scalar);
                 scalars.add(
                         new ScalarCoordinate(standardName.isEmpty() ? scalar.name() : standardName, valueOf(scalar)));
             }
@@ -88,8 +93,8 @@ final class ScalarCoordinates {
 
     /** A granule lists all manner of things about itself, so there only the known kinds count. */
     private boolean countsIfListed(FileArray scalar) {
-        boolean isPartOfTime =
-                frame.clock().stream().anyMatch(clock -> clock.arrays().contains(scalar));
+        boolean isPartOfTime = frame.clock().stream()
+                .anyMatch(timeCoordinates -> timeCoordinates.arrays().contains(scalar));
         return !isPartOfTime && !isOfOneFile(scalar) && (!isSwath || isMember(scalar) || isLevel(scalar));
     }
 
@@ -107,9 +112,9 @@ final class ScalarCoordinates {
     static boolean isOfOneFile(FileArray scalar) {
         return !isMember(scalar)
                 && (isNamed(scalar, OF_ONE_FILE)
-                        || Role.TIME.fits(scalar)
-                        || Role.LATITUDE.fits(scalar)
-                        || Role.LONGITUDE.fits(scalar)
+                        || CoordinateRole.TIME.fits(scalar)
+                        || CoordinateRole.LATITUDE.fits(scalar)
+                        || CoordinateRole.LONGITUDE.fits(scalar)
                         || scalar.attributes().has("grid_mapping_name"));
     }
 
@@ -130,7 +135,7 @@ final class ScalarCoordinates {
 
     private static boolean isNamed(FileArray scalar, Pattern words) {
         return words.matcher(scalar.name()).find()
-                || words.matcher(Role.standardName(scalar)).find();
+                || words.matcher(CoordinateRole.standardName(scalar)).find();
     }
 
     /** A number is written as its shortest decimal, so that it is the same in float32 and in float64. */
@@ -138,7 +143,7 @@ final class ScalarCoordinates {
         if (scalar.content() instanceof FileArray.Text text) {
             return shortened(text.value().get());
         }
-        double value = PlaneReader.readAll(scalar, Plane.oneColumn(scalar.dimensions()), cache)
+        double value = PlaneReader.readAll(scalar, ArrayPlane.oneColumn(scalar.dimensions()), cache)
                 .value(0);
         if (Double.isNaN(value)) {
             return "missing";

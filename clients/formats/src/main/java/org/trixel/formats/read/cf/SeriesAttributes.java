@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import org.trixel.formats.read.array.Attributes;
+import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.model.dataset.Experiment;
 
@@ -47,10 +47,10 @@ final class SeriesAttributes {
     private SeriesAttributes() {}
 
     /** The values by their names. */
-    static Map<String, String> of(FileArray variable, Attributes global, Frame frame) {
+    static Map<String, String> of(FileArray variable, ArrayAttributes global, CoordinateFrame frame) {
         var found = new LinkedHashMap<String, String>();
         identifyingNames(global).forEach(name -> found.put(name, global.text(name)));
-        Attributes own = variable.attributes();
+        ArrayAttributes own = variable.attributes();
         for (String name : own.readableNames()) {
             if (name.equals("GRIB_perturbationNumber")
                     || (name.startsWith(GDAL_COORDINATE) && !TimeWords.areIn(name))) {
@@ -68,7 +68,7 @@ final class SeriesAttributes {
     }
 
     /** A decadal prediction's includes its start, since those of different years cover the same times. */
-    static Experiment experimentOf(Attributes global) {
+    static Experiment experimentOf(ArrayAttributes global) {
         return EXPERIMENT.stream()
                 .map(global::text)
                 .filter(name -> !name.isEmpty())
@@ -79,7 +79,7 @@ final class SeriesAttributes {
     }
 
     /** The experiment is not among them, since a scenario continues the historical run. */
-    private static List<String> identifyingNames(Attributes global) {
+    private static List<String> identifyingNames(ArrayAttributes global) {
         List<String> member = MEMBER.stream()
                 .filter(global::has)
                 .findFirst()

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.trixel.formats.read.array.Dimension;
+import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.FileArray;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /**
  * Finds the cells' own times where the time that CF points to is only a reference: that of a granule, as in GHRSST and
@@ -20,14 +20,14 @@ final class TimeOffsets {
     private static final Pattern VALID_TIME = Pattern.compile("(?i)valid|verif");
     private static final Pattern START_TIME = Pattern.compile("(?i)ref|init");
 
-    private final Directory directory;
-    private final Hints hints;
+    private final ArrayDirectory directory;
+    private final CoordinateHints hints;
 
     private final DateFieldFinder dateFields;
     private final List<FileArray> namedAsTime;
     private final List<FileArray> forecastPeriods;
 
-    TimeOffsets(Directory directory, Hints hints, DateFieldFinder dateFields) {
+    TimeOffsets(ArrayDirectory directory, CoordinateHints hints, DateFieldFinder dateFields) {
         this.directory = directory;
         this.hints = hints;
         this.dateFields = dateFields;
@@ -36,19 +36,19 @@ final class TimeOffsets {
                 .filter(array -> !directory.isBounds(array))
                 .toList();
         forecastPeriods = directory.all().stream()
-                .filter(array -> Role.standardName(array).equals("forecast_period"))
+                .filter(array -> CoordinateRole.standardName(array).equals("forecast_period"))
                 .toList();
     }
 
     /** The reference itself, if nothing refines it. */
-    Clock refine(Clock.Elapsed reference, FileArray variable, Frame places) {
+    TimeCoordinates refine(TimeCoordinates.Elapsed reference, FileArray variable, CoordinateFrame places) {
         if (hints.time().isEmpty()) {
-            boolean isStart = Role.standardName(reference.array()).equals("forecast_reference_time");
+            boolean isStart = CoordinateRole.standardName(reference.array()).equals("forecast_reference_time");
             Optional<FileArray> period = forecastPeriods.stream()
                     .filter(array -> isStart && serves(array, variable))
                     .findFirst();
             if (period.isPresent()) {
-                return Clock.AfterReference.of(reference, period.get());
+                return TimeCoordinates.AfterReference.of(reference, period.get());
             }
             checkNotForecastStart(reference.array(), variable);
         }
@@ -62,7 +62,7 @@ final class TimeOffsets {
                 .filter(array -> isLeadTime(array) && time.dimensions().containsAll(array.dimensions()))
                 .findFirst();
         if (lead.isPresent() && !isValidTime(time)) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "its time, %1$s, may be when the forecast began, with the lead time in %2$s. If so, give"
                             + " `--time %1$s,%2$s`; if it is when the values hold, `--time %1$s`",
                     time.path(), lead.get().path());
@@ -71,27 +71,28 @@ final class TimeOffsets {
 
     private static boolean isLeadTime(FileArray array) {
         return TimeUnits.isDuration(array.attributes().text("units"))
-                && (Role.standardName(array).equals("forecast_period")
+                && (CoordinateRole.standardName(array).equals("forecast_period")
                         || LEAD_TIME.matcher(TimeWords.joined(array.name())).matches());
     }
 
     /** It says so, or the forecast's start is in another variable. */
     private boolean isValidTime(FileArray time) {
-        return Role.standardName(time).equals("time")
+        return CoordinateRole.standardName(time).equals("time")
                 || VALID_TIME
                         .matcher(time.name() + " " + time.attributes().text("long_name"))
                         .find()
                 || directory.all().stream()
                         .anyMatch(other -> other != time
-                                && Role.TIME.fits(other)
+                                && CoordinateRole.TIME.fits(other)
                                 && START_TIME
-                                        .matcher(other.name() + " " + Role.standardName(other))
+                                        .matcher(other.name() + " " + CoordinateRole.standardName(other))
                                         .find());
     }
 
-    private Clock withCellTimes(Clock.Elapsed reference, FileArray variable, Frame places) {
+    private TimeCoordinates withCellTimes(
+            TimeCoordinates.Elapsed reference, FileArray variable, CoordinateFrame places) {
         List<FileArray> finer = namedAsTime.stream()
-                .filter(array -> FrameFinder.spans(variable, array) && isFiner(array, reference, places))
+                .filter(array -> CoordinateFinder.spans(variable, array) && isFiner(array, reference, places))
                 .toList();
         List<FileArray> known = finer.stream()
                 .filter(array -> hasKnownName(array) && serves(array, variable))
@@ -101,7 +102,7 @@ final class TimeOffsets {
             FileArray offsets = known.getFirst();
             return TimeUnits.resembles(offsets.attributes().text("units"))
                     ? TimeScale.clockOf(offsets, places, hints.countsLeapSeconds())
-                    : Clock.AfterReference.of(reference, offsets);
+                    : TimeCoordinates.AfterReference.of(reference, offsets);
         }
         if (!hints.time().isEmpty()) {
             return reference;
@@ -111,9 +112,10 @@ final class TimeOffsets {
             checkNone(isSwath ? known : List.of(), reference.array());
             return reference;
         }
-        Optional<Clock> fields = dateFields
+        Optional<TimeCoordinates> fields = dateFields
                 .clockOf(variable, places)
-                .filter(clock -> finer.contains(clock.arrays().getFirst()));
+                .filter(timeCoordinates ->
+                        finer.contains(timeCoordinates.arrays().getFirst()));
         if (fields.isPresent()) {
             return fields.get();
         }
@@ -131,26 +133,26 @@ final class TimeOffsets {
     /** A subsetting service keeps a granule's time coordinate, but drops the offsets unless they are asked for. */
     private static void checkNotBareReference(FileArray time) {
         if (TimeWords.split(time.attributes().text("long_name")).contains("reference")) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "its time, %s, is only a reference, and the offsets from it are absent. Get the file with them, or give"
                             + " `--time %s` to put every cell at that time",
                     time.path(), time.path());
         }
     }
 
-    private static boolean isPerLine(FileArray array, Frame places) {
+    private static boolean isPerLine(FileArray array, CoordinateFrame places) {
         return !array.dimensions().containsAll(places.positionDimensions());
     }
 
     /** Whether it tells apart cells to which the reference gives one time. */
-    private static boolean isFiner(FileArray array, Clock reference, Frame places) {
-        List<Dimension> own = reference.dimensions();
+    private static boolean isFiner(FileArray array, TimeCoordinates reference, CoordinateFrame places) {
+        List<ArrayDimension> own = reference.dimensions();
         return array.dimensions().stream()
                 .anyMatch(dimension -> places.positionDimensions().contains(dimension) && !own.contains(dimension));
     }
 
     private boolean serves(FileArray offsets, FileArray variable) {
-        return FrameFinder.spans(variable, offsets)
+        return CoordinateFinder.spans(variable, offsets)
                 && directory.seenFrom(variable, offsets.name()).orElse(null) == offsets;
     }
 
@@ -170,7 +172,7 @@ final class TimeOffsets {
         FileArray own =
                 finer.stream().filter(TimeOffsets::hasTimeUnits).findFirst().orElse(finer.getFirst());
         boolean isWhole = TimeUnits.resembles(own.attributes().text("units"));
-        throw new Unreadable(
+        throw new UnreadableFile(
                 "its time, %s, may be only a reference, with the cells' own in %s. If so, %sgive `--time %s`; if not, `--time %s`",
                 reference.path(),
                 own.path(),

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.FileArray;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.model.time.Calendar;
 
 /**
@@ -20,13 +20,14 @@ final class TimeScale {
     private TimeScale() {}
 
     /** @param countsLeapSeconds what the user says, if anything */
-    static Clock.Elapsed clockOf(FileArray time, Frame places, Optional<Boolean> countsLeapSeconds) {
+    static TimeCoordinates.Elapsed clockOf(
+            FileArray time, CoordinateFrame places, Optional<Boolean> countsLeapSeconds) {
         String given = time.attributes().text("units");
         TimeUnits units = isHdfEosTime(time) && !TimeUnits.resembles(given)
                 ? TAI93
                 : TimeUnits.parse(given, time.attributes().text("calendar"));
         boolean counts = countsLeapSeconds.orElseGet(() -> countsLeapSeconds(time, units, places));
-        return new Clock.Elapsed(time, counts ? units.countingLeapSeconds() : units);
+        return new TimeCoordinates.Elapsed(time, counts ? units.countingLeapSeconds() : units);
     }
 
     /** HDF-EOS defines this field of a swath as TAI93, so its files need not say so. */
@@ -34,7 +35,7 @@ final class TimeScale {
         return array.path().matches("HDFEOS/SWATHS/[^/]+/Geolocation Fields/Time");
     }
 
-    private static boolean countsLeapSeconds(FileArray time, TimeUnits units, Frame places) {
+    private static boolean countsLeapSeconds(FileArray time, TimeUnits units, CoordinateFrame places) {
         // Only the titles: the comments on a time in UTC often explain how it differs from TAI.
         List<String> title = wordsOf(time, "long_name", "Title");
         if (units.equals(TAI93)) {
@@ -64,8 +65,8 @@ final class TimeScale {
                 .toList();
     }
 
-    private static Unreadable undecided(FileArray time, String doubt) {
-        return new Unreadable(
+    private static UnreadableFile undecided(FileArray time, String doubt) {
+        return new UnreadableFile(
                 "its time, %s, %s. Give `--leap-seconds counted` if it counts every second since an epoch in UTC, or"
                         + " `--leap-seconds ignored` if its days all have 86,400, or name another with --time",
                 time.path(), doubt);

@@ -5,7 +5,7 @@ import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.model.time.Calendar;
 
 /** CF's "hours since 1900-01-01", in a calendar. */
@@ -34,7 +34,7 @@ record TimeUnits(double unitMillis, long epoch, FileCalendar calendar, boolean c
         Matcher parts = UNITS.matcher(units);
         OptionalLong epoch = parts.matches() ? epochOf(parts.group(2), calendar) : OptionalLong.empty();
         if (epoch.isEmpty()) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "the time units '%s' are not a unit and a date of their calendar."
                             + " Set them to something like 'hours since 2020-01-01 00:00:00'",
                     units);
@@ -48,7 +48,7 @@ record TimeUnits(double unitMillis, long epoch, FileCalendar calendar, boolean c
 
     TimeUnits countingLeapSeconds() {
         if (calendar != FileCalendar.STANDARD && calendar != FileCalendar.PROLEPTIC) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "leap seconds can be counted only in the standard calendar. Give `--leap-seconds ignored`");
         }
         return new TimeUnits(unitMillis, epoch, calendar, true);
@@ -62,7 +62,7 @@ record TimeUnits(double unitMillis, long epoch, FileCalendar calendar, boolean c
         }
         double millis = fixedMillisIn(name);
         if (millis == 0) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "the time unit '%s' has no fixed length. Rewrite the times in days, hours or seconds", unit);
         }
         return millis;

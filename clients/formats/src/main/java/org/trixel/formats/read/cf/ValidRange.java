@@ -1,23 +1,23 @@
 package org.trixel.formats.read.cf;
 
 import java.util.Optional;
-import org.trixel.formats.read.array.Attributes;
+import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.NumberType;
-import org.trixel.model.cells.Values;
+import org.trixel.model.cells.LayerValues;
 
 /** One end of a valid range is tested on the unpacked value if it is a float and the numbers are packed integers. */
 record ValidRange(Optional<Number> least, Optional<Number> greatest) {
 
-    static ValidRange ofStored(Attributes attributes, NumberType type) {
+    static ValidRange ofStored(ArrayAttributes attributes, NumberType type) {
         return of(attributes, type, false);
     }
 
-    static ValidRange ofUnpacked(Attributes attributes, NumberType type) {
+    static ValidRange ofUnpacked(ArrayAttributes attributes, NumberType type) {
         return of(attributes, type, true);
     }
 
     /** Makes the values that lie outside missing. */
-    void blank(Values values) {
+    void blank(LayerValues values) {
         if (least.isEmpty() && greatest.isEmpty()) {
             return;
         }
@@ -27,14 +27,14 @@ record ValidRange(Optional<Number> least, Optional<Number> greatest) {
             double value = values.value(i);
             if (value < low || value > high) {
                 switch (values) {
-                    case Values.Floats floats -> floats.stored()[i] = Float.NaN;
-                    case Values.Doubles doubles -> doubles.stored()[i] = Double.NaN;
+                    case LayerValues.Floats floats -> floats.stored()[i] = Float.NaN;
+                    case LayerValues.Doubles doubles -> doubles.stored()[i] = Double.NaN;
                 }
             }
         }
     }
 
-    private static ValidRange of(Attributes attributes, NumberType type, boolean unpacked) {
+    private static ValidRange of(ArrayAttributes attributes, NumberType type, boolean unpacked) {
         boolean isRange = attributes.numbers("valid_range").size() == 2;
         String lower = isRange ? "valid_range" : "valid_min";
         String upper = isRange ? "valid_range" : "valid_max";
@@ -43,7 +43,7 @@ record ValidRange(Optional<Number> least, Optional<Number> greatest) {
                 attributes.number(upper, isRange ? 1 : 0).filter(_ -> isUnpacked(attributes, upper, type) == unpacked));
     }
 
-    private static boolean isUnpacked(Attributes attributes, String name, NumberType type) {
+    private static boolean isUnpacked(ArrayAttributes attributes, String name, NumberType type) {
         return !type.isFloat()
                 && (attributes.has("scale_factor") || attributes.has("add_offset"))
                 && attributes.values().get(name).stream().anyMatch(ValidRange::isFloat);

@@ -7,13 +7,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import org.trixel.formats.read.array.Attributes;
+import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
+import org.trixel.model.cells.FloatArrayPool;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.SpareFloats;
-import org.trixel.model.cells.Values;
 
 /** The one place that interprets fill values, valid ranges, {@code _Unsigned} and packing. */
 final class ValueDecoder {
@@ -25,12 +25,12 @@ final class ValueDecoder {
     private final NumberType type;
     private final ByteOrder order;
     private final Packing packing;
-    private final Missing missing;
+    private final MissingValues missing;
     private final double storedOffset;
     private final ValidRange unpackedRange;
 
     ValueDecoder(FileArray array) {
-        Attributes attributes = array.attributes();
+        ArrayAttributes attributes = array.attributes();
         type = withSign(array.numbers().type(), attributes.text("_Unsigned").toLowerCase(Locale.ROOT));
         order = array.numbers().order();
         packing = new Packing(
@@ -44,8 +44,8 @@ final class ValueDecoder {
         marks.addAll(attributes.numbers("missing_value"));
         ValidRange range = ValidRange.ofStored(attributes, type);
         missing = type.isFloat()
-                ? Missing.Floats.of(type, marks, range.least(), range.greatest())
-                : Missing.Integers.of(type, marks, range.least(), range.greatest());
+                ? MissingValues.Floats.of(type, marks, range.least(), range.greatest())
+                : MissingValues.Integers.of(type, marks, range.least(), range.greatest());
         storedOffset = single(array, STORED_OFFSET, 0);
         unpackedRange = ValidRange.ofUnpacked(attributes, type);
     }
@@ -58,8 +58,8 @@ final class ValueDecoder {
         return packing.scale() != 1 || packing.offset() != 0 || storedOffset != 0;
     }
 
-    Values decode(byte[] stored, SpareFloats spares) {
-        Values values = decodeStored(stored, spares);
+    LayerValues decode(byte[] stored, FloatArrayPool spares) {
+        LayerValues values = decodeStored(stored, spares);
         if (storedOffset != 0) {
             values = lessOffset(values);
         }
@@ -67,24 +67,24 @@ final class ValueDecoder {
         return values;
     }
 
-    private Values lessOffset(Values values) {
+    private LayerValues lessOffset(LayerValues values) {
         double[] shifted = new double[values.length()];
         Arrays.setAll(shifted, index -> values.stored(index) - storedOffset);
-        return new Values.Doubles(shifted, packing);
+        return new LayerValues.Doubles(shifted, packing);
     }
 
-    private Values decodeStored(byte[] stored, SpareFloats spares) {
+    private LayerValues decodeStored(byte[] stored, FloatArrayPool spares) {
         ByteBuffer numbers = ByteBuffer.wrap(stored).order(order);
         int count = stored.length / type.bytes();
         return switch (missing) {
-            case Missing.Floats rule when type == NumberType.FLOAT64 -> doubles(numbers, count, rule);
-            case Missing.Floats rule -> floats(numbers, spares.give(count), rule);
-            case Missing.Integers rule when type.bytes() <= 2 -> shortIntegers(numbers, spares.give(count), rule);
-            case Missing.Integers rule -> longIntegers(numbers, count, rule);
+            case MissingValues.Floats rule when type == NumberType.FLOAT64 -> doubles(numbers, count, rule);
+            case MissingValues.Floats rule -> floats(numbers, spares.give(count), rule);
+            case MissingValues.Integers rule when type.bytes() <= 2 -> shortIntegers(numbers, spares.give(count), rule);
+            case MissingValues.Integers rule -> longIntegers(numbers, count, rule);
         };
     }
 
-    private Values floats(ByteBuffer numbers, float[] values, Missing.Floats rule) {
+    private LayerValues floats(ByteBuffer numbers, float[] values, MissingValues.Floats rule) {
         int count = values.length;
         if (type == NumberType.FLOAT32) {
             numbers.asFloatBuffer().get(values);
@@ -94,17 +94,17 @@ final class ValueDecoder {
             }
         }
         rule.blank(values);
-        return new Values.Floats(values, packing);
+        return new LayerValues.Floats(values, packing);
     }
 
-    private Values doubles(ByteBuffer numbers, int count, Missing.Floats rule) {
+    private LayerValues doubles(ByteBuffer numbers, int count, MissingValues.Floats rule) {
         double[] values = new double[count];
         numbers.asDoubleBuffer().get(values);
         rule.blank(values);
-        return new Values.Doubles(values, packing);
+        return new LayerValues.Doubles(values, packing);
     }
 
-    private Values shortIntegers(ByteBuffer numbers, float[] values, Missing.Integers rule) {
+    private LayerValues shortIntegers(ByteBuffer numbers, float[] values, MissingValues.Integers rule) {
         int count = values.length;
         if (type.bytes() == 1) {
             byte[] bytes = numbers.array();
@@ -120,14 +120,14 @@ final class ValueDecoder {
                 values[i] = shorts[i] & mask;
             }
         }
-        Missing.Floats floatRule = rule.asFloats();
+        MissingValues.Floats floatRule = rule.asFloats();
         if (!floatRule.admitsUpTo(1 << Byte.SIZE * type.bytes())) {
             floatRule.blank(values);
         }
-        return new Values.Floats(values, packing);
+        return new LayerValues.Floats(values, packing);
     }
 
-    private Values longIntegers(ByteBuffer numbers, int count, Missing.Integers rule) {
+    private LayerValues longIntegers(ByteBuffer numbers, int count, MissingValues.Integers rule) {
         double[] values = new double[count];
         long mask = type == NumberType.UINT32 ? 0xffffffffL : -1;
         for (int i = 0; i < count; i++) {
@@ -140,7 +140,7 @@ final class ValueDecoder {
                 values[i] = (double) number;
             }
         }
-        return new Values.Doubles(values, packing);
+        return new LayerValues.Doubles(values, packing);
     }
 
     private static NumberType withSign(NumberType stored, String unsigned) {
@@ -157,7 +157,8 @@ final class ValueDecoder {
         }
         List<Number> numbers = array.attributes().numbers(name);
         if (numbers.size() != 1 || !Double.isFinite(numbers.getFirst().doubleValue())) {
-            throw new Unreadable("the %s of %s is not one finite number. Correct that attribute", name, array.path());
+            throw new UnreadableFile(
+                    "the %s of %s is not one finite number. Correct that attribute", name, array.path());
         }
         return numbers.getFirst().doubleValue();
     }

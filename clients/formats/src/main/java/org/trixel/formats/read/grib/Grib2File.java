@@ -15,13 +15,13 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.ArrayFile;
-import org.trixel.formats.read.array.Attributes;
-import org.trixel.formats.read.array.Dimension;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.FileBytes;
 import org.trixel.formats.read.array.NumberType;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.model.dataset.Accumulation;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.Durations;
@@ -32,7 +32,7 @@ import ucar.unidata.io.RandomAccessFile;
 public final class Grib2File {
     private final RandomAccessFile input;
     private final Optional<Duration> accumulation;
-    private final Coordinates coordinates = new Coordinates();
+    private final GribCoordinates coordinates = new GribCoordinates();
 
     private Grib2File(RandomAccessFile input, Optional<Duration> accumulation) {
         this.input = input;
@@ -40,7 +40,7 @@ public final class Grib2File {
     }
 
     public static boolean followsHeader(FileBytes bytes) throws IOException {
-        return Messages.headerLength(bytes).isPresent();
+        return GribMessages.headerLength(bytes).isPresent();
     }
 
     /** @param accumulation of fields that cover an interval, only those of this length are read */
@@ -48,7 +48,7 @@ public final class Grib2File {
         var input = new RandomAccessFile(path.toString(), "r");
         try (bytes) {
             input.order(RandomAccessFile.BIG_ENDIAN);
-            List<FileArray> arrays = new Grib2File(input, accumulation).arraysOf(new Messages(bytes, input).read());
+            List<FileArray> arrays = new Grib2File(input, accumulation).arraysOf(new GribMessages(bytes, input).read());
             return new ArrayFile("GRIB2", arrays, Map::of, input::close);
         } catch (Throwable e) {
             input.close();
@@ -56,53 +56,53 @@ public final class Grib2File {
         }
     }
 
-    private List<FileArray> arraysOf(List<Field> fields) throws IOException {
-        var byName = fields.stream().collect(Collectors.groupingBy(Field::name, TreeMap::new, Collectors.toList()));
+    private List<FileArray> arraysOf(List<GribField> fields) throws IOException {
+        var byName = fields.stream().collect(Collectors.groupingBy(GribField::name, TreeMap::new, Collectors.toList()));
         var arrays = new ArrayList<FileArray>();
         for (var entry : byName.entrySet()) {
             String name = entry.getKey() + levelSuffix(entry.getValue());
             try {
                 arrays.add(variable(name, ofOneLength(entry.getValue())));
-            } catch (Unreadable e) {
+            } catch (UnreadableFile e) {
                 arrays.add(new FileArray(
-                        "/", name, List.of(), new Attributes(Map.of()), new FileArray.Opaque(e.getMessage())));
+                        "/", name, List.of(), new ArrayAttributes(Map.of()), new FileArray.Opaque(e.getMessage())));
             }
         }
         arrays.addAll(coordinates.arrays());
         return arrays;
     }
 
-    private void checkAlike(List<Field> fields) throws IOException {
-        Field first = fields.getFirst();
+    private void checkAlike(List<GribField> fields) throws IOException {
+        GribField first = fields.getFirst();
         first.grid().check();
-        for (Field field : fields) {
+        for (GribField field : fields) {
             field.values().check(input);
             if (!field.grid().equals(first.grid())) {
-                throw new Unreadable("its fields have different grids. Separate them with `grib_copy`");
+                throw new UnreadableFile("its fields have different grids. Separate them with `grib_copy`");
             }
         }
-        if (fields.stream().map(Field::level).distinct().count()
+        if (fields.stream().map(GribField::level).distinct().count()
                 < fields.stream()
                         .map(field -> List.of(field.level(), field.secondLevel()))
                         .distinct()
                         .count()) {
-            throw new Unreadable("it has different layers that begin at one level. Separate them with `grib_copy`");
+            throw new UnreadableFile("it has different layers that begin at one level. Separate them with `grib_copy`");
         }
     }
 
-    private FileArray variable(String name, List<Field> fields) throws IOException {
+    private FileArray variable(String name, List<GribField> fields) throws IOException {
         checkAlike(fields);
-        Field first = fields.getFirst();
-        var dimensions = new ArrayList<Dimension>();
-        var indexers = new ArrayList<Function<Field, Integer>>();
+        GribField first = fields.getFirst();
+        var dimensions = new ArrayList<ArrayDimension>();
+        var indexers = new ArrayList<Function<GribField, Integer>>();
         List<TimeRange> periods = fields.stream()
-                .map(Field::period)
+                .map(GribField::period)
                 .distinct()
                 .sorted(Comparator.comparing(TimeRange::end))
                 .toList();
         dimensions.add(coordinates.time(periods, first.isInterval()));
         indexers.add(field -> periods.indexOf(field.period()));
-        Map<String, Function<Field, Double>> further = ImmutableMap.of(
+        Map<String, Function<GribField, Double>> further = ImmutableMap.of(
                 "member",
                 field -> (double) field.member().orElse(0),
                 first.levelName(),
@@ -128,43 +128,43 @@ public final class Grib2File {
         return new FileArray("/", name, dimensions, attributesOf(fields), numbers);
     }
 
-    private Attributes attributesOf(List<Field> fields) {
-        Field first = fields.getFirst();
-        var attributes = new Attributes(Map.of("units", List.of(first.units())));
+    private ArrayAttributes attributesOf(List<GribField> fields) {
+        GribField first = fields.getFirst();
+        var attributes = new ArrayAttributes(Map.of("units", List.of(first.units())));
         if (first.isInterval()) {
             attributes = attributes.with("Grib_Statistical_Interval_Type", first.statisticName());
         }
         var scalars = new ArrayList<String>();
         first.definingCentre().ifPresent(centre -> scalars.add(coordinates.scalar("centre", centre)));
         if (first.member().isPresent()
-                && fields.stream().map(Field::member).distinct().count() == 1) {
+                && fields.stream().map(GribField::member).distinct().count() == 1) {
             scalars.add(coordinates.scalar("realization", first.member().get()));
         }
         return attributes.with("coordinates", String.join(" ", scalars));
     }
 
     /** Forecasts hold overlapping intervals, and a sum over all of them would count the same rain many times. */
-    private List<Field> ofOneLength(List<Field> fields) {
+    private List<GribField> ofOneLength(List<GribField> fields) {
         if (!fields.getFirst().isPlain()) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "it is not a plain analysis or forecast. Convert it to NetCDF, with cfgrib for example");
         }
         if (fields.getFirst().hasUndeclaredFlags()) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "it is an MRMS product, which has flags such as -99, -999 or -3 among its values. Convert it to"
                             + " NetCDF, with cfgrib for example, and list its flags in missing_value");
         }
-        var byLength =
-                fields.stream().collect(Collectors.groupingBy(Field::lengthMillis, TreeMap::new, Collectors.toList()));
-        if (fields.stream().noneMatch(Field::isInterval) || (accumulation.isEmpty() && areOneSeries(fields))) {
+        var byLength = fields.stream()
+                .collect(Collectors.groupingBy(GribField::lengthMillis, TreeMap::new, Collectors.toList()));
+        if (fields.stream().noneMatch(GribField::isInterval) || (accumulation.isEmpty() && areOneSeries(fields))) {
             return fields;
         }
         if (byLength.lastKey() == 0) {
-            throw new Unreadable("its fields cover no time, as at a forecast's start. Leave this step out");
+            throw new UnreadableFile("its fields cover no time, as at a forecast's start. Leave this step out");
         }
         return accumulation
                 .map(length -> byLength.get(length.toMillis()))
-                .orElseThrow(() -> new Unreadable(
+                .orElseThrow(() -> new UnreadableFile(
                         "its fields cover intervals of %s%s. Choose one of those with the option 'accumulation'",
                         byLength.keySet().stream().map(Durations::format).collect(Collectors.joining(", ")),
                         accumulation
@@ -173,8 +173,9 @@ public final class Grib2File {
     }
 
     /** Months differ in length, but running totals are no series even where they are all about a month long. */
-    private static boolean areOneSeries(List<Field> fields) {
-        List<TimeRange> periods = fields.stream().map(Field::period).distinct().toList();
+    private static boolean areOneSeries(List<GribField> fields) {
+        List<TimeRange> periods =
+                fields.stream().map(GribField::period).distinct().toList();
         long length = periods.getFirst().length();
         return length > 0
                 && periods.stream().allMatch(period -> new Accumulation(length).admits(period, Calendar.STANDARD))
@@ -182,9 +183,9 @@ public final class Grib2File {
     }
 
     /** A lone level is part of the name, so that a file of another level is not taken for the same variable. */
-    private static String levelSuffix(List<Field> fields) {
-        Field first = fields.getFirst();
-        if (!first.isPlain() || fields.stream().map(Field::level).distinct().count() > 1) {
+    private static String levelSuffix(List<GribField> fields) {
+        GribField first = fields.getFirst();
+        if (!first.isPlain() || fields.stream().map(GribField::level).distinct().count() > 1) {
             return "";
         }
         return Stream.concat(first.level().stream(), first.secondLevel().stream())

@@ -5,7 +5,7 @@ import java.io.OutputStream;
 import java.util.Set;
 import jj2000.j2k.util.FacilityManager;
 import jj2000.j2k.util.StreamMsgLogger;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 import ucar.nc2.grib.grib2.Grib2DataReader2;
 import ucar.nc2.grib.grib2.Grib2Drs;
 import ucar.nc2.grib.grib2.Grib2SectionBitMap;
@@ -53,7 +53,7 @@ record PackedValues(
         boolean isConstant = scaling.numberOfBits == 0 && !(scaling instanceof Grib2Drs.Type2);
         if (template == SIMPLE
                 && (long) packing.getDataPoints() * scaling.numberOfBits > 8 * (data.getMsgLength() - 5L)) {
-            throw Unreadable.damaged("a field has too few bits");
+            throw UnreadableFile.damaged("a field has too few bits");
         }
         double reference = scaling.referenceValue;
         double binary = Math.scalb(1.0, scaling.binaryScaleFactor);
@@ -102,7 +102,7 @@ record PackedValues(
     private void checkImageSize(RandomAccessFile input) throws IOException {
         input.seek(data.getStartingPosition() + 5 + 8);
         if ((long) input.readInt() * input.readInt() != packing.getDataPoints() || packing.getDataPoints() > points) {
-            throw Unreadable.damaged("a field's image has the wrong size");
+            throw UnreadableFile.damaged("a field's image has the wrong size");
         }
     }
 
@@ -118,7 +118,7 @@ record PackedValues(
         }
         boolean marksMissing = scaling instanceof Grib2Drs.Type2 groups && groups.missingValueManagement != 0;
         if (!marksMissing && present != packing.getDataPoints()) {
-            throw Unreadable.damaged(
+            throw UnreadableFile.damaged(
                     "a field has %d values in place of %d".formatted(present, packing.getDataPoints()));
         }
     }
@@ -127,8 +127,8 @@ record PackedValues(
         return (Grib2Drs.Type0) packing.getDrs(input);
     }
 
-    private Unreadable unsupported() {
-        return new Unreadable(
+    private UnreadableFile unsupported() {
+        return new UnreadableFile(
                 "Trixel cannot read its packing (template 5.%d) exactly."
                         + " Repack it with `grib_set -r -s packingType=grid_simple,bitsPerValue=24`",
                 packing.getDataTemplate());

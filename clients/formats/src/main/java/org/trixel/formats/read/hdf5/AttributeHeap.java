@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HashMap;
 import java.util.Map;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /**
  * Finds attribute messages in a fractal heap (section III.G of the HDF5 format), where an object keeps them if it has
@@ -64,7 +64,7 @@ final class AttributeHeap {
             return hugeObject(Utils.readBytesAsUnsignedLong(id, id.remaining()));
         }
         if (kind != MANAGED_OBJECT) {
-            throw Unreadable.damaged("an attribute has an unknown kind of id");
+            throw UnreadableFile.damaged("an attribute has an unknown kind of id");
         }
         long offset = Utils.readBytesAsUnsignedLong(id, offsetBytes);
         int length = Utils.readBytesAsUnsignedInt(id, id.remaining());
@@ -83,7 +83,7 @@ final class AttributeHeap {
         table.position(blockPrefixBytes() + (row * tableWidth + column) * addressBytes);
         long child = Utils.readBytesAsUnsignedLong(table, addressBytes);
         if (child == Constants.UNDEFINED_ADDRESS) {
-            throw Unreadable.damaged("an attribute lies in a block that was never written");
+            throw UnreadableFile.damaged("an attribute lies in a block that was never written");
         }
         if (blockBytes <= maxDirectBytes) {
             return inDirectBlock(child, blockBytes, offset % blockBytes, length);
@@ -104,7 +104,7 @@ final class AttributeHeap {
         ByteBuffer block = storage.readBufferFromAddress(address, bytes);
         int stored = block.getInt(blockPrefixBytes());
         if (hasChecksums && stored != ChecksumUtils.checksum(block.putInt(blockPrefixBytes(), 0))) {
-            throw Unreadable.damaged("a block of attributes fails its checksum");
+            throw UnreadableFile.damaged("a block of attributes fails its checksum");
         }
         return block;
     }
@@ -117,7 +117,7 @@ final class AttributeHeap {
         }
         HugeFractalHeapObjectUnfilteredRecord object = hugeObjects.get(id);
         if (object == null) {
-            throw Unreadable.damaged("a long attribute is not in its index");
+            throw UnreadableFile.damaged("a long attribute is not in its index");
         }
         return storage.readBufferFromAddress(object.getAddress(), Math.toIntExact(object.getLength()));
     }

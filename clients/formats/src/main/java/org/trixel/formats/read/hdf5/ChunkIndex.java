@@ -23,7 +23,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /**
  * Lists a dataset's written chunks with jHDF's index readers. Some indices number the chunks in place of naming them.
@@ -61,7 +61,7 @@ record ChunkIndex(HdfBackingStorage structure, ChunkedDatasetBase dataset, int c
             case ChunkedDataLayoutMessageV4.B_TREE_V2_INDEX ->
                 add(new BTreeIndex(structure, address, numbering(0)).getAllChunks(), 0, chunks);
             case ChunkedDataLayoutMessageV4.EXTENSIBLE_ARRAY_INDEX -> addExtensible(address, chunks);
-            default -> throw Unreadable.damaged("an unknown kind of chunk index");
+            default -> throw UnreadableFile.damaged("an unknown kind of chunk index");
         }
     }
 
@@ -72,7 +72,7 @@ record ChunkIndex(HdfBackingStorage structure, ChunkedDatasetBase dataset, int c
         int lengthBytes = structure.getSizeOfLengths();
         ByteBuffer maxIndexSet = structure.readBufferFromAddress(address + 12 + 4L * lengthBytes, lengthBytes);
         if (found.size() != Utils.readBytesAsUnsignedLong(maxIndexSet, lengthBytes)) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "%s has unwritten chunks among written ones, in an index that cannot then be read."
                             + " Rewrite the file with `h5repack --high=1`",
                     dataset.getPath());

@@ -23,8 +23,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.trixel.formats.read.array.Attributes;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /** Reads the attributes of datasets and groups. jHDF decodes each; {@link AttributeHeap} says why it does not list them. */
 record Hdf5Attributes(HdfBackingStorage storage) {
@@ -33,7 +33,7 @@ record Hdf5Attributes(HdfBackingStorage storage) {
 
     private static final int SHARED_MESSAGE_BIT = 1;
 
-    Attributes of(ObjectHeader header) {
+    ArrayAttributes of(ObjectHeader header) {
         var values = new HashMap<String, List<Object>>();
         for (AttributeMessage message : header.getMessagesOfType(AttributeMessage.class)) {
             values.put(message.getName(), valuesOf(message));
@@ -43,7 +43,7 @@ record Hdf5Attributes(HdfBackingStorage storage) {
                 addFromHeap(dense, values);
             }
         }
-        return new Attributes(values);
+        return new ArrayAttributes(values);
     }
 
     private void addFromHeap(AttributeInfoMessage dense, Map<String, List<Object>> values) {
@@ -51,7 +51,7 @@ record Hdf5Attributes(HdfBackingStorage storage) {
         var index = new BTreeV2<AttributeNameForIndexedAttributesRecord>(storage, dense.getAttributeNameBTreeAddress());
         for (AttributeNameForIndexedAttributesRecord entry : index.getRecords()) {
             if (entry.getFlags().get(SHARED_MESSAGE_BIT)) {
-                throw new Unreadable("its objects share their attributes. Rewrite it with `nccopy -k netCDF-4`");
+                throw new UnreadableFile("its objects share their attributes. Rewrite it with `nccopy -k netCDF-4`");
             }
             ByteBuffer bytes = heap.message(entry.getHeapId());
             String name = nameIn(bytes);
@@ -59,7 +59,7 @@ record Hdf5Attributes(HdfBackingStorage storage) {
                 values.put(name, valuesOf(new AttributeMessage(bytes, storage, entry.getFlags())));
             } catch (HdfException | IllegalArgumentException e) {
                 // A type that jHDF lacks need not keep the rest of the file from being read.
-                values.put(name, Attributes.UNREADABLE);
+                values.put(name, ArrayAttributes.UNREADABLE);
             }
         }
     }
@@ -87,7 +87,7 @@ record Hdf5Attributes(HdfBackingStorage storage) {
                 values.add(scales instanceof long[] addresses && addresses.length > 0 ? addresses[0] : -1L);
             }
         } else {
-            return Attributes.UNREADABLE;
+            return ArrayAttributes.UNREADABLE;
         }
         return values;
     }

@@ -9,14 +9,14 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.trixel.formats.read.array.Chunks;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.ArrayChunks;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /**
  * A chunked HDF5 dataset. jHDF's own reads are not used: they give zeros for unwritten chunks, apply filters that a
  * chunk skipped, and verify no checksum.
  */
-final class Hdf5Chunks implements Chunks {
+final class Hdf5Chunks implements ArrayChunks {
     private final Hdf5Storage storage;
     private final int[] shape;
     private final int chunkBytes;
@@ -29,9 +29,9 @@ final class Hdf5Chunks implements Chunks {
         this.fill = fill;
         shape = dataset.getChunkDimensions();
         if (shape.length != dataset.getDimensions().length) {
-            throw Unreadable.damaged("its chunks have the wrong number of dimensions");
+            throw UnreadableFile.damaged("its chunks have the wrong number of dimensions");
         }
-        chunkBytes = Chunks.bytesOf(shape, fill.length);
+        chunkBytes = ArrayChunks.bytesOf(shape, fill.length);
         filters = new Hdf5Filters(dataset.getHeader());
         chunksByOrigin = Suppliers.memoize(() -> new ChunkIndex(storage.structure(), dataset, chunkBytes).read());
     }

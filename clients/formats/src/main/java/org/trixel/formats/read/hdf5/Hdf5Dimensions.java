@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.trixel.formats.read.array.Attributes;
-import org.trixel.formats.read.array.Dimension;
+import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.ArrayDimension;
 
 /**
  * Names the dimensions of HDF5 datasets: by their dimension scales, as NetCDF-4 does; failing that by a {@code
@@ -17,7 +17,7 @@ import org.trixel.formats.read.array.Dimension;
 final class Hdf5Dimensions {
     private static final long UNLIMITED = -1;
 
-    private final Map<Dataset, Attributes> datasets;
+    private final Map<Dataset, ArrayAttributes> datasets;
     private final Map<Long, Dataset> scalesByAddress = new HashMap<>();
     private final Map<Long, Dataset> scalesByNetcdfId = new HashMap<>();
     private final Map<Dataset, List<@Nullable Dataset>> scalesByDataset = new HashMap<>();
@@ -25,7 +25,7 @@ final class Hdf5Dimensions {
     /** Each variable along an unlimited dimension grows by itself; the dimension is as long as the longest. */
     private final Map<Dataset, Integer> unlimitedLengths = new HashMap<>();
 
-    Hdf5Dimensions(Map<Dataset, Attributes> datasets) {
+    Hdf5Dimensions(Map<Dataset, ArrayAttributes> datasets) {
         this.datasets = datasets;
         datasets.forEach((dataset, attributes) -> {
             if (isScale(dataset)) {
@@ -44,19 +44,19 @@ final class Hdf5Dimensions {
         }
     }
 
-    List<Dimension> of(Dataset dataset) {
+    List<ArrayDimension> of(Dataset dataset) {
         int[] lengths = dataset.getDimensions();
         String[] names = datasets.get(dataset).text("DimensionNames").split(",", -1);
-        var dimensions = new ArrayList<Dimension>();
+        var dimensions = new ArrayList<ArrayDimension>();
         for (int axis = 0; axis < lengths.length; axis++) {
             Dataset scale = scalesByDataset.get(dataset).get(axis);
             if (scale != null) {
                 int length = dataset.getMaxSize()[axis] == UNLIMITED ? unlimitedLengths.get(scale) : lengths[axis];
-                dimensions.add(new Dimension(scale.getPath(), scale.getName(), length));
+                dimensions.add(new ArrayDimension(scale.getPath(), scale.getName(), length));
             } else if (names.length == lengths.length && !names[axis].isBlank()) {
-                dimensions.add(Dimension.named(names[axis].trim(), lengths[axis]));
+                dimensions.add(ArrayDimension.named(names[axis].trim(), lengths[axis]));
             } else {
-                dimensions.add(Dimension.unnamed(lengths[axis], dimensions));
+                dimensions.add(ArrayDimension.unnamed(lengths[axis], dimensions));
             }
         }
         return dimensions;

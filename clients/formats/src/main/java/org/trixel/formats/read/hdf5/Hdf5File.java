@@ -19,11 +19,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayFile;
-import org.trixel.formats.read.array.Attributes;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.FileBytes;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /** HDF5, and NetCDF-4, which is HDF5 with named dimensions. jHDF reads the structure. Links are not followed. */
 public final class Hdf5File {
@@ -48,7 +48,7 @@ public final class Hdf5File {
             return read(bytes);
         } catch (HdfException e) {
             if (String.valueOf(Throwables.getRootCause(e).getMessage()).contains("datatype version '5'")) {
-                throw new Unreadable(
+                throw new UnreadableFile(
                         "it has types in the format of HDF5 2.0, which Trixel lacks. Write it without libver='latest'");
             }
             throw e;
@@ -62,7 +62,7 @@ public final class Hdf5File {
         var found = new ArrayList<Dataset>();
         collect(file, groups, found);
         var reader = new Hdf5Attributes(file.getHdfBackingStorage());
-        var datasets = new LinkedHashMap<Dataset, Attributes>();
+        var datasets = new LinkedHashMap<Dataset, ArrayAttributes>();
         found.forEach(dataset -> datasets.put(dataset, reader.of(((DatasetBase) dataset).getHeader())));
 
         var dimensions = new Hdf5Dimensions(datasets);
@@ -97,8 +97,8 @@ public final class Hdf5File {
         }
     }
 
-    private static Map<String, Attributes> attributesOf(Collection<Group> groups, Hdf5Attributes reader) {
-        var byPath = new TreeMap<String, Attributes>();
+    private static Map<String, ArrayAttributes> attributesOf(Collection<Group> groups, Hdf5Attributes reader) {
+        var byPath = new TreeMap<String, ArrayAttributes>();
         for (Group group : groups) {
             byPath.put(group.getPath(), reader.of(ObjectHeader.readObjectHeader(reader.storage(), group.getAddress())));
         }

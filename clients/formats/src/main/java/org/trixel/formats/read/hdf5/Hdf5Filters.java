@@ -12,8 +12,8 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import org.trixel.formats.read.array.Compression;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.ChunkCompression;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /** Undoes the filters of a dataset's chunks. The numbers are those of the HDF Group's register. */
 final class Hdf5Filters {
@@ -21,7 +21,7 @@ final class Hdf5Filters {
     private static final int CHECKSUM_BYTES = 4;
 
     private final List<FilterInfo> filters;
-    private final List<Compression.Stage> stages;
+    private final List<ChunkCompression.Stage> stages;
 
     Hdf5Filters(ObjectHeader header) {
         filters = header.getMessagesOfType(FilterPipelineMessage.class).stream()
@@ -42,19 +42,19 @@ final class Hdf5Filters {
         return bytes;
     }
 
-    private static Compression.Stage stageOf(FilterInfo filter) {
+    private static ChunkCompression.Stage stageOf(FilterInfo filter) {
         int[] settings = filter.getData();
         return switch (filter.getId()) {
-            case 1 -> Compression::zlib;
-            case 2 -> (bytes, _) -> Compression.unshuffle(bytes, settings[0]);
+            case 1 -> ChunkCompression::zlib;
+            case 2 -> (bytes, _) -> ChunkCompression.unshuffle(bytes, settings[0]);
             case FLETCHER32 -> (bytes, _) -> withoutChecksum(bytes);
             case 32000 -> (bytes, _) -> new LzfFilter().decode(bytes, settings);
-            case 32001 -> Compression::blosc;
+            case 32001 -> ChunkCompression::blosc;
             case 32004 -> (bytes, _) -> new Lz4Filter().decode(bytes, settings);
             case 32008 -> (bytes, _) -> new BitShuffleFilter().decode(bytes, settings);
-            case 32015 -> Compression::zstd;
+            case 32015 -> ChunkCompression::zstd;
             default ->
-                throw new Unreadable(
+                throw new UnreadableFile(
                         "it needs HDF5 filter %d (%s), which Trixel lacks. Rewrite the file with `h5repack -f GZIP=1`",
                         filter.getId(), filter.getName());
         };
@@ -71,7 +71,7 @@ final class Hdf5Filters {
         }
         int stored = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(length);
         if ((stored & 0xffff) % 0xffff != low || (stored >>> 16) % 0xffff != high) {
-            throw Unreadable.damaged("a chunk fails its checksum");
+            throw UnreadableFile.damaged("a chunk fails its checksum");
         }
         return Arrays.copyOf(bytes, length);
     }

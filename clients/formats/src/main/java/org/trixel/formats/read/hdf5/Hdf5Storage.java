@@ -24,12 +24,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.trixel.formats.read.array.Chunks;
+import org.trixel.formats.read.array.ArrayChunks;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.FileBytes;
 import org.trixel.formats.read.array.FlatChunks;
 import org.trixel.formats.read.array.NumberType;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /** Finds the numbers of HDF5 datasets, which are kept in the header, in one piece, or in chunks. */
 record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
@@ -53,7 +53,7 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
                     type.get(),
                     order,
                     chunksOf((DatasetBase) dataset, type.get().bytes()));
-        } catch (Unreadable e) {
+        } catch (UnreadableFile e) {
             return new FileArray.Opaque(e.getMessage());
         }
     }
@@ -93,7 +93,7 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
         return address + structure.getUserBlockSize();
     }
 
-    private Chunks chunksOf(DatasetBase dataset, int numberBytes) {
+    private ArrayChunks chunksOf(DatasetBase dataset, int numberBytes) {
         int[] shape = dataset.getDimensions();
         byte[] fill = fillOf(dataset.getHeader(), numberBytes);
         return switch (dataset) {
@@ -107,7 +107,7 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
                         fill);
             case ContiguousDataset flat ->
                 new FlatChunks(bytes, offsetOf(flat.getDataAddress()), shape, numberBytes, 0);
-            default -> Chunks.of(shape, bytesOf(dataset.getDataBuffer()));
+            default -> ArrayChunks.of(shape, bytesOf(dataset.getDataBuffer()));
         };
     }
 
@@ -146,7 +146,7 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
         return bytes;
     }
 
-    private record Unwritten(int[] shape, byte[] fill) implements Chunks {
+    private record Unwritten(int[] shape, byte[] fill) implements ArrayChunks {
         @Override
         public byte @Nullable [] read(int[] index) {
             return null;

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.NonWritableChannelException;
 import java.nio.channels.SeekableByteChannel;
 import org.trixel.formats.read.array.FileBytes;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /**
  * The file as jHDF sees it while reading headers and indices. Reads are rationed, since a damaged file can lead the
@@ -33,7 +33,7 @@ final class StructureChannel implements SeekableByteChannel {
         file.require(position, Math.min(wanted, 1));
         allowanceBytes -= Math.max(LEAST_COST_BYTES, wanted);
         if (allowanceBytes < 0 || wanted > file.size()) {
-            throw Unreadable.damaged("its structure has no end");
+            throw UnreadableFile.damaged("its structure has no end");
         }
         byte[] bytes = new byte[wanted];
         file.read(position, bytes, (int) Math.min(wanted, file.size() - position));

@@ -5,7 +5,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /**
  * Skips through a header to see that every name and attribute lies within the file. The library allocates whatever a
@@ -34,7 +34,7 @@ final class HeaderBounds {
     private void skipHeader() throws IOException {
         int offsetBytes = (input.readInt() & 0xff) == 2 ? Long.BYTES : Integer.BYTES;
         if (input.readInt() < 0) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "it does not say how many records it has, so may be unfinished. Copy it with `nccopy`");
         }
         skipList(input::readInt);
@@ -51,7 +51,7 @@ final class HeaderBounds {
         boolean isAbsent = input.readInt() == 0;
         int count = input.readInt();
         if (count < 0 || (isAbsent && count > 0)) {
-            throw Unreadable.damaged("a list in its header has length " + count);
+            throw UnreadableFile.damaged("a list in its header has length " + count);
         }
         for (int index = 0; index < count; index++) {
             skipCounted(1);
@@ -62,7 +62,7 @@ final class HeaderBounds {
     private void skipAttribute() throws IOException {
         int type = input.readInt();
         if (type < 1 || type >= TYPE_BYTES.length) {
-            throw Unreadable.damaged("an attribute has type " + type);
+            throw UnreadableFile.damaged("an attribute has type " + type);
         }
         skipCounted(TYPE_BYTES[type]);
     }

@@ -12,15 +12,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.ArrayChunks;
+import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.ArrayFile;
-import org.trixel.formats.read.array.Attributes;
-import org.trixel.formats.read.array.Chunks;
-import org.trixel.formats.read.array.Dimension;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.FileBytes;
 import org.trixel.formats.read.array.FlatChunks;
 import org.trixel.formats.read.array.NumberType;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 import ucar.ma2.DataType;
 import ucar.ma2.InvalidRangeException;
 import ucar.ma2.Section;
@@ -64,11 +64,11 @@ public final class Netcdf3File {
     }
 
     private FileArray array(Variable variable) throws IOException {
-        List<Dimension> dimensions = variable.getDimensions().stream()
-                .map(dimension -> Dimension.named(dimension.getShortName(), dimension.getLength()))
+        List<ArrayDimension> dimensions = variable.getDimensions().stream()
+                .map(dimension -> ArrayDimension.named(dimension.getShortName(), dimension.getLength()))
                 .toList();
         // Text is located too, so that a file cut short within it is refused like any other.
-        Chunks chunks = chunks(variable);
+        ArrayChunks chunks = chunks(variable);
         FileArray.Content content = switch (variable.getDataType()) {
             case BYTE -> numbers(NumberType.INT8, chunks);
             case SHORT -> numbers(NumberType.INT16, chunks);
@@ -110,25 +110,25 @@ public final class Netcdf3File {
         }
     }
 
-    private Chunks chunks(Variable variable) throws IOException {
+    private ArrayChunks chunks(Variable variable) throws IOException {
         int[] shape = variable.getShape();
         long start = Arrays.stream(shape).allMatch(length -> length > 0) ? locator.offsetOf(variable, 0) : 0;
         long recordBytes = 0;
         if (variable.isUnlimited() && shape[0] > 1) {
             // The library works out the padding of such records wrongly.
             if (variable.getSize() / shape[0] * variable.getElementSize() > Integer.MAX_VALUE) {
-                throw new Unreadable("it has records of over 2 GiB. Convert it with `nccopy -k netCDF-4`");
+                throw new UnreadableFile("it has records of over 2 GiB. Convert it with `nccopy -k netCDF-4`");
             }
             recordBytes = locator.offsetOf(variable, 1) - start;
         }
         return new FlatChunks(bytes, start, shape, variable.getElementSize(), recordBytes);
     }
 
-    private static FileArray.Numbers numbers(NumberType type, Chunks chunks) {
+    private static FileArray.Numbers numbers(NumberType type, ArrayChunks chunks) {
         return new FileArray.Numbers(type, ByteOrder.BIG_ENDIAN, chunks);
     }
 
-    private static Attributes attributes(List<Attribute> given) {
+    private static ArrayAttributes attributes(List<Attribute> given) {
         var values = new HashMap<String, List<Object>>();
         for (Attribute attribute : given) {
             // The plain value keeps the sign that the file gives it, whatever `_Unsigned` says.
@@ -138,7 +138,7 @@ public final class Netcdf3File {
                             .mapToObj(index -> attribute.getValues().getObject(index))
                             .toList());
         }
-        return new Attributes(values);
+        return new ArrayAttributes(values);
     }
 
     /** Learns a number's place in the file by asking for it, and noting where the library would have read. */

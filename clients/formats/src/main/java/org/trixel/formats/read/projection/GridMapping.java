@@ -3,8 +3,8 @@ package org.trixel.formats.read.projection;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.stream.Stream;
-import org.trixel.formats.read.array.Attributes;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.UnreadableFile;
 import ucar.unidata.geoloc.Earth;
 import ucar.unidata.geoloc.LatLonPoint;
 import ucar.unidata.geoloc.LatLonPointImpl;
@@ -32,10 +32,10 @@ public final class GridMapping {
     private static final String GEOSTATIONARY = "geostationary";
     private static final String ROTATED_POLE = "rotated_latitude_longitude";
 
-    private final Attributes attributes;
+    private final ArrayAttributes attributes;
     private final String name;
 
-    public GridMapping(Attributes attributes) {
+    public GridMapping(ArrayAttributes attributes) {
         this.attributes = attributes;
         name = attributes.text("grid_mapping_name");
     }
@@ -222,8 +222,8 @@ public final class GridMapping {
         return units.matches("(?i)m|met(er|re)s?");
     }
 
-    private Unreadable unsupported(String why) {
-        return new Unreadable(
+    private UnreadableFile unsupported(String why) {
+        return new UnreadableFile(
                 "its grid mapping, '%s', %s. Add arrays of each cell's latitude and longitude, from pyproj's"
                         + " `CRS.from_cf` for example",
                 name, why);

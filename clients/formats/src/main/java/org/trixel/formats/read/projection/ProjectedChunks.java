@@ -6,7 +6,7 @@ import com.google.common.cache.LoadingCache;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Function;
-import org.trixel.formats.read.array.Chunks;
+import org.trixel.formats.read.array.ArrayChunks;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
 
@@ -52,7 +52,7 @@ public final class ProjectedChunks {
     }
 
     private FileArray.Numbers numbers(Function<Row, ByteBuffer> part) {
-        return new FileArray.Numbers(NumberType.FLOAT64, ByteOrder.BIG_ENDIAN, new Chunks() {
+        return new FileArray.Numbers(NumberType.FLOAT64, ByteOrder.BIG_ENDIAN, new ArrayChunks() {
             @Override
             public int[] shape() {
                 return new int[] {1, eastings.length};

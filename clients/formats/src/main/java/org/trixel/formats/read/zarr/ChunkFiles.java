@@ -8,14 +8,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.formats.read.array.FileBytes;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /** The files in which an array's chunks, or its shards, are kept. */
 record ChunkFiles(Path folder, String prefix, String separator) {
 
     ChunkFiles {
         if (!separator.equals(".") && !separator.equals("/")) {
-            throw Unreadable.damaged("chunk names are separated by '%s'".formatted(separator));
+            throw UnreadableFile.damaged("chunk names are separated by '%s'".formatted(separator));
         }
     }
 

@@ -2,11 +2,11 @@ package org.trixel.formats.read.zarr;
 
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
-import org.trixel.formats.read.array.Chunks;
+import org.trixel.formats.read.array.ArrayChunks;
 import org.trixel.formats.read.array.FileBytes;
 
 /** One file for each chunk. */
-record PlainChunks(ChunkFiles files, Codecs codecs, byte[] fill) implements Chunks {
+record PlainChunks(ChunkFiles files, ZarrCodecs codecs, byte[] fill) implements ArrayChunks {
     @Override
     public int[] shape() {
         return codecs.shape();

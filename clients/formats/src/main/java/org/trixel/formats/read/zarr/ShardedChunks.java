@@ -4,23 +4,23 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.trixel.formats.read.array.Chunks;
+import org.trixel.formats.read.array.ArrayChunks;
 import org.trixel.formats.read.array.FileBytes;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /** Many chunks in each file, with an index of their offsets and lengths at one end. */
-final class ShardedChunks implements Chunks {
+final class ShardedChunks implements ArrayChunks {
     private static final long UNWRITTEN = -1;
 
     private final ChunkFiles files;
-    private final Codecs codecs;
-    private final Codecs indexCodecs;
+    private final ZarrCodecs codecs;
+    private final ZarrCodecs indexCodecs;
     private final boolean isIndexFirst;
     private final byte[] fill;
     private int @Nullable [] lastShard;
     private byte[] lastIndex = new byte[0];
 
-    ShardedChunks(ChunkFiles files, Codecs codecs, Codecs indexCodecs, boolean isIndexFirst, byte[] fill) {
+    ShardedChunks(ChunkFiles files, ZarrCodecs codecs, ZarrCodecs indexCodecs, boolean isIndexFirst, byte[] fill) {
         this.files = files;
         this.codecs = codecs;
         this.indexCodecs = indexCodecs;
@@ -33,7 +33,7 @@ final class ShardedChunks implements Chunks {
         int[] shape = new int[shardShape.length + 1];
         for (int axis = 0; axis < shardShape.length; axis++) {
             if (shardShape[axis] % chunkShape[axis] != 0) {
-                throw Unreadable.damaged("its chunks do not divide its shards");
+                throw UnreadableFile.damaged("its chunks do not divide its shards");
             }
             shape[axis] = shardShape[axis] / chunkShape[axis];
         }

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.trixel.formats.read.array.Attributes;
+import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
 
@@ -31,8 +31,8 @@ record Version2Array(Path folder, JsonNode metadata, JsonNode attributes) implem
 
     /** xarray keeps {@code _FillValue} as the array's fill value. Zarr's own default of 0 must not spoil an axis. */
     @Override
-    public Attributes attributes(boolean isAxis) {
-        Attributes given = ZarrArray.attributesOf(attributes);
+    public ArrayAttributes attributes(boolean isAxis) {
+        ArrayAttributes given = ZarrArray.attributesOf(attributes);
         JsonNode fill = metadata.path("fill_value");
         if (given.has("_FillValue") || !(fill.isNumber() || fill.isTextual()) || (isAxis && fill.asDouble() == 0)) {
             return given;
@@ -64,8 +64,8 @@ record Version2Array(Path folder, JsonNode metadata, JsonNode attributes) implem
     }
 
     @Override
-    public Codecs codecs(int rank, int itemBytes) {
-        var codecs = new Codecs(ZarrArray.integers(metadata.path("chunks"), rank), itemBytes);
+    public ZarrCodecs codecs(int rank, int itemBytes) {
+        var codecs = new ZarrCodecs(ZarrArray.integers(metadata.path("chunks"), rank), itemBytes);
         if (metadata.path("order").asText().equals("F")) {
             codecs.transpose(
                     IntStream.range(0, rank).map(axis -> rank - 1 - axis).toArray());

@@ -7,11 +7,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Optional;
-import org.trixel.formats.read.array.Attributes;
-import org.trixel.formats.read.array.Chunks;
+import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.ArrayChunks;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /** An array's {@code zarr.json}. */
 record Version3Array(Path folder, JsonNode metadata) implements ZarrArray {
@@ -29,8 +29,8 @@ record Version3Array(Path folder, JsonNode metadata) implements ZarrArray {
 
     /** The fill value only fills. xarray writes {@code _FillValue} apart, and a float's as eight bytes in base 64. */
     @Override
-    public Attributes attributes(boolean isAxis) {
-        Attributes given = ZarrArray.attributesOf(metadata.path("attributes"));
+    public ArrayAttributes attributes(boolean isAxis) {
+        ArrayAttributes given = ZarrArray.attributesOf(metadata.path("attributes"));
         String fill = given.text("_FillValue");
         if (!fill.matches("[A-Za-z0-9+/]{11}=")) {
             return given;
@@ -46,23 +46,24 @@ record Version3Array(Path folder, JsonNode metadata) implements ZarrArray {
     public FileArray.Numbers numbers(NumberType type, int rank) {
         if (!metadata.at("/chunk_grid/name").asText().equals("regular")
                 || !metadata.path("storage_transformers").isEmpty()) {
-            throw new Unreadable("its chunks are not on a plain regular grid. Rewrite it with such chunks");
+            throw new UnreadableFile("its chunks are not on a plain regular grid. Rewrite it with such chunks");
         }
         int[] shape = chunkShape(rank);
         JsonNode list = metadata.path("codecs");
         boolean isSharded = list.size() == 1 && list.at("/0/name").asText().equals("sharding_indexed");
         JsonNode sharding = list.at("/0/configuration");
-        Codecs codecs = isSharded
+        ZarrCodecs codecs = isSharded
                 ? codecs(sharding.path("codecs"), ZarrArray.integers(sharding.path("chunk_shape"), rank), type.bytes())
                 : codecs(rank, type.bytes());
         byte[] fill = type.encode(ZarrArray.fillValue(metadata.path("fill_value"), type), codecs.order());
-        Chunks chunks = isSharded ? sharded(shape, sharding, codecs, fill) : new PlainChunks(files(), codecs, fill);
+        ArrayChunks chunks =
+                isSharded ? sharded(shape, sharding, codecs, fill) : new PlainChunks(files(), codecs, fill);
         return new FileArray.Numbers(type, codecs.order(), chunks);
     }
 
-    private Chunks sharded(int[] shardShape, JsonNode sharding, Codecs codecs, byte[] fill) {
+    private ArrayChunks sharded(int[] shardShape, JsonNode sharding, ZarrCodecs codecs, byte[] fill) {
         int[] index = ShardedChunks.indexShape(shardShape, codecs.shape());
-        Codecs indexCodecs = codecs(sharding.path("index_codecs"), index, Long.BYTES);
+        ZarrCodecs indexCodecs = codecs(sharding.path("index_codecs"), index, Long.BYTES);
         boolean isIndexFirst = sharding.path("index_location").asText().equals("start");
         return new ShardedChunks(files(), codecs, indexCodecs, isIndexFirst, fill);
     }
@@ -80,7 +81,7 @@ record Version3Array(Path folder, JsonNode metadata) implements ZarrArray {
     }
 
     @Override
-    public Codecs codecs(int rank, int itemBytes) {
+    public ZarrCodecs codecs(int rank, int itemBytes) {
         return codecs(metadata.path("codecs"), chunkShape(rank), itemBytes);
     }
 
@@ -95,12 +96,13 @@ record Version3Array(Path folder, JsonNode metadata) implements ZarrArray {
         return switch (encoding.path("name").asText()) {
             case "default" -> new ChunkFiles(folder, "c", separator.asText("/"));
             case "v2" -> new ChunkFiles(folder, "", separator.asText("."));
-            default -> throw new Unreadable("its chunks have names of an unknown kind. Rewrite it with the default");
+            default ->
+                throw new UnreadableFile("its chunks have names of an unknown kind. Rewrite it with the default");
         };
     }
 
-    private static Codecs codecs(JsonNode list, int[] shape, int itemBytes) {
-        var codecs = new Codecs(shape, itemBytes);
+    private static ZarrCodecs codecs(JsonNode list, int[] shape, int itemBytes) {
+        var codecs = new ZarrCodecs(shape, itemBytes);
         for (JsonNode codec : list) {
             String name =
                     codec.isTextual() ? codec.asText() : codec.path("name").asText();

@@ -7,11 +7,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.trixel.formats.read.array.Attributes;
-import org.trixel.formats.read.array.Dimension;
+import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /** One array's metadata. The two versions say the same things in different words. */
 sealed interface ZarrArray permits Version2Array, Version3Array {
@@ -21,32 +21,32 @@ sealed interface ZarrArray permits Version2Array, Version3Array {
 
     Optional<NumberType> type();
 
-    Attributes attributes(boolean isAxis);
+    ArrayAttributes attributes(boolean isAxis);
 
-    /** Throws {@link Unreadable} if the array needs a codec that is not here. */
+    /** Throws {@link UnreadableFile} if the array needs a codec that is not here. */
     FileArray.Numbers numbers(NumberType type, int rank);
 
     /** Empty unless it holds strings. */
     Optional<ZarrStrings.Encoding> stringEncoding();
 
-    Codecs codecs(int rank, int itemBytes);
+    ZarrCodecs codecs(int rank, int itemBytes);
 
     ChunkFiles files();
 
     default FileArray describe(String group, String name) {
         int[] shape = integers(metadata().path("shape"));
-        var dimensions = new ArrayList<Dimension>();
+        var dimensions = new ArrayList<ArrayDimension>();
         for (int axis = 0; axis < shape.length; axis++) {
             JsonNode given = dimensionNames().path(axis);
             dimensions.add(
                     given.isTextual()
-                            ? Dimension.named(given.asText(), shape[axis])
-                            : Dimension.unnamed(shape[axis], dimensions));
+                            ? ArrayDimension.named(given.asText(), shape[axis])
+                            : ArrayDimension.unnamed(shape[axis], dimensions));
         }
         FileArray.Content content;
         try {
             content = type().isEmpty() ? ZarrStrings.contentOf(this, shape) : numbers(type().get(), shape.length);
-        } catch (Unreadable e) {
+        } catch (UnreadableFile e) {
             content = new FileArray.Opaque(e.getMessage());
         }
         boolean isAxis = shape.length == 1 && dimensions.getFirst().name().equals(name);
@@ -55,19 +55,19 @@ sealed interface ZarrArray permits Version2Array, Version3Array {
 
     static int[] integers(JsonNode list) {
         if (!list.isArray() || !list.valueStream().allMatch(JsonNode::isInt)) {
-            throw Unreadable.damaged("'%s' is not a list of lengths".formatted(list));
+            throw UnreadableFile.damaged("'%s' is not a list of lengths".formatted(list));
         }
         return list.valueStream().mapToInt(JsonNode::intValue).toArray();
     }
 
     static int[] integers(JsonNode list, int count) {
         if (list.size() != count) {
-            throw Unreadable.damaged("'%s' should have %d numbers".formatted(list, count));
+            throw UnreadableFile.damaged("'%s' should have %d numbers".formatted(list, count));
         }
         return integers(list);
     }
 
-    static Attributes attributesOf(JsonNode object) {
+    static ArrayAttributes attributesOf(JsonNode object) {
         var values = new HashMap<String, List<Object>>();
         for (var entry : object.properties()) {
             JsonNode value = entry.getValue();
@@ -78,7 +78,7 @@ sealed interface ZarrArray permits Version2Array, Version3Array {
                             .<Object>map(part -> part.isNumber() ? part.numberValue() : part.asText())
                             .toList());
         }
-        return new Attributes(values);
+        return new ArrayAttributes(values);
     }
 
     /** None is zero, as zarr-python reads it. */
@@ -95,6 +95,6 @@ sealed interface ZarrArray permits Version2Array, Version3Array {
         } else if (type == NumberType.FLOAT64 && text.matches("0x\\p{XDigit}{16}")) {
             return Double.longBitsToDouble(HexFormat.fromHexDigitsToLong(text, 2, 18));
         }
-        throw new Unreadable("its fill value '%s' is not understood. Rewrite it with a plain number", text);
+        throw new UnreadableFile("its fill value '%s' is not understood. Rewrite it with a plain number", text);
     }
 }

@@ -12,10 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayFile;
-import org.trixel.formats.read.array.Attributes;
 import org.trixel.formats.read.array.FileArray;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /** A Zarr store of version 2 or 3 in a folder. */
 public final class ZarrStore {
@@ -27,7 +27,7 @@ public final class ZarrStore {
     private final Path root;
     private final boolean isVersion3;
     private final List<FileArray> arrays = new ArrayList<>();
-    private final Map<String, Attributes> groups = new TreeMap<>();
+    private final Map<String, ArrayAttributes> groups = new TreeMap<>();
 
     private ZarrStore(Path root) {
         this.root = root;
@@ -37,7 +37,7 @@ public final class ZarrStore {
     public static ArrayFile open(Path root) throws IOException {
         var store = new ZarrStore(root);
         if (!store.isGroup(root)) {
-            throw new Unreadable(
+            throw new UnreadableFile(
                     "it is a folder, but not a Zarr group. Name the files in it, or the store's top folder");
         }
         store.addGroup(root, "/", 0);
@@ -47,7 +47,7 @@ public final class ZarrStore {
 
     private void addGroup(Path folder, String group, int depth) throws IOException {
         if (depth > DEEPEST_GROUP) {
-            throw Unreadable.damaged("its groups have no end");
+            throw UnreadableFile.damaged("its groups have no end");
         }
         groups.put(
                 group,
@@ -75,7 +75,7 @@ public final class ZarrStore {
         for (var entry : listed.path("metadata").properties()) {
             String file = entry.getKey() + (isVersion3 ? "/zarr.json" : "");
             if (!entry.getValue().isEmpty() && !Files.exists(root.resolve(file))) {
-                throw Unreadable.damaged(file + " is listed but absent");
+                throw UnreadableFile.damaged(file + " is listed but absent");
             }
         }
     }
@@ -90,7 +90,7 @@ public final class ZarrStore {
         Path file = folder.resolve(name);
         JsonNode content = Files.exists(file) ? JSON.readTree(file.toFile()) : JSON.createObjectNode();
         if (!content.isObject()) {
-            throw Unreadable.damaged(file + " is not a JSON object");
+            throw UnreadableFile.damaged(file + " is not a JSON object");
         }
         return content;
     }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.FileBytes;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 
 /** Reads a single string or a row of them, such as the names of ensemble members. */
 record ZarrStrings(ZarrArray array, Encoding encoding, int rank, int count) {
@@ -34,7 +34,7 @@ record ZarrStrings(ZarrArray array, Encoding encoding, int rank, int count) {
     }
 
     private List<String> read() {
-        Codecs codecs = array.codecs(rank, 1);
+        ZarrCodecs codecs = array.codecs(rank, 1);
         int perChunk = rank == 0 ? 1 : codecs.shape()[0];
         var strings = new ArrayList<String>();
         int bytesLeft = FileArray.MAX_TEXT_BYTES;
@@ -47,7 +47,7 @@ record ZarrStrings(ZarrArray array, Encoding encoding, int rank, int count) {
                     continue;
                 }
                 if (file.size() > bytesLeft) {
-                    throw new Unreadable("a coordinate has over 1 MiB of text. Shorten or remove it");
+                    throw new UnreadableFile("a coordinate has over 1 MiB of text. Shorten or remove it");
                 }
                 byte[] plain = codecs.decompress(file.read(0, file.size()), bytesLeft);
                 bytesLeft -= plain.length;
@@ -62,13 +62,13 @@ record ZarrStrings(ZarrArray array, Encoding encoding, int rank, int count) {
     private List<String> split(ByteBuffer chunk, int wanted) {
         boolean hasLengths = encoding.itemBytes() == 0;
         if (hasLengths && chunk.getInt() < wanted) {
-            throw Unreadable.damaged("a chunk has too few strings");
+            throw UnreadableFile.damaged("a chunk has too few strings");
         }
         var strings = new ArrayList<String>();
         while (strings.size() < wanted) {
             int length = hasLengths ? chunk.getInt() : encoding.itemBytes();
             if (length < 0 || length > chunk.remaining()) {
-                throw Unreadable.damaged("a string runs past the end of its chunk");
+                throw UnreadableFile.damaged("a string runs past the end of its chunk");
             }
             strings.add(new String(chunk.array(), chunk.position(), length, encoding.charset()));
             chunk.position(chunk.position() + length);

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class ArrayReaderTest {
     /** Each number spells its own index. */
-    private static final class Counted implements Chunks {
+    private static final class Counted implements ArrayChunks {
         private final int[] shape;
         private int reads;
 
@@ -81,17 +81,18 @@ class ArrayReaderTest {
         return chunks.reads / 4;
     }
 
-    private static ArrayReader reader(int[] lengths, Chunks chunks, long cacheBytes) {
-        List<Dimension> dimensions = IntStream.range(0, 3)
-                .mapToObj(axis -> Dimension.named("d" + axis, lengths[axis]))
+    private static ArrayReader reader(int[] lengths, ArrayChunks chunks, long cacheBytes) {
+        List<ArrayDimension> dimensions = IntStream.range(0, 3)
+                .mapToObj(axis -> ArrayDimension.named("d" + axis, lengths[axis]))
                 .toList();
         var numbers = new FileArray.Numbers(NumberType.INT32, ByteOrder.BIG_ENDIAN, chunks);
         return new ArrayReader(
-                new FileArray("/", "v", dimensions, new Attributes(Map.of()), numbers), new ChunkCache(cacheBytes));
+                new FileArray("/", "v", dimensions, new ArrayAttributes(Map.of()), numbers),
+                new ChunkCache(cacheBytes));
     }
 
     private static byte[] numbers(int[] origin, int[] shape) {
-        ByteBuffer bytes = ByteBuffer.allocate(4 * Strided.count(shape));
+        ByteBuffer bytes = ByteBuffer.allocate(4 * StridedView.count(shape));
         for (int number = 0; bytes.hasRemaining(); number++) {
             bytes.put((byte) 0)
                     .put((byte) (origin[0] + number / shape[2] / shape[1]))

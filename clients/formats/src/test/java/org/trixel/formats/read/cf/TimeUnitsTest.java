@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.trixel.formats.read.array.Unreadable;
+import org.trixel.formats.read.array.UnreadableFile;
 
 class TimeUnitsTest {
     @ParameterizedTest
@@ -60,7 +60,7 @@ class TimeUnitsTest {
             days since 2000-01-01               | tai
             """)
     void whatIsNotCertainIsRefused(String units, String calendar) {
-        assertThatThrownBy(() -> TimeUnits.parse(units, calendar).timeOf(1)).isInstanceOf(Unreadable.class);
+        assertThatThrownBy(() -> TimeUnits.parse(units, calendar).timeOf(1)).isInstanceOf(UnreadableFile.class);
     }
 
     @Test

@@ -10,13 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.trixel.formats.read.array.Attributes;
-import org.trixel.formats.read.array.Chunks;
+import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.ArrayChunks;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
-import org.trixel.formats.read.array.Unreadable;
-import org.trixel.model.cells.SpareFloats;
-import org.trixel.model.cells.Values;
+import org.trixel.formats.read.array.UnreadableFile;
+import org.trixel.model.cells.FloatArrayPool;
+import org.trixel.model.cells.LayerValues;
 
 class ValueDecoderTest {
     private static final double MISSING = Double.NaN;
@@ -105,16 +105,17 @@ class ValueDecoderTest {
         assertThat(decode(NumberType.INT8, Map.of("scale_factor", List.of(0.1f), "add_offset", List.of(12.7f)), -127))
                 .containsExactly(-127 * (double) 0.1f + 12.7f);
         assertThatThrownBy(() -> decode(NumberType.INT8, Map.of("scale_factor", List.of("tenths")), 1))
-                .isInstanceOf(Unreadable.class);
+                .isInstanceOf(UnreadableFile.class);
     }
 
     private static double[] decode(NumberType type, Map<String, List<Object>> attributes, Number... stored) {
         ByteBuffer bytes = ByteBuffer.allocate(stored.length * type.bytes());
         Arrays.stream(stored).forEach(number -> bytes.put(type.encode(number, ByteOrder.BIG_ENDIAN)));
-        var numbers =
-                new FileArray.Numbers(type, ByteOrder.BIG_ENDIAN, Chunks.of(new int[] {stored.length}, bytes.array()));
-        Values values = new ValueDecoder(new FileArray("/", "v", List.of(), new Attributes(attributes), numbers))
-                .decode(bytes.array(), new SpareFloats());
+        var numbers = new FileArray.Numbers(
+                type, ByteOrder.BIG_ENDIAN, ArrayChunks.of(new int[] {stored.length}, bytes.array()));
+        LayerValues values = new ValueDecoder(
+                        new FileArray("/", "v", List.of(), new ArrayAttributes(attributes), numbers))
+                .decode(bytes.array(), new FloatArrayPool());
         return IntStream.range(0, stored.length).mapToDouble(values::value).toArray();
     }
 }

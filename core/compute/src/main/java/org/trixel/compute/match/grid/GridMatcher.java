@@ -4,26 +4,26 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.trixel.compute.match.Matcher;
-import org.trixel.compute.match.reduce.Totals;
-import org.trixel.compute.match.search.Memo;
-import org.trixel.compute.match.search.Orders;
-import org.trixel.compute.match.search.Queries;
-import org.trixel.compute.match.search.Timeline;
+import org.trixel.compute.match.JoinMatcher;
+import org.trixel.compute.match.reduce.PartnerTotals;
+import org.trixel.compute.match.search.EligibleTimes;
+import org.trixel.compute.match.search.IndexSorting;
+import org.trixel.compute.match.search.QueryPoints;
+import org.trixel.compute.match.search.ScanCache;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
 import org.trixel.job.join.Reduce;
 import org.trixel.mesh.Box;
-import org.trixel.mesh.Cover;
-import org.trixel.model.cells.Unit;
+import org.trixel.mesh.TrixelCover;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.piece.Patch;
 
 /**
  * Any match but {@code cell} in a rectilinear or curvilinear grid. Since all steps have the same positions, partners
- * are a {@link Neighbourhood}, found once for the driving positions, at each of the steps that the {@link Timeline}
+ * are a {@link Neighbourhood}, found once for the driving positions, at each of the steps that the {@link EligibleTimes}
  * picks for a driving time. {@code nearest} and {@code offset} are the case of one position and one step.
  */
-public final class GridMatcher implements Matcher {
+public final class GridMatcher implements JoinMatcher {
     /** Bounds what a neighbourhood keeps for each of its driving cells. */
     private static final int BYTES_PER_CELL = 24;
 
@@ -33,16 +33,16 @@ public final class GridMatcher implements Matcher {
     private final long reachMillimetres;
     private final boolean isRadius;
     private final boolean takesEveryStep;
-    private final List<Stack> stacks;
-    private final Timeline timeline;
-    private final Neighbourhoods neighbourhoods;
+    private final List<PositionStack> stacks;
+    private final EligibleTimes eligibleTimes;
+    private final NeighbourhoodFinder neighbourhoods;
     private final StepTotals stepTotals;
-    private final Memo<Queries, Found> byPositions =
-            new Memo<>(16, found -> (long) BYTES_PER_CELL * found.targets.length);
-    private final Memo<Object, StepTotals.Reached> byIdentity = new Memo<>(
+    private final ScanCache<QueryPoints, Found> byPositions =
+            new ScanCache<>(16, found -> (long) BYTES_PER_CELL * found.targets.length);
+    private final ScanCache<Object, StepTotals.Reached> byIdentity = new ScanCache<>(
             16, reached -> (long) BYTES_PER_CELL * reached.neighbourhood().targets().length);
 
-    private record Group(List<Timeline.Span> spans, int[] queries) {}
+    private record Group(List<EligibleTimes.Span> spans, int[] queries) {}
 
     private record Found(int[] targets, StepTotals.Reached reached) {}
 
@@ -51,12 +51,12 @@ public final class GridMatcher implements Matcher {
         this.reachMillimetres = reachMillimetres;
         isRadius = join.match() instanceof Match.Radius;
         takesEveryStep = join.match() instanceof Match.Reducing;
-        stacks = Stack.of(partners);
-        timeline = Timeline.of(join.eligibility(), partners);
-        neighbourhoods = new Neighbourhoods(join);
+        stacks = PositionStack.of(partners);
+        eligibleTimes = EligibleTimes.of(join.eligibility(), partners);
+        neighbourhoods = new NeighbourhoodFinder(join);
         // The greatest of one value is that value.
         Reduce reduce = join.match() instanceof Match.Reducing match ? match.reduce() : Reduce.MAX;
-        stepTotals = new StepTotals(reduce, join.layers(), timeline);
+        stepTotals = new StepTotals(reduce, join.layers(), eligibleTimes);
     }
 
     @Override
@@ -64,29 +64,29 @@ public final class GridMatcher implements Matcher {
         return new PatchPartners(driver);
     }
 
-    private Found find(Queries queries, Box extent) {
-        Box around = Cover.around(extent, reachMillimetres);
-        List<Stack> near = stacks.stream()
+    private Found find(QueryPoints queryPoints, Box extent) {
+        Box around = TrixelCover.around(extent, reachMillimetres);
+        List<PositionStack> near = stacks.stream()
                 .filter(stack -> stack.patch().extent().overlaps(around))
                 .toList();
-        Neighbourhood neighbourhood = neighbourhoods.of(queries, near);
+        Neighbourhood neighbourhood = neighbourhoods.of(queryPoints, near);
         return new Found(
                 neighbourhood.targets(),
                 byIdentity.get(neighbourhood.identity(), _ -> stepTotals.reach(neighbourhood, near)));
     }
 
-    private List<Timeline.Span> stepsFor(long time) {
-        return takesEveryStep ? timeline.eligible(time) : timeline.closest(time);
+    private List<EligibleTimes.Span> stepsFor(long time) {
+        return takesEveryStep ? eligibleTimes.eligible(time) : eligibleTimes.closest(time);
     }
 
     /** A swath's cells differ in time, but most have the same steps. */
     private List<Group> groupBySteps(long[] times) {
-        int[] order = Orders.sortedBy(times);
+        int[] order = IndexSorting.sortedBy(times);
         List<Group> groups = new ArrayList<>();
         int to = 0;
         while (to < order.length) {
             int from = to++;
-            List<Timeline.Span> spans = stepsFor(times[order[from]]);
+            List<EligibleTimes.Span> spans = stepsFor(times[order[from]]);
             while (to < order.length
                     && (times[order[to]] == times[order[to - 1]]
                             || stepsFor(times[order[to]]).equals(spans))) {
@@ -110,18 +110,19 @@ public final class GridMatcher implements Matcher {
         public int gather(int step, int[] cells, int count, double[][] values) {
             if (found == null || !Arrays.equals(asked, 0, asked.length, cells, 0, count)) {
                 asked = Arrays.copyOf(cells, count);
-                found = byPositions.get(new Queries(driver, cells, count), queries -> find(queries, driver.extent()));
+                found = byPositions.get(
+                        new QueryPoints(driver, cells, count), queryPoints -> find(queryPoints, driver.extent()));
             }
-            if (driver.unit(step) instanceof Unit.Step(long time, var _)) {
-                return finish(stepTotals.over(found.reached, stepsFor(time)), Orders.identity(count), values);
+            if (driver.unit(step) instanceof IngestUnit.Step(long time, var _)) {
+                return finish(stepTotals.over(found.reached, stepsFor(time)), IndexSorting.identity(count), values);
             }
-            List<Group> groups = groupBySteps(Queries.times(driver, step, cells, count));
+            List<Group> groups = groupBySteps(QueryPoints.times(driver, step, cells, count));
             int unmatched = 0;
             for (Group group : groups) {
                 int steps = group.spans.stream()
                         .mapToInt(span -> span.to() - span.from())
                         .sum();
-                List<Totals> parts = isRadius && steps > STEPS_FOR_TIME_FIRST * groups.size()
+                List<PartnerTotals> parts = isRadius && steps > STEPS_FOR_TIME_FIRST * groups.size()
                         ? List.of(stepTotals.timeFirst(found.reached, group.spans))
                         : stepTotals.over(found.reached, group.spans);
                 unmatched += finish(parts, group.queries, values);
@@ -129,9 +130,9 @@ public final class GridMatcher implements Matcher {
             return unmatched;
         }
 
-        private int finish(List<Totals> parts, int[] queries, double[][] values) {
+        private int finish(List<PartnerTotals> parts, int[] queries, double[][] values) {
             boolean isMerged = parts.size() != 1;
-            Totals totals = isMerged ? merge(parts, queries) : parts.getFirst();
+            PartnerTotals totals = isMerged ? merge(parts, queries) : parts.getFirst();
             int unmatched = 0;
             for (int i = 0; i < queries.length; i++) {
                 unmatched += totals.finish(isMerged ? i : found.targets[queries[i]], values, queries[i]) ? 0 : 1;
@@ -139,9 +140,9 @@ public final class GridMatcher implements Matcher {
             return unmatched;
         }
 
-        private Totals merge(List<Totals> parts, int[] queries) {
-            Totals totals = stepTotals.empty(queries.length);
-            for (Totals part : parts) {
+        private PartnerTotals merge(List<PartnerTotals> parts, int[] queries) {
+            PartnerTotals totals = stepTotals.empty(queries.length);
+            for (PartnerTotals part : parts) {
                 for (int i = 0; i < queries.length; i++) {
                     int target = found.targets[queries[i]];
                     part.addTo(totals, i, target, target + 1);

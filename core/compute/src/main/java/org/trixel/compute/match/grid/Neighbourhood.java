@@ -3,10 +3,10 @@ package org.trixel.compute.match.grid;
 import com.google.common.primitives.ImmutableLongArray;
 import java.util.Arrays;
 import java.util.function.Function;
+import org.trixel.compute.match.search.IndexSorting;
 import org.trixel.compute.match.search.KeyIndex;
-import org.trixel.compute.match.search.Orders;
-import org.trixel.compute.match.search.Queries;
-import org.trixel.compute.match.search.Runs;
+import org.trixel.compute.match.search.PartnerRuns;
+import org.trixel.compute.match.search.QueryPoints;
 
 /**
  * Where in a grid the partners of some driving cells lie, whatever the time. Driving cells that have the same partners
@@ -16,17 +16,17 @@ import org.trixel.compute.match.search.Runs;
  * @param identity equal for neighbourhoods whose targets have the same partners, which then share their totals
  * @param runsIn the targets' partners among a stack's cells
  */
-record Neighbourhood(int[] targets, int targetCount, Object identity, Function<Stack, Runs> runsIn) {
+record Neighbourhood(int[] targets, int targetCount, Object identity, Function<PositionStack, PartnerRuns> runsIn) {
 
     /** Every driving cell is a target of its own. */
-    static Neighbourhood ofEach(Queries queries, Function<Stack, Runs> runsIn) {
-        return new Neighbourhood(Orders.identity(queries.count()), queries.count(), new Object(), runsIn);
+    static Neighbourhood ofEach(QueryPoints queryPoints, Function<PositionStack, PartnerRuns> runsIn) {
+        return new Neighbourhood(IndexSorting.identity(queryPoints.count()), queryPoints.count(), new Object(), runsIn);
     }
 
     /** Each cell of one stack is a target, numbered by its place in an order, and is its own partner. */
     static Neighbourhood ofCells(int[] order) {
-        return new Neighbourhood(Orders.identity(order.length), order.length, new Object(), _ -> {
-            Runs runs = new Runs(order);
+        return new Neighbourhood(IndexSorting.identity(order.length), order.length, new Object(), _ -> {
+            PartnerRuns runs = new PartnerRuns(order);
             for (int place = 0; place < order.length; place++) {
                 runs.add(place, place, place + 1);
             }
@@ -35,11 +35,11 @@ record Neighbourhood(int[] targets, int targetCount, Object identity, Function<S
     }
 
     /** A driving cell's partners are the cells with its key. */
-    static Neighbourhood ofKeys(long[] keys, Function<Stack, KeyIndex> indexOf) {
+    static Neighbourhood ofKeys(long[] keys, Function<PositionStack, KeyIndex> indexOf) {
         long[] distinct = new long[keys.length];
         int[] targets = new int[keys.length];
         int count = 0;
-        for (int query : Orders.sortedBy(keys)) {
+        for (int query : IndexSorting.sortedBy(keys)) {
             if (count == 0 || distinct[count - 1] != keys[query]) {
                 distinct[count++] = keys[query];
             }
@@ -48,7 +48,7 @@ record Neighbourhood(int[] targets, int targetCount, Object identity, Function<S
         ImmutableLongArray wanted = ImmutableLongArray.copyOf(Arrays.copyOf(distinct, count));
         return new Neighbourhood(targets, count, wanted, stack -> {
             KeyIndex index = indexOf.apply(stack);
-            Runs runs = new Runs(index.order());
+            PartnerRuns runs = new PartnerRuns(index.order());
             for (int target = 0; target < wanted.length(); target++) {
                 index.find(wanted.get(target), 0, 0, target, runs);
             }

@@ -1,21 +1,21 @@
 package org.trixel.compute.match.reduce;
 
 import org.jspecify.annotations.Nullable;
-import org.trixel.compute.match.search.Runs;
+import org.trixel.compute.match.search.PartnerRuns;
 
 /**
  * Reduces any run of a sequence in logarithmic time, from the totals of blocks, of blocks of blocks, and so on. Those
  * are computed only once a long run is asked for.
  */
-public final class RunReducer implements Items {
+public final class RunReducer implements PartnerSequence {
     private static final int BLOCK = 8;
 
-    private final Items items;
+    private final PartnerSequence partnerSequence;
     private final int size;
     private @Nullable RunReducer blocks;
 
-    public RunReducer(Items items, int size) {
-        this.items = items;
+    public RunReducer(PartnerSequence partnerSequence, int size) {
+        this.partnerSequence = partnerSequence;
         this.size = size;
     }
 
@@ -24,34 +24,34 @@ public final class RunReducer implements Items {
         return new RunReducer((totals, target, from, to) -> totals.add(target, values, from, to), size);
     }
 
-    public void addTo(Totals totals, Runs runs) {
+    public void addTo(PartnerTotals totals, PartnerRuns runs) {
         for (int run = 0; run < runs.count(); run++) {
             addTo(totals, runs.target(run), runs.from(run), runs.to(run));
         }
     }
 
     @Override
-    public void addTo(Totals totals, int target, int from, int to) {
+    public void addTo(PartnerTotals totals, int target, int from, int to) {
         if (to - from < 3 * BLOCK) {
-            items.addTo(totals, target, from, to);
+            partnerSequence.addTo(totals, target, from, to);
             return;
         }
         int firstBlock = Math.ceilDiv(from, BLOCK);
         int endBlock = to / BLOCK;
         blocks(totals).addTo(totals, target, firstBlock, endBlock);
         if (from < firstBlock * BLOCK) {
-            items.addTo(totals, target, from, firstBlock * BLOCK);
+            partnerSequence.addTo(totals, target, from, firstBlock * BLOCK);
         }
         if (endBlock * BLOCK < to) {
-            items.addTo(totals, target, endBlock * BLOCK, to);
+            partnerSequence.addTo(totals, target, endBlock * BLOCK, to);
         }
     }
 
-    private RunReducer blocks(Totals kind) {
+    private RunReducer blocks(PartnerTotals kind) {
         if (blocks == null) {
-            Totals totals = kind.alike(size / BLOCK);
+            PartnerTotals totals = kind.alike(size / BLOCK);
             for (int block = 0; block < size / BLOCK; block++) {
-                items.addTo(totals, block, block * BLOCK, (block + 1) * BLOCK);
+                partnerSequence.addTo(totals, block, block * BLOCK, (block + 1) * BLOCK);
             }
             blocks = new RunReducer(totals, size / BLOCK);
         }

@@ -64,11 +64,11 @@ public final class CellGroup {
     }
 
     /** Slow: for settling what an index leaves in doubt. */
-    Candidate candidate(int number) {
+    NearestCandidate candidate(int number) {
         int index = patchOf(number);
         Patch patch = patches.get(index);
         int cell = number - starts[index];
-        return Candidate.of(patch, cell, timeOf(patch, cell));
+        return NearestCandidate.of(patch, cell, timeOf(patch, cell));
     }
 
     /** The index of the patch that has a cell. */

@@ -9,10 +9,10 @@ public final class KeyIndex {
     private final long[] times;
 
     private KeyIndex(long[] keys, long[] times) {
-        order = Orders.sortedBy(times);
-        Orders.sort(order, 0, order.length, keys);
-        this.keys = Orders.arranged(keys, order);
-        this.times = Orders.arranged(times, order);
+        order = IndexSorting.sortedBy(times);
+        IndexSorting.sort(order, 0, order.length, keys);
+        this.keys = IndexSorting.arranged(keys, order);
+        this.times = IndexSorting.arranged(times, order);
     }
 
     /** Of cells whose time is 0. */
@@ -36,17 +36,17 @@ public final class KeyIndex {
     }
 
     /** Adds the run of cells with a key, between two times that are both included. */
-    public void find(long key, long earliest, long latest, int target, Runs runs) {
+    public void find(long key, long earliest, long latest, int target, PartnerRuns runs) {
         if (key < keys[0] || key > keys[keys.length - 1]) {
             return;
         }
-        int from = Orders.firstAtLeast(keys, 0, keys.length, key);
+        int from = IndexSorting.firstAtLeast(keys, 0, keys.length, key);
         if (keys[from] == key) {
-            int to = Orders.firstAtLeast(keys, from, keys.length, key + 1);
+            int to = IndexSorting.firstAtLeast(keys, from, keys.length, key + 1);
             runs.add(
                     target,
-                    Orders.firstAtLeast(times, from, to, earliest),
-                    Orders.firstAtLeast(times, from, to, latest + 1));
+                    IndexSorting.firstAtLeast(times, from, to, earliest),
+                    IndexSorting.firstAtLeast(times, from, to, latest + 1));
         }
     }
 

@@ -5,14 +5,14 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
-import org.trixel.job.join.Eligibility;
+import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Distance;
 
 /**
  * Finds the nearest eligible cell for each of some queries, in any number of groups. Chords
  * decide wherever they differ by more than a millimetre; the rest is left to exact distances and the rule for ties.
  */
-public final class NearestSearch extends Search {
+public final class NearestSearch extends TreeSearch {
     /** In buckets. Chosen by measurement, as the next is; see journal/nearest.md. */
     private static final double FIRST_HALF_SIDE = 0.75;
 
@@ -31,11 +31,11 @@ public final class NearestSearch extends Search {
     private List<CellGroup> searched = List.of();
     private int group;
 
-    public NearestSearch(Queries queries, long[] times, Eligibility.Within within, long radiusMillimetres) {
-        super(queries, times, within, radiusMillimetres);
-        chords = new double[queries.count()];
-        cells = new int[queries.count()];
-        groups = new int[queries.count()];
+    public NearestSearch(QueryPoints queryPoints, long[] times, TimeEligibility.Within within, long radiusMillimetres) {
+        super(queryPoints, times, within, radiusMillimetres);
+        chords = new double[queryPoints.count()];
+        cells = new int[queryPoints.count()];
+        groups = new int[queryPoints.count()];
         Arrays.fill(chords, Distance.chord((double) radiusMillimetres));
         Arrays.fill(groups, -1);
     }
@@ -125,12 +125,12 @@ public final class NearestSearch extends Search {
 
     /** How far off a cell may be that beats a query's best so far. */
     private double needed(int next) {
-        return chords[next] + Points.CHORD_DOUBT;
+        return chords[next] + IndexedPoints.CHORD_DOUBT;
     }
 
     /** Returns false if the square is too large. Unless the nearest two cells almost tie, one of them is considered. */
     private boolean scanSquare(PointBuckets buckets, double halfSide) {
-        Points points = buckets.points();
+        IndexedPoints points = buckets.points();
         int firstColumn = buckets.columnAt(vectors, query, -halfSide);
         int endColumn = buckets.columnAt(vectors, query, halfSide) + 1;
         int firstRow = buckets.rowAt(vectors, query, -halfSide);
@@ -163,7 +163,7 @@ public final class NearestSearch extends Search {
     }
 
     /** One long that sorts as a cell's squared chord does, and has its place for the lowest bits. Needs no branch. */
-    private long pack(Points points, int place) {
+    private long pack(IndexedPoints points, int place) {
         long ineligible = (points.time(place) - earliest | latest - points.time(place)) >> 63 & NOTHING;
         return Double.doubleToRawLongBits(points.chordSquared(place, x, y, z)) & ~PLACE_MASK | place | ineligible;
     }
@@ -187,7 +187,7 @@ public final class NearestSearch extends Search {
 
     /** In a pile, only the first cell at the closest time on either side can win. */
     private void visitLeaf(PointTree tree, int leaf) {
-        Points points = tree.points();
+        IndexedPoints points = tree.points();
         if (!tree.isPile(leaf)) {
             considerAll(points, tree.from(leaf), tree.to(leaf));
             return;
@@ -201,13 +201,13 @@ public final class NearestSearch extends Search {
         }
     }
 
-    private void considerAll(Points points, int from, int to) {
+    private void considerAll(IndexedPoints points, int from, int to) {
         for (int place = from; place < to; place++) {
             consider(points, place);
         }
     }
 
-    private void consider(Points points, int place) {
+    private void consider(IndexedPoints points, int place) {
         double chordSquared = points.chordSquared(place, x, y, z);
         if (chordSquared <= surelyFarther
                 && isEligible(points.time(place))
@@ -219,15 +219,15 @@ public final class NearestSearch extends Search {
         }
     }
 
-    private boolean winsExactly(Points points, int place) {
+    private boolean winsExactly(IndexedPoints points, int place) {
         if (groups[query] == group && cells[query] == points.order()[place]) {
             return false;
         }
-        Candidate candidate = points.candidate(place);
+        NearestCandidate candidate = points.candidate(place);
         if (groups[query] < 0) {
             return millimetresTo(candidate) <= radiusMillimetres;
         }
-        Candidate best = searched.get(groups[query]).candidate(cells[query]);
-        return candidate.beats(best, queries.latitude(query), queries.longitude(query), time);
+        NearestCandidate best = searched.get(groups[query]).candidate(cells[query]);
+        return candidate.beats(best, queryPoints.latitude(query), queryPoints.longitude(query), time);
     }
 }

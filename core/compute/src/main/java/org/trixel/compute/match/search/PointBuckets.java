@@ -24,14 +24,14 @@ public final class PointBuckets {
     private final int columns;
     private final int rows;
     private final int[] starts;
-    private final Points points;
+    private final IndexedPoints points;
     private final TimeRange times;
     private @Nullable PointTree tree;
 
     /** @param windowMillis how long a period the searches will ask for; it affects only their speed */
     public PointBuckets(CellGroup cells, long windowMillis) {
         this.windowMillis = windowMillis;
-        Points unsorted = Points.of(cells);
+        IndexedPoints unsorted = IndexedPoints.of(cells);
         for (int axis = 0; axis < 3; axis++) {
             measure(unsorted, axis);
         }
@@ -43,7 +43,7 @@ public final class PointBuckets {
         // The second term bounds the number of buckets for cells on a line, and the third for cells at one place.
         side = Math.max(
                 Math.sqrt(width * height / cells.size() / BUCKETS_PER_CELL),
-                Math.max((width + height) / cells.size(), Points.CHORD_DOUBT));
+                Math.max((width + height) / cells.size(), IndexedPoints.CHORD_DOUBT));
         perSide = 1 / side;
         columns = (int) (width * perSide) + 1;
         rows = (int) (height * perSide) + 1;
@@ -54,7 +54,7 @@ public final class PointBuckets {
 
     /** With room for the tree. */
     public long bytes() {
-        return 3L * Points.BYTES_EACH * points.size();
+        return 3L * IndexedPoints.BYTES_EACH * points.size();
     }
 
     PointTree tree() {
@@ -64,7 +64,7 @@ public final class PointBuckets {
         return tree;
     }
 
-    Points points() {
+    IndexedPoints points() {
         return points;
     }
 
@@ -104,7 +104,7 @@ public final class PointBuckets {
         return starts[row * columns + column];
     }
 
-    private static TimeRange timesOf(Points points) {
+    private static TimeRange timesOf(IndexedPoints points) {
         long first = Long.MAX_VALUE;
         long last = Long.MIN_VALUE;
         for (int place = 0; place < points.size(); place++) {
@@ -118,7 +118,7 @@ public final class PointBuckets {
         return highs[axis] - lows[axis];
     }
 
-    private void measure(Points unsorted, int axis) {
+    private void measure(IndexedPoints unsorted, int axis) {
         double low = Double.POSITIVE_INFINITY;
         double high = Double.NEGATIVE_INFINITY;
         for (int place = 0; place < unsorted.size(); place++) {
@@ -131,7 +131,7 @@ public final class PointBuckets {
     }
 
     /** A counting sort. Counting two buckets ahead leaves each bucket's start in its own entry once all are placed. */
-    private int[] sortIntoBuckets(Points unsorted) {
+    private int[] sortIntoBuckets(IndexedPoints unsorted) {
         int[] buckets = new int[unsorted.size()];
         for (int place = 0; place < buckets.length; place++) {
             buckets[place] = rowAt(unsorted.vectors(), place, 0) * columns + columnAt(unsorted.vectors(), place, 0);

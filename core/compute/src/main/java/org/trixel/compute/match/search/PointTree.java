@@ -1,18 +1,18 @@
 package org.trixel.compute.match.search;
 
 /**
- * A binary tree of boxes in space and time over some {@link Points}. Every node is a run of their places, and its first
+ * A binary tree of boxes in space and time over some {@link IndexedPoints}. Every node is a run of their places, and its first
  * child is the next node.
  *
  * <p>A leaf has a few cells, or else it is a <i>pile</i>: any number of cells at one place, such as a row on a pole or
- * a moored buoy, in the order of {@link Candidate}.
+ * a moored buoy, in the order of {@link NearestCandidate}.
  */
 public final class PointTree {
     static final int LEAF_SIZE = 16;
 
     static final int ROOT = 0;
 
-    private final Points points;
+    private final IndexedPoints points;
 
     /** For each node: its first place, its end, and its second child or 0. */
     private final int[] nodes;
@@ -23,7 +23,7 @@ public final class PointTree {
     /** For each node: its earliest and its latest time. */
     private final long[] spans;
 
-    PointTree(Points points, int[] nodes) {
+    PointTree(IndexedPoints points, int[] nodes) {
         this.points = points;
         this.nodes = nodes;
         int count = nodes.length / 3;
@@ -40,7 +40,7 @@ public final class PointTree {
 
     /** @param windowMillis how long a period the searches will ask for; it affects only their speed */
     public static PointTree of(CellGroup cells, long windowMillis) {
-        return new PointTreeBuilder(Points.of(cells), windowMillis).build();
+        return new PointTreeBuilder(IndexedPoints.of(cells), windowMillis).build();
     }
 
     /** The number of the cell at each place. */
@@ -49,10 +49,10 @@ public final class PointTree {
     }
 
     public long bytes() {
-        return (long) Points.BYTES_EACH * points.size() + 38L * spans.length;
+        return (long) IndexedPoints.BYTES_EACH * points.size() + 38L * spans.length;
     }
 
-    Points points() {
+    IndexedPoints points() {
         return points;
     }
 
@@ -77,7 +77,7 @@ public final class PointTree {
     }
 
     int firstNotBefore(int pile, long time) {
-        return Orders.firstAtLeast(points.times(), from(pile), to(pile), time);
+        return IndexSorting.firstAtLeast(points.times(), from(pile), to(pile), time);
     }
 
     long earliest(int node) {

@@ -13,7 +13,7 @@ import java.util.Map;
 final class PointTreeBuilder {
     private static final int AXIS_BITS = 10;
 
-    private final Points points;
+    private final IndexedPoints points;
     private final long windowMillis;
     private final double[] vectors;
     private final long[] times;
@@ -22,13 +22,13 @@ final class PointTreeBuilder {
     private int[] nodes = new int[96];
     private int length;
 
-    PointTreeBuilder(Points points, long windowMillis) {
+    PointTreeBuilder(IndexedPoints points, long windowMillis) {
         this.points = points;
         this.windowMillis = windowMillis;
         vectors = points.vectors();
         times = points.times();
         keys = new long[points.size()];
-        order = Orders.identity(points.size());
+        order = IndexSorting.identity(points.size());
     }
 
     PointTree build() {
@@ -52,7 +52,7 @@ final class PointTreeBuilder {
                 sortPile(from, to);
                 return;
             }
-            Orders.sort(order, from, to, keys);
+            IndexSorting.sort(order, from, to, keys);
         }
         int middle = firstWithHighestBit(from, to);
         addNode(from, middle);

@@ -1,27 +1,27 @@
 package org.trixel.compute.match.search;
 
-import org.trixel.job.join.Eligibility;
+import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Distance;
 
 /** Finds all eligible cells within a distance. A node that lies wholly inside is one run, however large it is. */
-public final class RadiusSearch extends Search {
+public final class RadiusSearch extends TreeSearch {
 
-    public RadiusSearch(Queries queries, long[] times, Eligibility.Within within, long radiusMillimetres) {
-        super(queries, times, within, radiusMillimetres);
+    public RadiusSearch(QueryPoints queryPoints, long[] times, TimeEligibility.Within within, long radiusMillimetres) {
+        super(queryPoints, times, within, radiusMillimetres);
         setLimit(Distance.chord((double) radiusMillimetres));
     }
 
     /** Adds runs of the tree's order, whose target is the query. */
-    public void find(PointTree tree, int query, Runs runs) {
+    public void find(PointTree tree, int query, PartnerRuns runs) {
         begin(query);
         visit(tree, PointTree.ROOT, runs);
     }
 
-    private void visit(PointTree tree, int node, Runs runs) {
+    private void visit(PointTree tree, int node, PartnerRuns runs) {
         if (gapTo(tree, node) > surelyFarther) {
             return;
         }
-        Points points = tree.points();
+        IndexedPoints points = tree.points();
         if (isWhollyInside(tree, node)) {
             runs.add(query, tree.from(node), tree.to(node));
         } else if (!tree.isLeaf(node)) {
@@ -44,7 +44,7 @@ public final class RadiusSearch extends Search {
                 && isEligible(tree.latest(node));
     }
 
-    private boolean isInside(Points points, int place) {
+    private boolean isInside(IndexedPoints points, int place) {
         double chordSquared = points.chordSquared(place, x, y, z);
         return chordSquared < surelyNearer
                 || (chordSquared <= surelyFarther && millimetresTo(points.candidate(place)) <= radiusMillimetres);

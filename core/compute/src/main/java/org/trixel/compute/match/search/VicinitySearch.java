@@ -2,12 +2,12 @@ package org.trixel.compute.match.search;
 
 import java.util.Arrays;
 import java.util.List;
-import org.trixel.job.join.Eligibility;
+import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Box;
-import org.trixel.mesh.Cover;
 import org.trixel.mesh.Distance;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.mesh.Trigonometry;
+import org.trixel.mesh.TrixelCover;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointPatch;
@@ -17,7 +17,7 @@ import org.trixel.piece.PointPatch;
  * #OPEN} what it cannot decide cheaply, for {@link NearestSearch}: crowds, far partners and the poles.
  *
  * <p>Lengths are microdegrees of arc. If two positions differ by at most {@code m} radians in latitude and longitude,
- * the root of {@link Vicinity#squaredDistance} is within a factor of {@code 1 + m * m / 20} of their distance. Whatever
+ * the root of {@link VicinityGrid#squaredDistance} is within a factor of {@code 1 + m * m / 20} of their distance. Whatever
  * that and the rounding to millimetres leave in doubt is settled exactly.
  */
 public final class VicinitySearch {
@@ -41,12 +41,12 @@ public final class VicinitySearch {
     private static final int FARTHEST = 4;
 
     private static final int LONGEST_RUN = 48;
-    private static final long ENTRY_MASK = (1 << Vicinity.ENTRY_BITS) - 1;
+    private static final long ENTRY_MASK = (1 << VicinityGrid.ENTRY_BITS) - 1;
 
-    private final Eligibility.Within within;
+    private final TimeEligibility.Within within;
     private final long millimetres;
     private final double radius;
-    private final Vicinity vicinity = new Vicinity();
+    private final VicinityGrid vicinity = new VicinityGrid();
     private final int[] listed = new int[4 * LONGEST_RUN];
 
     /** All cells this near to a query are in the vicinity. */
@@ -58,7 +58,7 @@ public final class VicinitySearch {
     /** More than the factor between two estimates of one distance. */
     private double slack;
 
-    public VicinitySearch(Eligibility.Within within, long millimetres) {
+    public VicinitySearch(TimeEligibility.Within within, long millimetres) {
         this.within = within;
         this.millimetres = millimetres;
         radius = millimetres / MILLIMETRES + 2 * DOUBT;
@@ -71,10 +71,10 @@ public final class VicinitySearch {
      * @return for each query {@link #NONE}, {@link #OPEN}, or its partner's patch times {@link Patch#MAX_CELLS} plus
      *     its cell there
      */
-    public int[] search(Queries queries, long[] times, Box extent, List<PointPatch> near, TimeRange eligible) {
+    public int[] search(QueryPoints queryPoints, long[] times, Box extent, List<PointPatch> near, TimeRange eligible) {
         int[] found = new int[times.length];
         if (prepare(times.length, extent, near, eligible)) {
-            searchAround(queries, times, found);
+            searchAround(queryPoints, times, found);
         } else {
             Arrays.fill(found, OPEN);
         }
@@ -85,7 +85,7 @@ public final class VicinitySearch {
     private boolean prepare(int queries, Box extent, List<PointPatch> near, TimeRange eligible) {
         double spacing = spacingOf(near);
         reach = Math.min(radius, FARTHEST * SIDE * spacing);
-        Box box = Cover.around(extent, (long) (reach * MILLIMETRES) + 2);
+        Box box = TrixelCover.around(extent, (long) (reach * MILLIMETRES) + 2);
         int highest = Math.max(Math.abs(box.south()), Math.abs(box.north()));
         double narrowing = Trigonometry.quickCos(highest) / 1.01;
         if (highest > HIGHEST || box.width() > Microdegrees.HALF_TURN || reach > WIDEST * narrowing) {
@@ -120,16 +120,16 @@ public final class VicinitySearch {
                 : Math.sqrt(width * (box.north() - box.south()) / largest.cellCount());
     }
 
-    private void searchAround(Queries queries, long[] times, int[] found) {
+    private void searchAround(QueryPoints queryPoints, long[] times, int[] found) {
         double trusted = surelyBelow(Math.min(side, reach - 2 * DOUBT));
         double beyond = reach == radius && side >= reach ? surelyAbove(reach) : Double.POSITIVE_INFINITY;
         // The square of surelyAbove's bound, without a root.
         double factor = slack * slack;
         double margin = 4 * DOUBT * (side + DOUBT);
         for (int query = 0; query < found.length; query++) {
-            int north = vicinity.north(queries.latitude(query));
-            int east = vicinity.east(queries.longitude(query));
-            double cosine = Trigonometry.quickCos(queries.latitude(query));
+            int north = vicinity.north(queryPoints.latitude(query));
+            int east = vicinity.east(queryPoints.longitude(query));
+            double cosine = Trigonometry.quickCos(queryPoints.latitude(query));
             int bucket = vicinity.bucketOf(north, east);
             int from = vicinity.start(bucket - 1);
             int to = vicinity.start(bucket + 2);
@@ -140,12 +140,12 @@ public final class VicinitySearch {
             long nearest = Long.MAX_VALUE;
             long second = Long.MAX_VALUE;
             // A loop of fixed length has no end to guess wrong, and further cells do no harm.
-            for (int i = 0; i < Vicinity.PADDING; i++) {
+            for (int i = 0; i < VicinityGrid.PADDING; i++) {
                 long packed = pack(from + i, north, east, cosine);
                 second = Math.min(second, Math.max(nearest, packed));
                 nearest = Math.min(nearest, packed);
             }
-            for (int entry = from + Vicinity.PADDING; entry < to; entry++) {
+            for (int entry = from + VicinityGrid.PADDING; entry < to; entry++) {
                 long packed = pack(entry, north, east, cosine);
                 second = Math.min(second, Math.max(nearest, packed));
                 nearest = Math.min(nearest, packed);
@@ -159,7 +159,7 @@ public final class VicinitySearch {
             } else {
                 found[query] = squared > beyond
                         ? NONE
-                        : settle(queries.latitude(query), queries.longitude(query), times[query]);
+                        : settle(queryPoints.latitude(query), queryPoints.longitude(query), times[query]);
             }
         }
     }

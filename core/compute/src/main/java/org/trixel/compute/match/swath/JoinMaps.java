@@ -9,8 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.trixel.job.join.Eligibility;
-import org.trixel.model.cells.Unit;
+import org.trixel.job.join.TimeEligibility;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.piece.PointPatch;
 
 /**
@@ -46,10 +46,10 @@ public final class JoinMaps {
         }
     }
 
-    private final Eligibility.Within within;
+    private final TimeEligibility.Within within;
     private final long millimetres;
 
-    JoinMaps(Eligibility.Within within, long millimetres) {
+    JoinMaps(TimeEligibility.Within within, long millimetres) {
         this.within = within;
         this.millimetres = millimetres;
     }
@@ -80,7 +80,7 @@ public final class JoinMaps {
         List<String> granules = new ArrayList<>(near.size());
         for (PointPatch patch : near) {
             numbers.put(patch.digest().first()).put(patch.digest().second());
-            granules.add(((Unit.Granule) patch.unit(0)).name());
+            granules.add(((IngestUnit.Granule) patch.unit(0)).name());
         }
         return new Key(numbers.array(), granules);
     }

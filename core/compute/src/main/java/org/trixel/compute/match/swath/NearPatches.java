@@ -5,9 +5,9 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.trixel.job.join.Eligibility;
+import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Box;
-import org.trixel.mesh.Cover;
+import org.trixel.mesh.TrixelCover;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointPatch;
@@ -16,7 +16,7 @@ import org.trixel.piece.PointPatch;
 public final class NearPatches {
     private static final int MOST_NEAR = 256;
 
-    private final Eligibility.Within within;
+    private final TimeEligibility.Within within;
     private final long millimetres;
 
     /** By their first time, which is in {@link #starts}. */
@@ -27,7 +27,7 @@ public final class NearPatches {
     /** For each patch, the latest end of it and those before it. */
     private final long[] ends;
 
-    public NearPatches(Eligibility.Within within, long millimetres, List<Patch> partners) {
+    public NearPatches(TimeEligibility.Within within, long millimetres, List<Patch> partners) {
         this.within = within;
         this.millimetres = millimetres;
         patches = partners.stream()
@@ -47,7 +47,7 @@ public final class NearPatches {
         if (to - from > MOST_NEAR + driver.cellCount()) {
             return null;
         }
-        Box reached = Cover.around(driver.extent(), millimetres);
+        Box reached = TrixelCover.around(driver.extent(), millimetres);
         List<PointPatch> near = new ArrayList<>();
         for (int i = from; i < to; i++) {
             PointPatch patch = patches.get(i);

@@ -5,10 +5,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.trixel.compute.match.search.SweepSearch;
+import org.trixel.compute.match.search.BruteForceNearest;
 import org.trixel.compute.match.search.VicinitySearch;
-import org.trixel.job.join.Eligibility;
 import org.trixel.job.join.Join;
+import org.trixel.job.join.TimeEligibility;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
@@ -20,14 +20,14 @@ import org.trixel.piece.PointPatch;
 public final class NearestMaps {
     private final NearPatches patches;
     private final JoinMaps kept;
-    private final Supplier<SweepSearch> sweep;
+    private final Supplier<BruteForceNearest> sweep;
     private final Supplier<SwathNearest> general;
 
     public NearestMaps(Join join, long millimetres, List<Patch> partners) {
-        Eligibility.Within within = (Eligibility.Within) join.eligibility();
+        TimeEligibility.Within within = (TimeEligibility.Within) join.eligibility();
         patches = new NearPatches(within, millimetres, partners);
         kept = new JoinMaps(within, millimetres);
-        sweep = Suppliers.memoize(() -> new SweepSearch(within, millimetres));
+        sweep = Suppliers.memoize(() -> new BruteForceNearest(within, millimetres));
         general = Suppliers.memoize(() -> new SwathNearest(join, millimetres, partners));
     }
 

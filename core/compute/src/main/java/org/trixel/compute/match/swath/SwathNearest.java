@@ -5,38 +5,38 @@ import static com.google.common.base.Preconditions.checkState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.trixel.compute.match.Matcher;
+import org.trixel.compute.match.JoinMatcher;
 import org.trixel.compute.match.search.CellGroup;
-import org.trixel.compute.match.search.Memo;
+import org.trixel.compute.match.search.IndexSorting;
 import org.trixel.compute.match.search.NearestSearch;
-import org.trixel.compute.match.search.Orders;
 import org.trixel.compute.match.search.PointBuckets;
-import org.trixel.compute.match.search.Queries;
+import org.trixel.compute.match.search.QueryPoints;
+import org.trixel.compute.match.search.ScanCache;
 import org.trixel.compute.match.search.VicinitySearch;
 import org.trixel.compute.task.RecentValues;
-import org.trixel.job.join.Eligibility;
 import org.trixel.job.join.Join;
+import org.trixel.job.join.TimeEligibility;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointPatch;
 
 /** {@code nearest} in a swath: first among the cells just around the driving patch, and what that leaves open in shards. */
-public final class SwathNearest implements Matcher {
-    private final Eligibility.Within within;
+public final class SwathNearest implements JoinMatcher {
+    private final TimeEligibility.Within within;
     private final long millimetres;
     private final int[] layers;
-    private final Shards shards;
-    private final Memo<CellGroup, PointBuckets> indexes = new Memo<>(128, PointBuckets::bytes);
-    private final Memo<CellGroup, double[][]> decoded = new Memo<>(32, SwathNearest::bytesOf);
+    private final SwathShards shards;
+    private final ScanCache<CellGroup, PointBuckets> indexes = new ScanCache<>(128, PointBuckets::bytes);
+    private final ScanCache<CellGroup, double[][]> decoded = new ScanCache<>(32, SwathNearest::bytesOf);
     private final RecentValues<Patch, double[][]> decodedPatches =
             RecentValues.ofBytes(4 << 20, values -> 200 + bytesOf(values));
     private final VicinitySearch vicinity;
 
     public SwathNearest(Join join, long millimetres, List<Patch> partners) {
-        this.within = (Eligibility.Within) join.eligibility();
+        this.within = (TimeEligibility.Within) join.eligibility();
         this.millimetres = millimetres;
         this.layers = join.layers();
-        shards = Shards.byPass(partners, within, millimetres);
+        shards = SwathShards.byPass(partners, within, millimetres);
         vicinity = new VicinitySearch(within, millimetres);
     }
 
@@ -49,16 +49,16 @@ public final class SwathNearest implements Matcher {
         for (int layer = 0; layer < layers.length; layer++) {
             Arrays.fill(values[layer], 0, count, Double.NaN);
         }
-        long[] times = Queries.times(driver, step, cells, count);
+        long[] times = QueryPoints.times(driver, step, cells, count);
         TimeRange eligible = shards.eligible(times);
         List<PointPatch> near = shards.patchesNear(driver, eligible).orElse(null);
         if (near == null) {
-            return searchShards(driver, step, cells, Orders.identity(count), values);
+            return searchShards(driver, step, cells, IndexSorting.identity(count), values);
         }
         if (near.isEmpty()) {
             return count;
         }
-        int[] found = vicinity.search(new Queries(driver, cells, count), times, driver.extent(), near, eligible);
+        int[] found = vicinity.search(new QueryPoints(driver, cells, count), times, driver.extent(), near, eligible);
         int[] open = new int[count];
         int openCount = 0;
         int unmatched = 0;
@@ -77,8 +77,9 @@ public final class SwathNearest implements Matcher {
 
     /** {@link VicinitySearch#search} for all the cells of a swath's patch. */
     int[] searchVicinity(PointPatch driver, List<PointPatch> near, TimeRange eligible) {
-        Queries queries = new Queries(driver, Orders.identity(driver.cellCount()), driver.cellCount());
-        return vicinity.search(queries, driver.positions().times(), driver.extent(), near, eligible);
+        QueryPoints queryPoints =
+                new QueryPoints(driver, IndexSorting.identity(driver.cellCount()), driver.cellCount());
+        return vicinity.search(queryPoints, driver.positions().times(), driver.extent(), near, eligible);
     }
 
     /** Replaces what such a search has left open. The near patches must be all that may hold a partner. */
@@ -86,7 +87,7 @@ public final class SwathNearest implements Matcher {
         int[] open = IntStream.range(0, driver.cellCount())
                 .filter(cell -> found[cell] == VicinitySearch.OPEN)
                 .toArray();
-        long[] times = Queries.times(driver, 0, open, open.length);
+        long[] times = QueryPoints.times(driver, 0, open, open.length);
         List<CellGroup> groups = shards.near(driver, times);
         NearestSearch search = searchIn(groups, driver, open, times);
         for (int query = 0; query < open.length; query++) {
@@ -122,7 +123,7 @@ public final class SwathNearest implements Matcher {
             return 0;
         }
         int[] asked = Arrays.stream(places).map(place -> cells[place]).toArray();
-        long[] times = Queries.times(driver, step, asked, asked.length);
+        long[] times = QueryPoints.times(driver, step, asked, asked.length);
         List<CellGroup> near = shards.near(driver, times);
         if (near.isEmpty()) {
             return places.length;
@@ -144,7 +145,8 @@ public final class SwathNearest implements Matcher {
     }
 
     private NearestSearch searchIn(List<CellGroup> near, Patch driver, int[] asked, long[] times) {
-        NearestSearch search = new NearestSearch(new Queries(driver, asked, asked.length), times, within, millimetres);
+        NearestSearch search =
+                new NearestSearch(new QueryPoints(driver, asked, asked.length), times, within, millimetres);
         search.searchIn(
                 near,
                 shard -> indexes.get(shard, _ -> {

@@ -5,15 +5,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.trixel.compute.match.Matcher;
-import org.trixel.compute.match.reduce.Totals;
+import org.trixel.compute.match.JoinMatcher;
+import org.trixel.compute.match.reduce.PartnerTotals;
+import org.trixel.compute.match.search.BruteForceRadius;
 import org.trixel.compute.match.search.CellGroup;
-import org.trixel.compute.match.search.SweepRadius;
 import org.trixel.compute.task.RecentValues;
-import org.trixel.job.join.Eligibility;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
 import org.trixel.job.join.Reduce;
+import org.trixel.job.join.TimeEligibility;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.Patch;
@@ -21,24 +21,24 @@ import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
 
 /** {@code radius} from one swath to another: by a sweep where that suits, and otherwise by {@link SwathReducer}. */
-public final class SwathRadius implements Matcher {
+public final class SwathRadius implements JoinMatcher {
     /** A sweep takes a whole patch, so it pays only if at least one in so many cells is asked for. */
     private static final int LEAST_SHARE = 8;
 
     private final Reduce reduce;
     private final int[] layers;
     private final NearPatches patches;
-    private final SweepRadius sweep;
-    private final Supplier<Matcher> general;
+    private final BruteForceRadius sweep;
+    private final Supplier<JoinMatcher> general;
     private final PointBuffer points = new PointBuffer();
     private final RecentValues<PointPatch, double[][]> decoded;
 
     public SwathRadius(Join join, Match.Radius match, List<Patch> partners) {
-        Eligibility.Within within = (Eligibility.Within) join.eligibility();
+        TimeEligibility.Within within = (TimeEligibility.Within) join.eligibility();
         reduce = match.reduce();
         layers = join.layers();
         patches = new NearPatches(within, match.millimetres(), partners);
-        sweep = new SweepRadius(within, match.millimetres());
+        sweep = new BruteForceRadius(within, match.millimetres());
         general = Suppliers.memoize(() -> SwathReducer.ofRadius(join, match, partners));
         decoded = RecentValues.ofBytes(4 << 20, values -> 200 + SwathNearest.bytesOf(values));
     }
@@ -46,7 +46,7 @@ public final class SwathRadius implements Matcher {
     @Override
     public Partners partnersOf(Patch driver) {
         return (step, cells, count, values) -> {
-            Totals totals = count * LEAST_SHARE < driver.cellCount() ? null : sweep((PointPatch) driver);
+            PartnerTotals totals = count * LEAST_SHARE < driver.cellCount() ? null : sweep((PointPatch) driver);
             if (totals == null) {
                 return general.get().partnersOf(driver).gather(step, cells, count, values);
             }
@@ -59,12 +59,12 @@ public final class SwathRadius implements Matcher {
     }
 
     /** By cell. Null if the sweep declines. */
-    private @Nullable Totals sweep(PointPatch driver) {
+    private @Nullable PartnerTotals sweep(PointPatch driver) {
         List<PointPatch> near = patches.of(driver);
         if (near == null) {
             return null;
         }
-        Totals totals = new Totals(reduce, layers.length, driver.cellCount());
+        PartnerTotals totals = new PartnerTotals(reduce, layers.length, driver.cellCount());
         if (near.isEmpty()) {
             return totals;
         }

@@ -3,22 +3,22 @@ package org.trixel.compute.match.swath;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import org.trixel.compute.match.Matcher;
+import org.trixel.compute.match.JoinMatcher;
+import org.trixel.compute.match.reduce.PartnerTotals;
 import org.trixel.compute.match.reduce.RunReducer;
-import org.trixel.compute.match.reduce.Totals;
 import org.trixel.compute.match.search.CellGroup;
+import org.trixel.compute.match.search.IndexSorting;
 import org.trixel.compute.match.search.KeyIndex;
-import org.trixel.compute.match.search.Memo;
-import org.trixel.compute.match.search.Orders;
+import org.trixel.compute.match.search.PartnerRuns;
 import org.trixel.compute.match.search.PointTree;
-import org.trixel.compute.match.search.Queries;
+import org.trixel.compute.match.search.QueryPoints;
 import org.trixel.compute.match.search.RadiusSearch;
-import org.trixel.compute.match.search.Runs;
-import org.trixel.job.join.Eligibility;
+import org.trixel.compute.match.search.ScanCache;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
 import org.trixel.job.join.Reduce;
-import org.trixel.model.work.Pause;
+import org.trixel.job.join.TimeEligibility;
+import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.Patch;
 
 /**
@@ -27,72 +27,72 @@ import org.trixel.piece.Patch;
  *
  * @param <I> the index of a shard
  */
-public final class SwathReducer<I> implements Matcher {
+public final class SwathReducer<I> implements JoinMatcher {
     private static final int QUERIES_PER_PAUSE = 64;
 
     private final Reduce reduce;
     private final int[] layers;
-    private final Shards shards;
+    private final SwathShards shards;
     private final Rule<I> rule;
-    private final Memo<CellGroup, Indexed<I>> indexed = new Memo<>(96, Indexed::bytes);
+    private final ScanCache<CellGroup, Indexed<I>> indexed = new ScanCache<>(96, Indexed::bytes);
 
     private record Rule<I>(Function<CellGroup, I> index, Function<I, int[]> order, Function<Asked, Finder<I>> finder) {}
 
-    private record Asked(Queries queries, long[] times) {}
+    private record Asked(QueryPoints queryPoints, long[] times) {}
 
     private interface Finder<I> {
-        void find(I index, int query, Runs runs);
+        void find(I index, int query, PartnerRuns runs);
     }
 
     private record Indexed<I>(I index, int[] order, RunReducer values, long bytes) {}
 
-    private SwathReducer(Join join, Reduce reduce, Shards shards, Rule<I> rule) {
+    private SwathReducer(Join join, Reduce reduce, SwathShards shards, Rule<I> rule) {
         this.reduce = reduce;
         this.layers = join.layers();
         this.shards = shards;
         this.rule = rule;
     }
 
-    public static Matcher ofRadius(Join join, Match.Radius match, List<Patch> partners) {
-        Eligibility.Within within = (Eligibility.Within) join.eligibility();
-        Shards shards = new Shards(partners, within, match.millimetres());
+    public static JoinMatcher ofRadius(Join join, Match.Radius match, List<Patch> partners) {
+        TimeEligibility.Within within = (TimeEligibility.Within) join.eligibility();
+        SwathShards shards = new SwathShards(partners, within, match.millimetres());
         Rule<PointTree> rule = new Rule<>(
                 shard -> PointTree.of(shard, shards.windowMillis()),
                 PointTree::order,
-                asked -> new RadiusSearch(asked.queries, asked.times, within, match.millimetres())::find);
+                asked -> new RadiusSearch(asked.queryPoints, asked.times, within, match.millimetres())::find);
         return new SwathReducer<>(join, match.reduce(), shards, rule);
     }
 
     /** @param reachMillimetres at least the size of a trixel */
-    public static Matcher ofTrixel(Join join, Match.InTrixel match, long reachMillimetres, List<Patch> partners) {
-        Eligibility.Within within = (Eligibility.Within) join.eligibility();
+    public static JoinMatcher ofTrixel(Join join, Match.InTrixel match, long reachMillimetres, List<Patch> partners) {
+        TimeEligibility.Within within = (TimeEligibility.Within) join.eligibility();
         Rule<KeyIndex> rule = new Rule<>(shard -> KeyIndex.ofTrixels(shard, match.level()), KeyIndex::order, asked -> {
-            long[] ids = asked.queries.trixelIds(match.level());
+            long[] ids = asked.queryPoints.trixelIds(match.level());
             return (index, query, runs) -> index.find(
                     ids[query], within.earliest(asked.times[query]), within.latest(asked.times[query]), query, runs);
         });
-        return new SwathReducer<>(join, match.reduce(), new Shards(partners, within, reachMillimetres), rule);
+        return new SwathReducer<>(join, match.reduce(), new SwathShards(partners, within, reachMillimetres), rule);
     }
 
     @Override
     public Partners partnersOf(Patch driver) {
         return (step, cells, count, values) -> {
-            Totals totals = new Totals(reduce, layers.length, count);
-            long[] times = Queries.times(driver, step, cells, count);
+            PartnerTotals totals = new PartnerTotals(reduce, layers.length, count);
+            long[] times = QueryPoints.times(driver, step, cells, count);
             List<CellGroup> near = shards.near(driver, times);
             if (!near.isEmpty()) {
-                Finder<I> finder = rule.finder.apply(new Asked(new Queries(driver, cells, count), times));
+                Finder<I> finder = rule.finder.apply(new Asked(new QueryPoints(driver, cells, count), times));
                 near.forEach(shard -> addPartners(indexed.get(shard, this::index), finder, count, totals));
             }
             return totals.finish(values);
         };
     }
 
-    private void addPartners(Indexed<I> shard, Finder<I> finder, int count, Totals totals) {
-        Runs runs = new Runs(shard.order);
+    private void addPartners(Indexed<I> shard, Finder<I> finder, int count, PartnerTotals totals) {
+        PartnerRuns runs = new PartnerRuns(shard.order);
         for (int query = 0; query < count; query++) {
             if (query % QUERIES_PER_PAUSE == 0) {
-                Pause.offer();
+                YieldPoint.offer();
             }
             finder.find(shard.index, query, runs);
             shard.values.addTo(totals, runs);
@@ -105,7 +105,7 @@ public final class SwathReducer<I> implements Matcher {
         I index = rule.index.apply(shard);
         int[] order = rule.order.apply(index);
         double[][] values = Arrays.stream(layers)
-                .mapToObj(layer -> Orders.arranged(shard.values(layer), order))
+                .mapToObj(layer -> IndexSorting.arranged(shard.values(layer), order))
                 .toArray(double[][]::new);
         // A tree takes about 50 bytes a cell, and a layer with its blocks' totals 12.
         return new Indexed<>(

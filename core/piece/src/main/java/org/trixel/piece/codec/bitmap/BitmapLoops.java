@@ -2,20 +2,20 @@ package org.trixel.piece.codec.bitmap;
 
 import java.util.Arrays;
 import org.trixel.piece.codec.BlockBuffer;
-import org.trixel.piece.codec.Bytes;
-import org.trixel.piece.simd.Kernels;
+import org.trixel.piece.codec.LittleEndian;
+import org.trixel.piece.simd.VectorKernels;
 
 /** The loops that read a frame's bitmaps. This is the plain way, and {@link VectorBitmapLoops} is its twin. */
 public class BitmapLoops {
-    public static final Kernels<BitmapLoops> KERNELS =
-            new Kernels<>(new BitmapLoops(), () -> new VectorBitmapLoops(), BitmapLoops::rehearsal);
+    public static final VectorKernels<BitmapLoops> KERNELS =
+            new VectorKernels<>(new BitmapLoops(), () -> new VectorBitmapLoops(), BitmapLoops::rehearsal);
 
     /**
-     * Decodes {@link Edges} from the bytes after their marks, and returns the number of bytes of edges. Damage may make
+     * Decodes {@link EdgeCodedBitmap} from the bytes after their marks, and returns the number of bytes of edges. Damage may make
      * that too large, but never makes it read beyond the array.
      */
     public int decodeEdges(byte[] bytes, int start, int full, int mixed, long[] cells, long[] bitmap) {
-        for (int word = 0; word < Bits.WORDS; word++) {
+        for (int word = 0; word < BitStreams.WORDS; word++) {
             bitmap[word] = cells[word] & -(full >>> word & 1);
         }
         int first = start + Integer.bitCount(mixed);
@@ -24,7 +24,8 @@ public class BitmapLoops {
         for (int next = start; mixed != 0; mixed &= mixed - 1) {
             int word = Integer.numberOfTrailingZeros(mixed);
             int present = bytes[next++] & 0xFF;
-            long edges = Long.expand(Bytes.longAt(bytes, Math.min(at, last)), Edges.BYTE_MASKS[present]);
+            long edges =
+                    Long.expand(LittleEndian.longAt(bytes, Math.min(at, last)), EdgeCodedBitmap.BYTE_MASKS[present]);
             at += Integer.bitCount(present);
             // Edges start and end runs in turn, and an end minus its start sets all the bits of a run.
             long starts = Long.expand(0x5555555555555555L, edges);
@@ -33,9 +34,9 @@ public class BitmapLoops {
         return at - first;
     }
 
-    /** Keeps the cells whose bits in {@link Planes}, of which those from {@code count} on are empty, are in a set. */
+    /** Keeps the cells whose bits in {@link BitPlanes}, of which those from {@code count} on are empty, are in a set. */
     public void retain(long[][] planes, int count, int codes, long[] missing, long whenMissing, long[] cells) {
-        for (int word = 0; word < Bits.WORDS; word++) {
+        for (int word = 0; word < BitStreams.WORDS; word++) {
             long low = planes[0][word];
             long high = planes[1][word];
             long passed = 0;
@@ -52,7 +53,7 @@ public class BitmapLoops {
     }
 
     public int count(long[] bitmap) {
-        return Bits.count(bitmap);
+        return BitStreams.count(bitmap);
     }
 
     /** As a whole word. */
@@ -67,10 +68,10 @@ public class BitmapLoops {
     private static Runnable rehearsal(BitmapLoops loops) {
         byte[] bytes = new byte[BlockBuffer.SPARE_BYTES];
         Arrays.fill(bytes, (byte) 5);
-        long[] bitmap = new long[Bits.WORDS];
+        long[] bitmap = new long[BitStreams.WORDS];
         long[][] planes = {bitmap, bitmap, bitmap, bitmap};
         return () -> {
-            for (int count = 1; count <= Planes.MOST; count++) {
+            for (int count = 1; count <= BitPlanes.MOST; count++) {
                 loops.decodeEdges(bytes, count == 1 ? bytes.length / 2 : 0, 1, 0x5F0F30, bitmap, bitmap);
                 loops.retain(planes, count, loops.count(bitmap), bitmap, 0, bitmap);
             }

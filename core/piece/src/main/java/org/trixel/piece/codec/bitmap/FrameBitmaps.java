@@ -2,7 +2,7 @@ package org.trixel.piece.codec.bitmap;
 
 import org.jspecify.annotations.Nullable;
 import org.trixel.piece.codec.ByteReader;
-import org.trixel.piece.codec.Damage;
+import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.value.FrameEncoder;
 
 /** The bitmaps of one frame after another, over the same cells. Not thread-safe. */
@@ -10,25 +10,25 @@ public final class FrameBitmaps {
     /** As a form: an array holds what is left of an earlier frame. */
     private static final int STALE = -1;
 
-    private final Cells cells;
-    private final long[] missing = new long[Bits.WORDS];
-    private final long[] nonZero = new long[Bits.WORDS];
-    private int missingForm = Bitmaps.EMPTY;
-    private int nonZeroForm = Bitmaps.EMPTY;
-    private @Nullable Planes planes;
+    private final CellMask cells;
+    private final long[] missing = new long[BitStreams.WORDS];
+    private final long[] nonZero = new long[BitStreams.WORDS];
+    private int missingForm = BitmapCodec.EMPTY;
+    private int nonZeroForm = BitmapCodec.EMPTY;
+    private @Nullable BitPlanes planes;
     private boolean hasPlanes;
 
-    public FrameBitmaps(Cells cells) {
+    public FrameBitmaps(CellMask cells) {
         this.cells = cells;
     }
 
-    /** How many {@link Planes} a frame has. The number stands where a frame without non-zeros has no use for a coding. */
+    /** How many {@link BitPlanes} a frame has. The number stands where a frame without non-zeros has no use for a coding. */
     public static int planesIn(int flags) {
-        return nonZeroFormIn(flags) == Bitmaps.EMPTY ? flags >> FrameEncoder.CODING_SHIFT : 0;
+        return nonZeroFormIn(flags) == BitmapCodec.EMPTY ? flags >> FrameEncoder.CODING_SHIFT : 0;
     }
 
     private static int nonZeroFormIn(int flags) {
-        return flags >> FrameEncoder.NON_ZERO_SHIFT & Bitmaps.FORM_MASK;
+        return flags >> FrameEncoder.NON_ZERO_SHIFT & BitmapCodec.FORM_MASK;
     }
 
     public void read(ByteReader in, int flags) {
@@ -36,10 +36,10 @@ public final class FrameBitmaps {
         int nonZeroBefore = nonZeroForm;
         missingForm = STALE;
         nonZeroForm = STALE;
-        missingForm = read(in, flags & Bitmaps.FORM_MASK, missingBefore, missing);
+        missingForm = read(in, flags & BitmapCodec.FORM_MASK, missingBefore, missing);
         hasPlanes = planesIn(flags) > 0;
         if (hasPlanes) {
-            planes = planes == null ? new Planes() : planes;
+            planes = planes == null ? new BitPlanes() : planes;
             planes.read(in, planesIn(flags), cells);
         } else {
             nonZeroForm = read(in, nonZeroFormIn(flags), nonZeroBefore, nonZero);
@@ -47,8 +47,8 @@ public final class FrameBitmaps {
     }
 
     private int read(ByteReader in, int form, int formBefore, long[] bitmap) {
-        if (form > Bitmaps.FULL || form != formBefore) {
-            Bitmaps.read(in, form, cells, bitmap);
+        if (form > BitmapCodec.FULL || form != formBefore) {
+            BitmapCodec.read(in, form, cells, bitmap);
         }
         return form;
     }
@@ -60,42 +60,42 @@ public final class FrameBitmaps {
     public long[] nonZero() {
         if (nonZeroForm == STALE) {
             planes.findNonZeros(nonZero);
-            nonZeroForm = Bitmaps.PLAIN;
+            nonZeroForm = BitmapCodec.PLAIN;
         }
         return nonZero;
     }
 
     public boolean hasMissing() {
-        return missingForm != Bitmaps.EMPTY;
+        return missingForm != BitmapCodec.EMPTY;
     }
 
     public boolean hasNonZeros() {
-        return nonZeroForm != Bitmaps.EMPTY;
+        return nonZeroForm != BitmapCodec.EMPTY;
     }
 
     public boolean hasOnlyNonZeros() {
-        return nonZeroForm == Bitmaps.FULL;
+        return nonZeroForm == BitmapCodec.FULL;
     }
 
     public int countNonZeros() {
         return switch (nonZeroForm) {
-            case Bitmaps.EMPTY -> 0;
-            case Bitmaps.FULL -> cells.count();
+            case BitmapCodec.EMPTY -> 0;
+            case BitmapCodec.FULL -> cells.count();
             default -> BitmapLoops.KERNELS.best().count(nonZero());
         };
     }
 
     /** Null unless the frame is stored so. */
     @Nullable
-    public Planes planes() {
+    public BitPlanes planes() {
         return hasPlanes ? planes : null;
     }
 
     public void verify() {
         long both = 0;
-        for (int word = 0; word < Bits.WORDS; word++) {
+        for (int word = 0; word < BitStreams.WORDS; word++) {
             both |= missing[word] & nonZero()[word];
         }
-        Damage.check(both == 0, "a missing cell has a value");
+        Corruption.check(both == 0, "a missing cell has a value");
     }
 }

@@ -5,13 +5,13 @@ import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.OR;
 import static jdk.incubator.vector.VectorOperators.XOR;
-import static org.trixel.piece.simd.Species.BYTES;
-import static org.trixel.piece.simd.Species.LONGS;
+import static org.trixel.piece.simd.PreferredSpecies.BYTES;
+import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
-import org.trixel.piece.codec.Bytes;
+import org.trixel.piece.codec.LittleEndian;
 
 /** Takes four or eight words at a time, with no branch that depends on the data. */
 public final class VectorBitmapLoops extends BitmapLoops {
@@ -21,7 +21,7 @@ public final class VectorBitmapLoops extends BitmapLoops {
     private static final boolean EXPANDS_BYTES = LANES == Byte.SIZE;
 
     /** A byte and eight of edges for each word. */
-    private static final int MOST_BYTES_READ = 9 * Bits.WORDS;
+    private static final int MOST_BYTES_READ = 9 * BitStreams.WORDS;
 
     @Override
     public int decodeEdges(byte[] bytes, int start, int full, int mixed, long[] cells, long[] bitmap) {
@@ -33,9 +33,9 @@ public final class VectorBitmapLoops extends BitmapLoops {
     private static int decode(byte[] bytes, int start, int full, int mixed, long[] cells, long[] bitmap) {
         int first = start + Integer.bitCount(mixed);
         int at = first;
-        for (int word = 0, next = start; word < Bits.WORDS; word += LANES) {
+        for (int word = 0, next = start; word < BitStreams.WORDS; word += LANES) {
             int mixedHere = mixed >>> word & 0xFF;
-            long present = Long.expand(Bytes.longAt(bytes, next), Edges.BYTE_MASKS[mixedHere]);
+            long present = Long.expand(LittleEndian.longAt(bytes, next), EdgeCodedBitmap.BYTE_MASKS[mixedHere]);
             LongVector bits = ByteVector.fromArray(BYTES, bytes, at)
                     .expand(VectorMask.fromLong(BYTES, present))
                     .reinterpretAsLongs()
@@ -64,7 +64,7 @@ public final class VectorBitmapLoops extends BitmapLoops {
     }
 
     private static void retain(long[] lows, long[] highs, int codes, long[] missing, long whenMissing, long[] cells) {
-        for (int word = 0; word < Bits.WORDS; word += LANES) {
+        for (int word = 0; word < BitStreams.WORDS; word += LANES) {
             LongVector low = LongVector.fromArray(LONGS, lows, word);
             LongVector ifLow = LongVector.broadcast(LONGS, bit(codes, 0)).bitwiseBlend(bit(codes, 1), low);
             LongVector ifHigh = LongVector.broadcast(LONGS, bit(codes, 2)).bitwiseBlend(bit(codes, 3), low);
@@ -78,7 +78,7 @@ public final class VectorBitmapLoops extends BitmapLoops {
     @Override
     public int count(long[] bitmap) {
         LongVector counts = LongVector.zero(LONGS);
-        for (int word = 0; word < Bits.WORDS; word += LANES) {
+        for (int word = 0; word < BitStreams.WORDS; word += LANES) {
             counts = counts.add(LongVector.fromArray(LONGS, bitmap, word).lanewise(BIT_COUNT));
         }
         return (int) counts.reduceLanes(ADD);

@@ -2,9 +2,9 @@ package org.trixel.piece.codec.position;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.trixel.piece.codec.Bytes;
+import org.trixel.piece.codec.LittleEndian;
 import org.trixel.piece.codec.value.PackedCodes;
-import org.trixel.piece.simd.Kernels;
+import org.trixel.piece.simd.VectorKernels;
 
 /**
  * The loops of {@link CurveReader}, whose sums wrap round at 32 bits. This is the plain way, and {@link VectorCurveLoops}
@@ -13,8 +13,8 @@ import org.trixel.piece.simd.Kernels;
 class CurveLoops {
     static final int MOST_LANES = 16;
 
-    static final Kernels<CurveLoops> KERNELS =
-            new Kernels<>(new CurveLoops(), () -> new VectorCurveLoops(), CurveLoops::rehearsal);
+    static final VectorKernels<CurveLoops> KERNELS =
+            new VectorKernels<>(new CurveLoops(), () -> new VectorCurveLoops(), CurveLoops::rehearsal);
 
     /** Numbers {@code base + (offset << shift)}, whose offsets are {@code width} bits from {@code first} of each {@code stride}. */
     record Field(byte[] bytes, int start, int stride, int first, int width, int shift, int base) {
@@ -43,7 +43,7 @@ class CurveLoops {
         int perWord = 1 + (Long.SIZE - 7 - field.width) / Math.max(1, stride);
         for (int i = from; i < to; ) {
             int bit = i * stride + field.first;
-            long word = Bytes.longAt(field.bytes, field.start + (bit >>> 3)) >>> (bit & 7);
+            long word = LittleEndian.longAt(field.bytes, field.start + (bit >>> 3)) >>> (bit & 7);
             for (int end = Math.min(to, i + perWord); i < end; i++, word >>>= stride) {
                 numbers[i] = field.base + (((int) word & mask) << field.shift);
             }

@@ -1,14 +1,14 @@
 package org.trixel.piece.codec.position;
 
-import org.trixel.piece.codec.Block;
 import org.trixel.piece.codec.ByteReader;
-import org.trixel.piece.codec.Damage;
+import org.trixel.piece.codec.ChecksummedBlock;
+import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.value.PackedCodes;
 
-/** Reads what {@link Curve} wrote, from the content of a {@link Block}. Scratch space for one thread. */
+/** Reads what {@link CurveWriter} wrote, from the content of a {@link ChecksummedBlock}. Scratch space for one thread. */
 public final class CurveReader {
     private int[] places = {};
-    private int[][] jumps = new int[Curve.BREAK_LENGTH][0];
+    private int[][] jumps = new int[CurveWriter.BREAK_LENGTH][0];
 
     /** A curve whose codes have been found, but not decoded. */
     private record Stored(int[] widths, int breaks, PackedCodes[] lists, byte[] bytes, int start) {
@@ -16,11 +16,11 @@ public final class CurveReader {
             int[] widths = new int[columns];
             int width = 0;
             for (int column = 0; column < columns; column++) {
-                widths[column] = in.readBetween(0, Curve.WIDEST);
+                widths[column] = in.readBetween(0, CurveWriter.WIDEST);
                 width += widths[column];
             }
             int breaks = in.readBetween(0, count);
-            PackedCodes[] lists = new PackedCodes[breaks == 0 ? 0 : 1 + Curve.BREAK_LENGTH * columns];
+            PackedCodes[] lists = new PackedCodes[breaks == 0 ? 0 : 1 + CurveWriter.BREAK_LENGTH * columns];
             for (int list = 0; list < lists.length; list++) {
                 lists[list] = PackedCodes.read(in, breaks);
             }
@@ -32,11 +32,12 @@ public final class CurveReader {
         CurveLoops.Field differences(int column) {
             int stride = widths[0] + (widths.length > 1 ? widths[1] : 0);
             int width = widths[column];
-            return new CurveLoops.Field(bytes, start, stride, column * widths[0], width, 0, (int) -Curve.biasOf(width));
+            return new CurveLoops.Field(
+                    bytes, start, stride, column * widths[0], width, 0, (int) -CurveWriter.biasOf(width));
         }
 
         PackedCodes jumps(int column, int kind) {
-            return lists[1 + Curve.BREAK_LENGTH * column + kind];
+            return lists[1 + CurveWriter.BREAK_LENGTH * column + kind];
         }
     }
 
@@ -56,7 +57,7 @@ public final class CurveReader {
         boolean areInRange = true;
         for (int column = 0; column < columns.length; column++) {
             loops.unpack(stored.differences(column), count, columns[column]);
-            for (int kind = 0; stored.breaks > 0 && kind < Curve.BREAK_LENGTH; kind++) {
+            for (int kind = 0; stored.breaks > 0 && kind < CurveWriter.BREAK_LENGTH; kind++) {
                 loops.unpack(CurveLoops.Field.of(stored.jumps(column, kind)), stored.breaks, jumps[kind]);
             }
             putJumps(stored.breaks, columns[column]);
@@ -68,14 +69,14 @@ public final class CurveReader {
     private void findPlaces(Stored stored, int count, CurveLoops loops) {
         if (places.length < roomFor(stored.breaks)) {
             places = new int[roomFor(2 * stored.breaks)];
-            jumps = new int[Curve.BREAK_LENGTH][places.length];
+            jumps = new int[CurveWriter.BREAK_LENGTH][places.length];
         }
         if (stored.breaks > 0) {
             loops.unpack(CurveLoops.Field.of(stored.lists[0]), stored.breaks, places);
         }
         for (int i = 0, place = 0; i < stored.breaks; i++) {
             place += places[i];
-            Damage.check(place >= 0 && place < count, "positions break outside their patch");
+            Corruption.check(place >= 0 && place < count, "positions break outside their patch");
             places[i] = place;
         }
     }

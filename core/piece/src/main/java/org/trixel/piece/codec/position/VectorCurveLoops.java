@@ -4,8 +4,8 @@ import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.OR;
-import static org.trixel.piece.simd.Species.BYTES;
-import static org.trixel.piece.simd.Species.INTS;
+import static org.trixel.piece.simd.PreferredSpecies.BYTES;
+import static org.trixel.piece.simd.PreferredSpecies.INTS;
 
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
@@ -57,8 +57,8 @@ final class VectorCurveLoops extends CurveLoops {
 
     @Override
     boolean integrate(int[] column, int count, int origin, int greatest) {
-        for (int order = 1; order <= Curve.BREAK_LENGTH; order++) {
-            addUp(column, count, order == Curve.BREAK_LENGTH ? origin : 0);
+        for (int order = 1; order <= CurveWriter.BREAK_LENGTH; order++) {
+            addUp(column, count, order == CurveWriter.BREAK_LENGTH ? origin : 0);
         }
         Arrays.fill(column, count, count + LANES, origin);
         return areWithin(column, count, origin, greatest);

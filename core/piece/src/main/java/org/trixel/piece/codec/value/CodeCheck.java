@@ -1,7 +1,7 @@
 package org.trixel.piece.codec.value;
 
-import org.trixel.piece.codec.Bytes;
-import org.trixel.piece.codec.Damage;
+import org.trixel.piece.codec.Corruption;
+import org.trixel.piece.codec.LittleEndian;
 
 /**
  * Checks what scans assume of a frame's codes without looking: that none is above the frame's top, that each stands for
@@ -29,25 +29,26 @@ final class CodeCheck {
     private CodeCheck() {}
 
     /** @param isPacked whether the numbers are yet to be unpacked, so that a zero among them need not be a zero value */
-    static void run(Coding coding, PackedCodes codes, int count, boolean isPacked) {
+    static void run(ValueCoding coding, PackedCodes codes, int count, boolean isPacked) {
         long base = codes.base();
-        Damage.check(
+        Corruption.check(
                 base >= coding.leastCode() && base <= coding.greatestCode(), "a frame has codes that no number has");
         long greatestLegal = coding.greatestCode() - base >>> codes.shift();
         // Scans turn the top into a bound, which must not wrap. It is rounded up, so it may pass the legal codes a
         // little.
-        Damage.check(
-                coding == Coding.FLOAT64 || Long.compareUnsigned(codes.largest(), MAX_TOP_FACTOR * greatestLegal) <= 0,
+        Corruption.check(
+                coding == ValueCoding.FLOAT64
+                        || Long.compareUnsigned(codes.largest(), MAX_TOP_FACTOR * greatestLegal) <= 0,
                 "a frame's top is beyond every number");
         long limit = Long.compareUnsigned(codes.largest(), greatestLegal) < 0 ? codes.largest() : greatestLegal;
-        Damage.check(!hasOffsetAbove(codes, count, limit), "a value lies above its frame's top, or is not finite");
+        Corruption.check(!hasOffsetAbove(codes, count, limit), "a value lies above its frame's top, or is not finite");
 
         long zeroOffset = coding.zeroCode() - base >>> codes.shift();
         boolean mayHaveZero = base <= coding.zeroCode()
                 && Long.compareUnsigned(zeroOffset, limit) <= 0
                 && codes.codeOf(zeroOffset) == coding.zeroCode();
         if (mayHaveZero && !isPacked) {
-            Damage.check(!hasOffset(codes, count, zeroOffset), "a cell that is marked as non-zero is zero");
+            Corruption.check(!hasOffset(codes, count, zeroOffset), "a cell that is marked as non-zero is zero");
         }
     }
 
@@ -93,7 +94,7 @@ final class CodeCheck {
     }
 
     private static long wordAt(PackedCodes codes, int bit) {
-        return Bytes.longAt(codes.bytes(), codes.start() + (bit >>> 3)) >>> (bit & 7);
+        return LittleEndian.longAt(codes.bytes(), codes.start() + (bit >>> 3)) >>> (bit & 7);
     }
 
     /** Masks off whatever follows the last offset. */

@@ -4,7 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import org.trixel.piece.codec.ByteWriter;
-import org.trixel.piece.codec.bitmap.Bitmaps;
+import org.trixel.piece.codec.bitmap.BitmapCodec;
 
 /**
  * The usual frames, of float32 that is not packed, encoded in 32 bits throughout: most loops then run on vectors. The
@@ -41,7 +41,7 @@ final class FloatEncoder {
     boolean classify(float[] cells, int count) {
         // A loop over floatToRawIntBits would not become vector code.
         MemorySegment.copy(cells, 0, bitsAsMemory, ValueLayout.JAVA_FLOAT, 0, count);
-        int words = Bitmaps.words(count);
+        int words = BitmapCodec.words(count);
         Arrays.fill(missing, 0, words, 0);
         if (hasZero(count)) {
             nonZeros = 0;
@@ -65,7 +65,7 @@ final class FloatEncoder {
         if (nonZeros == 0) {
             return 0;
         }
-        Coding coding = Coding.encode(bits, nonZeros, codes);
+        ValueCoding coding = ValueCoding.encode(bits, nonZeros, codes);
         PackedCodes.write(codes, nonZeros, coding.bias(), packed, out);
         return coding.ordinal() << FrameEncoder.CODING_SHIFT;
     }

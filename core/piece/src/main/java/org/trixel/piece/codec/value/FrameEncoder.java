@@ -6,13 +6,13 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Values;
-import org.trixel.piece.codec.Block;
 import org.trixel.piece.codec.BlockParts;
 import org.trixel.piece.codec.ByteWriter;
-import org.trixel.piece.codec.bitmap.Bitmaps;
-import org.trixel.piece.codec.bitmap.Cells;
+import org.trixel.piece.codec.ChecksummedBlock;
+import org.trixel.piece.codec.bitmap.BitmapCodec;
+import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.bitmap.FrameBitmaps;
 
 /**
@@ -25,8 +25,8 @@ public final class FrameEncoder {
 
     public static final double MAX_BYTES_PER_CELL = Double.BYTES + 0.25;
 
-    public static final int NON_ZERO_SHIFT = Bitmaps.FORM_BITS;
-    public static final int CODING_SHIFT = 2 * Bitmaps.FORM_BITS;
+    public static final int NON_ZERO_SHIFT = BitmapCodec.FORM_BITS;
+    public static final int CODING_SHIFT = 2 * BitmapCodec.FORM_BITS;
     static final int PACKED_FLAG = 1 << 7;
 
     /** Decompressing planes costs several times as much as all else that a scan does with them. */
@@ -51,22 +51,22 @@ public final class FrameEncoder {
     private final FrameWriter writer = new FrameWriter();
 
     public FrameEncoder(int maxCells) {
-        missing = new long[Bitmaps.words(maxCells)];
-        nonZero = new long[Bitmaps.words(maxCells)];
+        missing = new long[BitmapCodec.words(maxCells)];
+        nonZero = new long[BitmapCodec.words(maxCells)];
         floatEncoder = new FloatEncoder(maxCells, missing, nonZero);
     }
 
     /** Whether they are float32 that is not packed, whose cells {@link #encode(float[], Cells)} takes. */
-    public static boolean areUsual(Values values) {
-        return values instanceof Values.Floats && values.packing().equals(Packing.NONE);
+    public static boolean areUsual(LayerValues values) {
+        return values instanceof LayerValues.Floats && values.packing().equals(Packing.NONE);
     }
 
     /** Encodes a value for each cell. */
-    public byte[] encode(float[] values, Cells cells) {
+    public byte[] encode(float[] values, CellMask cells) {
         int count = cells.count();
         if (!floatEncoder.classify(values, count)) {
             return encode(
-                    new Values.Floats(values, Packing.NONE),
+                    new LayerValues.Floats(values, Packing.NONE),
                     IntStream.range(0, count).toArray(),
                     cells);
         }
@@ -74,7 +74,7 @@ public final class FrameEncoder {
     }
 
     /** Encodes any values, at an index for each cell. The usual ones get the same bytes either way. */
-    public byte[] encode(Values values, int[] indexes, Cells cells) {
+    public byte[] encode(LayerValues values, int[] indexes, CellMask cells) {
         int count = cells.count();
         if (numbers.length < count) {
             numbers = new double[missing.length * Long.SIZE];
@@ -86,7 +86,7 @@ public final class FrameEncoder {
         return writer.end(nonZeros == 0 ? 0 : writeNonZeros(values.packing(), nonZeros, out));
     }
 
-    /** Joins the frames of successive steps into a {@link Block}, which {@link Frames} reads. */
+    /** Joins the frames of successive steps into a {@link ChecksummedBlock}, which {@link FrameReader} reads. */
     public static byte[] seal(List<byte[]> frames) {
         return sealInParts(frames).join();
     }
@@ -100,11 +100,14 @@ public final class FrameEncoder {
         boolean maySample = !hasRepeats(frames);
         byte[] middle = frames.get(frames.size() / 2);
         BlockParts block;
-        if (middle.length >= SHORTEST_PART && maySample && Block.isNoise(middle, middle.length, share)) {
-            block = Block.sealUncompressed(content.toByteArray(), frames);
+        if (middle.length >= SHORTEST_PART && maySample && ChecksummedBlock.isNoise(middle, middle.length, share)) {
+            block = ChecksummedBlock.sealUncompressed(content.toByteArray(), frames);
         } else {
             frames.forEach(content::write);
-            block = BlockParts.of(share > 0 ? Block.seal(content, share, maySample) : Block.sealUncompressed(content));
+            block = BlockParts.of(
+                    share > 0
+                            ? ChecksummedBlock.seal(content, share, maySample)
+                            : ChecksummedBlock.sealUncompressed(content));
         }
         CONTENTS.add(content);
         return block;
@@ -117,7 +120,7 @@ public final class FrameEncoder {
             size += frame.length;
             inPlanes += FrameBitmaps.planesIn(frame[0] & 0xFF) > 0 ? frame.length : 0;
         }
-        double share = 2 * inPlanes > size ? WORTHWHILE_SHARE_OF_PLANES : Block.WORTHWHILE_SHARE;
+        double share = 2 * inPlanes > size ? WORTHWHILE_SHARE_OF_PLANES : ChecksummedBlock.WORTHWHILE_SHARE;
         return Math.min(share, 1 - (double) LEAST_SAVING * frames.size() / size);
     }
 
@@ -131,15 +134,15 @@ public final class FrameEncoder {
         return false;
     }
 
-    private void gather(Values values, int[] indexes, int count) {
+    private void gather(LayerValues values, int[] indexes, int count) {
         switch (values) {
-            case Values.Floats floats -> {
+            case LayerValues.Floats floats -> {
                 float[] stored = floats.stored();
                 for (int i = 0; i < count; i++) {
                     numbers[i] = stored[indexes[i]];
                 }
             }
-            case Values.Doubles doubles -> {
+            case LayerValues.Doubles doubles -> {
                 double[] stored = doubles.stored();
                 for (int i = 0; i < count; i++) {
                     numbers[i] = stored[indexes[i]];
@@ -174,7 +177,7 @@ public final class FrameEncoder {
 
     /** Returns the flags that describe what it wrote. */
     private int writeNonZeros(Packing packing, int count, ByteWriter out) {
-        int flags = Coding.encode(numbers, count, codes).ordinal() << CODING_SHIFT;
+        int flags = ValueCoding.encode(numbers, count, codes).ordinal() << CODING_SHIFT;
         if (!packing.equals(Packing.NONE)) {
             flags |= writePacking(packing, out);
         }

@@ -3,9 +3,9 @@ package org.trixel.piece.codec.value;
 import java.util.Arrays;
 import org.trixel.model.cells.Packing;
 import org.trixel.piece.codec.ByteWriter;
-import org.trixel.piece.codec.bitmap.Bitmaps;
-import org.trixel.piece.codec.bitmap.Bits;
-import org.trixel.piece.codec.bitmap.Cells;
+import org.trixel.piece.codec.bitmap.BitStreams;
+import org.trixel.piece.codec.bitmap.BitmapCodec;
+import org.trixel.piece.codec.bitmap.CellMask;
 
 /**
  * Makes a frame of some cells of another, from its codes: no value is decoded, and coding and packing stay as they were.
@@ -19,12 +19,12 @@ public final class FrameSlicer {
 
     public FrameSlicer(int maxCells) {
         codes = new long[maxCells];
-        missing = new long[Bitmaps.words(maxCells) + 2];
+        missing = new long[BitmapCodec.words(maxCells) + 2];
         nonZero = new long[missing.length];
     }
 
-    /** Keeps the cells of a bitmap, which is laid out as {@link Frames#missing} is. They become {@code cells}. */
-    public byte[] slice(Frames frame, long[] kept, Cells cells) {
+    /** Keeps the cells of a bitmap, which is laid out as {@link FrameReader#missing} is. They become {@code cells}. */
+    public byte[] slice(FrameReader frame, long[] kept, CellMask cells) {
         ByteWriter out =
                 writer.begin(compress(frame.missing(), kept, missing), compress(frame.nonZero(), kept, nonZero), cells);
         int flags = 0;
@@ -41,7 +41,7 @@ public final class FrameSlicer {
 
     private static long[] compress(long[] bits, long[] kept, long[] bitmap) {
         Arrays.fill(bitmap, 0);
-        for (int word = 0, cell = 0; word < Math.min(kept.length, Bits.WORDS); word++) {
+        for (int word = 0, cell = 0; word < Math.min(kept.length, BitStreams.WORDS); word++) {
             long some = Long.compress(bits[word], kept[word]);
             bitmap[cell >> 6] |= some << cell;
             bitmap[(cell >> 6) + 1] |= some >>> 1 >>> ~cell;
@@ -50,11 +50,11 @@ public final class FrameSlicer {
         return bitmap;
     }
 
-    private int gatherCodes(Frames frame, long[] kept) {
+    private int gatherCodes(FrameReader frame, long[] kept) {
         long[] coded = frame.nonZero();
         PackedCodes stored = frame.codes();
         int count = 0;
-        for (int word = 0, rank = 0; word < Math.min(kept.length, Bits.WORDS); word++) {
+        for (int word = 0, rank = 0; word < Math.min(kept.length, BitStreams.WORDS); word++) {
             for (long ranks = Long.compress(kept[word], coded[word]); ranks != 0; ranks &= ranks - 1) {
                 codes[count++] = stored.get(rank + Long.numberOfTrailingZeros(ranks));
             }

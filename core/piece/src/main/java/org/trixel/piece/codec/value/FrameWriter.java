@@ -3,44 +3,44 @@ package org.trixel.piece.codec.value;
 import java.util.Arrays;
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.ByteWriter;
-import org.trixel.piece.codec.bitmap.Bitmaps;
-import org.trixel.piece.codec.bitmap.Bits;
-import org.trixel.piece.codec.bitmap.Cells;
-import org.trixel.piece.codec.bitmap.Planes;
+import org.trixel.piece.codec.bitmap.BitPlanes;
+import org.trixel.piece.codec.bitmap.BitStreams;
+import org.trixel.piece.codec.bitmap.BitmapCodec;
+import org.trixel.piece.codec.bitmap.CellMask;
 
-/** Lays out a frame: flags, bitmaps, and the values that its caller writes; or {@link Planes}, if those are shorter. */
+/** Lays out a frame: flags, bitmaps, and the values that its caller writes; or {@link BitPlanes}, if those are shorter. */
 final class FrameWriter {
     private final ByteWriter out = new ByteWriter(256);
     private final ByteWriter planes = new ByteWriter(0);
-    private final long[] byRank = new long[Bits.WORDS];
-    private final long[] plane = new long[Bits.WORDS];
-    private final long[] nonZero = new long[Bits.WORDS];
-    private final long[] scratch = new long[Bits.WORDS];
-    private Cells cells = Cells.first(Cells.MOST);
+    private final long[] byRank = new long[BitStreams.WORDS];
+    private final long[] plane = new long[BitStreams.WORDS];
+    private final long[] nonZero = new long[BitStreams.WORDS];
+    private final long[] scratch = new long[BitStreams.WORDS];
+    private CellMask cells = CellMask.first(CellMask.MOST);
     private int missingForm;
     private int nonZeroForm;
     private int nonZeroStart;
     private int valuesStart;
 
-    /** Takes streams of {@link Bits}, one for each cell. Returns where the non-zero values are to be written, if any. */
-    ByteWriter begin(long[] missing, long[] nonZero, Cells cells) {
-        int words = Bitmaps.words(cells.count());
+    /** Takes streams of {@link BitStreams}, one for each cell. Returns where the non-zero values are to be written, if any. */
+    ByteWriter begin(long[] missing, long[] nonZero, CellMask cells) {
+        int words = BitmapCodec.words(cells.count());
         System.arraycopy(nonZero, 0, this.nonZero, 0, words);
-        Arrays.fill(this.nonZero, words, Bits.WORDS, 0);
+        Arrays.fill(this.nonZero, words, BitStreams.WORDS, 0);
         this.cells = cells;
         out.clear();
         out.writeByte(0);
-        missingForm = Bitmaps.write(missing, cells, scratch, out);
+        missingForm = BitmapCodec.write(missing, cells, scratch, out);
         nonZeroStart = out.size();
-        nonZeroForm = Bitmaps.write(nonZero, cells, scratch, out);
+        nonZeroForm = BitmapCodec.write(nonZero, cells, scratch, out);
         valuesStart = out.size();
         return out;
     }
 
     /** @param flags those that describe the values */
     byte[] end(int flags) {
-        boolean areWhole = flags == Coding.INTEGER.ordinal() << FrameEncoder.CODING_SHIFT;
-        int planeCount = areWhole && nonZeroForm != Bitmaps.EMPTY ? writePlanes() : 0;
+        boolean areWhole = flags == ValueCoding.INTEGER.ordinal() << FrameEncoder.CODING_SHIFT;
+        int planeCount = areWhole && nonZeroForm != BitmapCodec.EMPTY ? writePlanes() : 0;
         if (planeCount == 0 || planes.size() >= out.size() - nonZeroStart) {
             out.array()[0] = (byte) (missingForm | nonZeroForm << FrameEncoder.NON_ZERO_SHIFT | flags);
             return out.toByteArray();
@@ -53,12 +53,12 @@ final class FrameWriter {
 
     /** Returns how many it wrote, which is none unless all the values are classes. */
     private int writePlanes() {
-        int count = Bits.count(nonZero);
+        int count = BitStreams.count(nonZero);
         int end = out.claim(0);
         PackedCodes codes = PackedCodes.read(new ByteReader(out.array(), valuesStart, end), count);
-        if (codes.width() + codes.shift() > Planes.MOST
+        if (codes.width() + codes.shift() > BitPlanes.MOST
                 || codes.base() < 0
-                || codes.codeOf(codes.largest()) >= Planes.CLASSES) {
+                || codes.codeOf(codes.largest()) >= BitPlanes.CLASSES) {
             return 0;
         }
         int planeCount = Long.SIZE - Long.numberOfLeadingZeros(codes.codeOf(codes.largest()));
@@ -67,7 +67,7 @@ final class FrameWriter {
         planes.writeByte(0);
         for (int bit = 0; bit < planeCount; bit++) {
             findPlane(codes, count, bit);
-            forms |= Bitmaps.write(plane, cells, scratch, planes) << Bitmaps.FORM_BITS * bit;
+            forms |= BitmapCodec.write(plane, cells, scratch, planes) << BitmapCodec.FORM_BITS * bit;
         }
         planes.array()[0] = (byte) forms;
         return planeCount;
@@ -76,13 +76,13 @@ final class FrameWriter {
     private void findPlane(PackedCodes codes, int count, int bit) {
         int offsets = 0;
         for (int offset = 0; offset <= codes.largest(); offset++) {
-            offsets |= (Planes.grayCode((int) codes.codeOf(offset)) >> bit & 1) << offset;
+            offsets |= (BitPlanes.grayCode((int) codes.codeOf(offset)) >> bit & 1) << offset;
         }
         if (codes.areAllEqual()) {
             Arrays.fill(byRank, -offsets);
         } else {
             codes.match(offsets, count, byRank);
         }
-        Bits.deposit(byRank, nonZero, plane);
+        BitStreams.deposit(byRank, nonZero, plane);
     }
 }

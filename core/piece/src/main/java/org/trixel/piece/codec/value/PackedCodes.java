@@ -1,11 +1,11 @@
 package org.trixel.piece.codec.value;
 
-import org.trixel.piece.codec.Block;
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.ByteWriter;
-import org.trixel.piece.codec.Bytes;
-import org.trixel.piece.codec.Damage;
-import org.trixel.piece.codec.bitmap.Bits;
+import org.trixel.piece.codec.ChecksummedBlock;
+import org.trixel.piece.codec.Corruption;
+import org.trixel.piece.codec.LittleEndian;
+import org.trixel.piece.codec.bitmap.BitStreams;
 
 /**
  * Whole numbers as {@code base + (offset << shift)}, each offset in {@code width} bits. Neighbouring cells share their
@@ -131,11 +131,12 @@ public record PackedCodes(byte[] bytes, int start, long base, int shift, int wid
         return pairs;
     }
 
-    /** The reader must be that of a {@link Block}. */
+    /** The reader must be that of a {@link ChecksummedBlock}. */
     public static PackedCodes read(ByteReader in, int count) {
         int width = in.readByte();
         int shift = in.readByte();
-        Damage.check((width <= WIDEST_UNALIGNED || width == Long.SIZE) && shift < Long.SIZE, "codes have a bad width");
+        Corruption.check(
+                (width <= WIDEST_UNALIGNED || width == Long.SIZE) && shift < Long.SIZE, "codes have a bad width");
         long largest = (in.readByte() + 1L << Math.max(0, width - Byte.SIZE)) - 1 & maskOf(width);
         long base = in.readSigned();
         int start = in.skip(Math.ceilDiv(count * width, Byte.SIZE));
@@ -144,7 +145,7 @@ public record PackedCodes(byte[] bytes, int start, long base, int shift, int wid
 
     public long get(int index) {
         int bit = index * width;
-        return base + (((Bytes.longAt(bytes, start + (bit >>> 3)) >>> (bit & 7)) & mask()) << shift);
+        return base + (((LittleEndian.longAt(bytes, start + (bit >>> 3)) >>> (bit & 7)) & mask()) << shift);
     }
 
     /** Whether any two offsets from an even index fit in one loaded word, and each, shifted, in 31 bits. */
@@ -155,7 +156,7 @@ public record PackedCodes(byte[] bytes, int start, long base, int shift, int wid
     /** Deposits offsets {@code 2 * pair} and the next, which may be undefined, at the bits of {@code lanes}. */
     long pair(int pair, long lanes) {
         int bit = 2 * width * pair;
-        return Long.expand(Bytes.longAt(bytes, start + (bit >>> 3)) >>> (bit & 7), lanes);
+        return Long.expand(LittleEndian.longAt(bytes, start + (bit >>> 3)) >>> (bit & 7), lanes);
     }
 
     /** All the bits of an offset. */
@@ -172,7 +173,7 @@ public record PackedCodes(byte[] bytes, int start, long base, int shift, int wid
     }
 
     /**
-     * Writes a stream of {@link Bits} that says which codes have an offset in a set, a whole word of them at a time. Only
+     * Writes a stream of {@link BitStreams} that says which codes have an offset in a set, a whole word of them at a time. Only
      * for widths from 1 to {@link #WIDEST_MATCHED}.
      */
     void match(int offsets, int count, long[] stream) {
@@ -181,7 +182,7 @@ public record PackedCodes(byte[] bytes, int start, long base, int shift, int wid
         long rest = lowest * (mask() >> 1);
         long highest = lowest << width - 1;
         for (int first = 0, at = start; first < count; first += perWord, at += perWord * width / Byte.SIZE) {
-            long word = Bytes.longAt(bytes, at);
+            long word = LittleEndian.longAt(bytes, at);
             long found = 0;
             for (int left = offsets; left != 0; left &= left - 1) {
                 long difference = word ^ lowest * Integer.numberOfTrailingZeros(left);

@@ -2,24 +2,24 @@ package org.trixel.piece.codec.value;
 
 import java.util.List;
 import java.util.Random;
-import org.trixel.piece.codec.bitmap.Bits;
-import org.trixel.piece.codec.bitmap.Cells;
-import org.trixel.piece.simd.Kernels;
+import org.trixel.piece.codec.bitmap.BitStreams;
+import org.trixel.piece.codec.bitmap.CellMask;
+import org.trixel.piece.simd.VectorKernels;
 
 /**
  * The loops over some of a frame's non-zero cells. This is the plain way, which decodes each on its own, and {@link
  * VectorValueLoops} is its twin.
  */
 public class ValueLoops {
-    static final Kernels<ValueLoops> KERNELS =
-            new Kernels<>(new ValueLoops(), () -> new VectorValueLoops(), ValueLoops::rehearsal);
+    static final VectorKernels<ValueLoops> KERNELS =
+            new VectorKernels<>(new ValueLoops(), () -> new VectorValueLoops(), ValueLoops::rehearsal);
 
     /** Lists the chosen cells' bit numbers and stored numbers from index {@code at} on. Returns the index after the last. */
-    public int pick(Frames frame, long[] chosen, int[] places, double[] numbers, int at) {
+    public int pick(FrameReader frame, long[] chosen, int[] places, double[] numbers, int at) {
         long[] nonZero = frame.nonZero();
         PackedCodes codes = frame.codes();
-        Coding coding = frame.coding();
-        for (int word = 0, rank = 0; word < Bits.WORDS; rank += Long.bitCount(nonZero[word++])) {
+        ValueCoding coding = frame.coding();
+        for (int word = 0, rank = 0; word < BitStreams.WORDS; rank += Long.bitCount(nonZero[word++])) {
             long ranks = Long.compress(chosen[word], nonZero[word]);
             for (long left = chosen[word]; left != 0; left &= left - 1, ranks &= ranks - 1, at++) {
                 places[at] = word * Long.SIZE + Long.numberOfTrailingZeros(left);
@@ -30,11 +30,11 @@ public class ValueLoops {
     }
 
     /** Adds the number at bit {@code b} of word {@code w} to {@code sums[starts[w] + b]}. They must be floats. */
-    public void add(Frames frame, long[] cells, int[] starts, double[] sums) {
+    public void add(FrameReader frame, long[] cells, int[] starts, double[] sums) {
         long[] nonZero = frame.nonZero();
         PackedCodes codes = frame.codes();
-        Coding coding = frame.coding();
-        for (int word = 0, rank = 0; word < Bits.WORDS; rank += Long.bitCount(nonZero[word++])) {
+        ValueCoding coding = frame.coding();
+        for (int word = 0, rank = 0; word < BitStreams.WORDS; rank += Long.bitCount(nonZero[word++])) {
             long ranks = Long.compress(cells[word], nonZero[word]);
             for (long left = cells[word] & nonZero[word]; left != 0; left &= left - 1, ranks &= ranks - 1) {
                 sums[starts[word] + Long.numberOfTrailingZeros(left)] +=
@@ -44,11 +44,11 @@ public class ValueLoops {
     }
 
     /** Clears the non-zero cells that are below a limit, or those that are not. Their numbers must be floats. */
-    public void retain(Frames frame, double limit, boolean keepsBelow, long[] cells) {
+    public void retain(FrameReader frame, double limit, boolean keepsBelow, long[] cells) {
         long[] nonZero = frame.nonZero();
         PackedCodes codes = frame.codes();
-        Coding coding = frame.coding();
-        for (int word = 0, rank = 0; word < Bits.WORDS; rank += Long.bitCount(nonZero[word++])) {
+        ValueCoding coding = frame.coding();
+        for (int word = 0, rank = 0; word < BitStreams.WORDS; rank += Long.bitCount(nonZero[word++])) {
             long asked = cells[word] & nonZero[word];
             long below = 0;
             for (long ranks = Long.compress(asked, nonZero[word]); ranks != 0; ranks &= ranks - 1) {
@@ -60,26 +60,26 @@ public class ValueLoops {
         }
     }
 
-    private static double numberOf(Coding coding, PackedCodes codes, int rank) {
-        return coding == Coding.FLOAT32 ? Coding.toFloat(codes.get(rank)) : coding.numberOf(codes.get(rank));
+    private static double numberOf(ValueCoding coding, PackedCodes codes, int rank) {
+        return coding == ValueCoding.FLOAT32 ? ValueCoding.toFloat(codes.get(rank)) : coding.numberOf(codes.get(rank));
     }
 
     private static Runnable rehearsal(ValueLoops loops) {
         Random random = new Random(0);
-        float[] values = new float[Cells.MOST];
+        float[] values = new float[CellMask.MOST];
         for (int cell = 0; cell < 300; cell++) {
             values[cell] = cell % 50 < 30 ? random.nextFloat() : 0;
         }
-        Cells all = Cells.first(Cells.MOST);
-        byte[] block = FrameEncoder.seal(List.of(new FrameEncoder(Cells.MOST).encode(values, all)));
-        Frames frame = new Frames(block, 1, all).at(0);
-        int[] places = new int[Cells.MOST];
-        int[] starts = new int[Bits.WORDS];
-        double[] numbers = new double[Cells.MOST];
-        long[] cells = new long[Bits.WORDS];
+        CellMask all = CellMask.first(CellMask.MOST);
+        byte[] block = FrameEncoder.seal(List.of(new FrameEncoder(CellMask.MOST).encode(values, all)));
+        FrameReader frame = new FrameReader(block, 1, all).at(0);
+        int[] places = new int[CellMask.MOST];
+        int[] starts = new int[BitStreams.WORDS];
+        double[] numbers = new double[CellMask.MOST];
+        long[] cells = new long[BitStreams.WORDS];
         return () -> {
             for (int turn = 0; turn < 4; turn++) {
-                System.arraycopy(frame.nonZero(), 0, cells, 0, Bits.WORDS);
+                System.arraycopy(frame.nonZero(), 0, cells, 0, BitStreams.WORDS);
                 loops.retain(frame, turn / 3.0, turn % 2 == 0, cells);
                 loops.add(frame, cells, starts, numbers);
                 loops.pick(frame, cells, places, numbers, 0);

@@ -3,10 +3,10 @@ package org.trixel.piece.codec.value;
 import static jdk.incubator.vector.VectorOperators.F2D;
 import static jdk.incubator.vector.VectorOperators.LT;
 import static jdk.incubator.vector.VectorOperators.NE;
-import static org.trixel.piece.simd.Species.BYTES;
-import static org.trixel.piece.simd.Species.DOUBLES;
-import static org.trixel.piece.simd.Species.FLOATS;
-import static org.trixel.piece.simd.Species.LONGS;
+import static org.trixel.piece.simd.PreferredSpecies.BYTES;
+import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
+import static org.trixel.piece.simd.PreferredSpecies.FLOATS;
+import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 
 import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
@@ -18,11 +18,11 @@ import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
-import org.trixel.piece.codec.Bytes;
+import org.trixel.piece.codec.LittleEndian;
+import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.codec.bitmap.BitmapLoops;
-import org.trixel.piece.codec.bitmap.Bits;
-import org.trixel.piece.codec.bitmap.Cells;
-import org.trixel.piece.codec.bitmap.Edges;
+import org.trixel.piece.codec.bitmap.CellMask;
+import org.trixel.piece.codec.bitmap.EdgeCodedBitmap;
 
 /**
  * Unpacks all of a frame's floats, which on vectors costs less than finding a few. It then lists the <i>octets</i>, the
@@ -34,7 +34,7 @@ public final class VectorValueLoops extends ValueLoops {
     /** Otherwise an octet takes two vectors of doubles, and no instruction compresses bytes. */
     private static final boolean IS_WIDE = DOUBLES.length() == Byte.SIZE;
 
-    private static final int OCTETS = Cells.MOST / Byte.SIZE;
+    private static final int OCTETS = CellMask.MOST / Byte.SIZE;
 
     /** Unpacking this many values costs as much as decoding an octet's on their own. */
     private static final int VALUES_AN_OCTET_PAYS_FOR = 128;
@@ -42,7 +42,7 @@ public final class VectorValueLoops extends ValueLoops {
     private static final long EACH_OCTET = 0x0706050403020100L;
     private static final long EACH_WORD = 0x0808080808080808L;
     private static final VectorShuffle<Float> UPPER_HALF = VectorShuffle.iota(EIGHT_FLOATS, 4, 1, true);
-    private static final int[] PLACES = IntStream.range(0, Cells.MOST).toArray();
+    private static final int[] PLACES = IntStream.range(0, CellMask.MOST).toArray();
     private static final byte[] OCTET_NUMBERS = new byte[OCTETS];
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
@@ -52,15 +52,15 @@ public final class VectorValueLoops extends ValueLoops {
 
     private static final class Scratch {
         final byte[] octets = new byte[OCTETS];
-        final float[] floats = new float[Cells.MOST + Long.SIZE];
-        final int[] firstRanks = new int[Bits.WORDS];
-        final long[] stream = new long[Bits.WORDS + 1];
+        final float[] floats = new float[CellMask.MOST + Long.SIZE];
+        final int[] firstRanks = new int[BitStreams.WORDS];
+        final long[] stream = new long[BitStreams.WORDS + 1];
         /** Whose floats these are. A frame has new codes each time that it is moved to. */
         @Nullable
         PackedCodes unpacked;
 
         /** Returns false if so few octets are not worth it. */
-        boolean unpack(Frames frame, int octetCount) {
+        boolean unpack(FrameReader frame, int octetCount) {
             if (unpacked == frame.codes()) {
                 return true;
             }
@@ -69,7 +69,7 @@ public final class VectorValueLoops extends ValueLoops {
             }
             frame.floats(floats, 0);
             long[] nonZero = frame.nonZero();
-            for (int word = 0, rank = 0; word < Bits.WORDS; rank += Long.bitCount(nonZero[word++])) {
+            for (int word = 0, rank = 0; word < BitStreams.WORDS; rank += Long.bitCount(nonZero[word++])) {
                 firstRanks[word] = rank;
             }
             unpacked = frame.codes();
@@ -78,7 +78,7 @@ public final class VectorValueLoops extends ValueLoops {
     }
 
     @Override
-    public int pick(Frames frame, long[] chosen, int[] places, double[] numbers, int at) {
+    public int pick(FrameReader frame, long[] chosen, int[] places, double[] numbers, int at) {
         Scratch scratch = SCRATCH.get();
         int count = listOctets(chosen, chosen, scratch.octets);
         int reach = at + Math.min(Byte.SIZE * count, BitmapLoops.KERNELS.best().count(chosen) + Byte.SIZE);
@@ -88,7 +88,7 @@ public final class VectorValueLoops extends ValueLoops {
     }
 
     @Override
-    public void add(Frames frame, long[] cells, int[] starts, double[] sums) {
+    public void add(FrameReader frame, long[] cells, int[] starts, double[] sums) {
         Scratch scratch = SCRATCH.get();
         int count = listOctets(cells, frame.nonZero(), scratch.octets);
         if (count > 0 && scratch.unpack(frame, count)) {
@@ -99,7 +99,7 @@ public final class VectorValueLoops extends ValueLoops {
     }
 
     @Override
-    public void retain(Frames frame, double limit, boolean keepsBelow, long[] cells) {
+    public void retain(FrameReader frame, double limit, boolean keepsBelow, long[] cells) {
         Scratch scratch = SCRATCH.get();
         long[] nonZero = frame.nonZero();
         int count = listOctets(cells, nonZero, scratch.octets);
@@ -107,9 +107,10 @@ public final class VectorValueLoops extends ValueLoops {
             float leastNotBelow = (float) limit < limit ? Math.nextUp((float) limit) : (float) limit;
             long[] failed = scratch.stream;
             findBelow(scratch.floats, frame.nonZeroCount(), leastNotBelow, keepsBelow ? -1 : 0, failed);
-            for (int word = 0; word < Bits.WORDS; word++) {
+            for (int word = 0; word < BitStreams.WORDS; word++) {
                 int rank = scratch.firstRanks[word];
-                long bits = failed[rank >> 6] >>> rank | failed[Math.min(Bits.WORDS, (rank >> 6) + 1)] << 1 << ~rank;
+                long bits =
+                        failed[rank >> 6] >>> rank | failed[Math.min(BitStreams.WORDS, (rank >> 6) + 1)] << 1 << ~rank;
                 cells[word] &= ~Long.expand(bits, nonZero[word]);
             }
         } else if (count > 0) {
@@ -120,7 +121,7 @@ public final class VectorValueLoops extends ValueLoops {
     /** Lists the octets in which two bitmaps share cells, and returns their number. */
     private static int listOctets(long[] first, long[] second, byte[] octets) {
         int count = 0;
-        for (int word = 0; word < Bits.WORDS; word += LONGS.length()) {
+        for (int word = 0; word < BitStreams.WORDS; word += LONGS.length()) {
             VectorMask<Byte> wanted = LongVector.fromArray(LONGS, first, word)
                     .and(LongVector.fromArray(LONGS, second, word))
                     .reinterpretAsBytes()
@@ -141,7 +142,8 @@ public final class VectorValueLoops extends ValueLoops {
     private static int listWords(long marks, int firstWord, byte[] octets, int count) {
         for (int word = firstWord; word < firstWord + 4; word++, marks >>>= Byte.SIZE) {
             int some = (int) marks & 0xFF;
-            Bytes.putLong(octets, count, Long.compress(EACH_OCTET + word * EACH_WORD, Edges.BYTE_MASKS[some]));
+            LittleEndian.putLong(
+                    octets, count, Long.compress(EACH_OCTET + word * EACH_WORD, EdgeCodedBitmap.BYTE_MASKS[some]));
             count += Integer.bitCount(some);
         }
         return count;
@@ -194,7 +196,7 @@ public final class VectorValueLoops extends ValueLoops {
         }
     }
 
-    /** Writes a stream of {@link Bits}, each turned over if {@code flip} is all ones. */
+    /** Writes a stream of {@link BitStreams}, each turned over if {@code flip} is all ones. */
     private static void findBelow(float[] floats, int count, float limit, long flip, long[] stream) {
         for (int i = 0; i < count; i += Long.SIZE) {
             long below = 0;

@@ -7,15 +7,15 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.trixel.testing.Search;
+import org.trixel.testing.RandomSearch;
 
 class CodeCheckTest {
     private static final long FLOAT_INFINITY = Integer.toUnsignedLong(0x7F800000 << 1);
 
     @Test
     void wholeWordsAreComparedAsSingleOffsetsWouldBe() {
-        Random random = Search.random();
-        for (int trial = 0; trial < Search.tries(20_000); trial++) {
+        Random random = RandomSearch.random();
+        for (int trial = 0; trial < RandomSearch.tries(20_000); trial++) {
             int width = random.nextInt(58);
             byte[] bytes = new byte[300];
             random.nextBytes(bytes);
@@ -34,26 +34,26 @@ class CodeCheckTest {
 
     @Test
     void aTopThatIsTooLowOrWrapsIsRefused() {
-        CodeCheck.run(Coding.INTEGER, bytesFrom(1, 0, 200, 0, 200), 2, false);
-        assertRefused(Coding.INTEGER, bytesFrom(1, 0, 199, 0, 200), "above its frame's top");
-        assertRefused(Coding.INTEGER, bytesFrom(1, 56, 255, 0, 0), "beyond every number");
-        assertRefused(Coding.TENTHS, bytesFrom(1, 24, 255, 0, 0), "beyond every number");
+        CodeCheck.run(ValueCoding.INTEGER, bytesFrom(1, 0, 200, 0, 200), 2, false);
+        assertRefused(ValueCoding.INTEGER, bytesFrom(1, 0, 199, 0, 200), "above its frame's top");
+        assertRefused(ValueCoding.INTEGER, bytesFrom(1, 56, 255, 0, 0), "beyond every number");
+        assertRefused(ValueCoding.TENTHS, bytesFrom(1, 24, 255, 0, 0), "beyond every number");
     }
 
     @Test
     void codesOfNoFiniteNumberAreRefused() {
-        CodeCheck.run(Coding.FLOAT32, bytesFrom(FLOAT_INFINITY - 200, 0, 255, 0, 199), 2, false);
-        assertRefused(Coding.FLOAT32, bytesFrom(FLOAT_INFINITY - 200, 0, 255, 0, 200), "not finite");
-        assertRefused(Coding.FLOAT32, bytesFrom(-2, 0, 0, 0, 0), "no number has");
-        assertRefused(Coding.FLOAT64, bytesFrom(Long.MAX_VALUE, 0, 0, 0, 0), "no number has");
-        assertRefused(Coding.TENTHS, bytesFrom(1L << 32, 0, 0, 0, 0), "no number has");
+        CodeCheck.run(ValueCoding.FLOAT32, bytesFrom(FLOAT_INFINITY - 200, 0, 255, 0, 199), 2, false);
+        assertRefused(ValueCoding.FLOAT32, bytesFrom(FLOAT_INFINITY - 200, 0, 255, 0, 200), "not finite");
+        assertRefused(ValueCoding.FLOAT32, bytesFrom(-2, 0, 0, 0, 0), "no number has");
+        assertRefused(ValueCoding.FLOAT64, bytesFrom(Long.MAX_VALUE, 0, 0, 0, 0), "no number has");
+        assertRefused(ValueCoding.TENTHS, bytesFrom(1L << 32, 0, 0, 0, 0), "no number has");
     }
 
     @Test
     void aZeroAmongTheNonZerosIsRefusedUnlessItIsPacked() {
-        CodeCheck.run(Coding.INTEGER, bytesFrom(-4, 1, 9, 0, 2), 2, true);
-        assertRefused(Coding.INTEGER, bytesFrom(-4, 1, 9, 0, 2), "is zero");
-        assertRefused(Coding.FLOAT64, bytesFrom(Long.MIN_VALUE, 0, 9, 0, 2), "is zero");
+        CodeCheck.run(ValueCoding.INTEGER, bytesFrom(-4, 1, 9, 0, 2), 2, true);
+        assertRefused(ValueCoding.INTEGER, bytesFrom(-4, 1, 9, 0, 2), "is zero");
+        assertRefused(ValueCoding.FLOAT64, bytesFrom(Long.MIN_VALUE, 0, 9, 0, 2), "is zero");
     }
 
     private static PackedCodes bytesFrom(long base, int shift, int top, int first, int second) {
@@ -63,7 +63,7 @@ class CodeCheckTest {
         return new PackedCodes(bytes, 0, base, shift, Byte.SIZE, top);
     }
 
-    private static void assertRefused(Coding coding, PackedCodes codes, String why) {
+    private static void assertRefused(ValueCoding coding, PackedCodes codes, String why) {
         assertThatThrownBy(() -> CodeCheck.run(coding, codes, 2, false)).hasMessageContaining(why);
     }
 }

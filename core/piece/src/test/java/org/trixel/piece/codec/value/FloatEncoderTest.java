@@ -7,9 +7,9 @@ import java.util.Random;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.model.cells.Values;
-import org.trixel.piece.codec.bitmap.Cells;
+import org.trixel.piece.codec.bitmap.CellMask;
 
 class FloatEncoderTest {
     private static final int MAX_CELLS = 2048;
@@ -39,10 +39,10 @@ class FloatEncoderTest {
             double[] doubles =
                     IntStream.range(0, count).mapToDouble(i -> floats[i]).toArray();
             int[] indexes = IntStream.range(0, count).toArray();
-            assertThat(reused.encode(floats, Cells.first(count)))
+            assertThat(reused.encode(floats, CellMask.first(count)))
                     .as("round %d", round)
                     .isEqualTo(new FrameEncoder(count)
-                            .encode(new Values.Doubles(doubles, Packing.NONE), indexes, Cells.first(count)));
+                            .encode(new LayerValues.Doubles(doubles, Packing.NONE), indexes, CellMask.first(count)));
         }
     }
 

@@ -12,13 +12,13 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
-import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.placement.VoterSeat;
 
 /**
  * Refuses Raft messages that are meant for another seat. Ratis never looks at whom a message is for, and a node's old
  * and new seats have the same address: without this, a leader counts an emptied disk's replies for the old seat too.
  */
-public record AddresseeGuard(Seat seat) implements ServerInterceptor {
+public record AddresseeGuard(VoterSeat seat) implements ServerInterceptor {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {

@@ -5,7 +5,7 @@ import org.apache.ratis.statemachine.StateMachine;
 
 /**
  * Knows whether the log has been truncated since it was last synced. Until that sync, Ratis takes an entry for synced if
- * the one that it replaces was. It syncs before it answers only if no further entry is queued, so {@link Turnstile} holds
+ * the one that it replaces was. It syncs before it answers only if no further entry is queued, so {@link SerialRpcInterceptor} holds
  * those back.
  */
 public final class TruncationWatch implements StateMachine.DataApi {

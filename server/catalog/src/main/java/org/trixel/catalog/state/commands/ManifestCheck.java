@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.trixel.catalog.state.tables.MeteredTiles;
-import org.trixel.catalog.state.tables.Transition;
+import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
@@ -31,7 +31,7 @@ final class ManifestCheck {
     private final MeteredTiles tiles;
     private final ReceiptCheck receipts;
 
-    ManifestCheck(Transition transition) {
+    ManifestCheck(StateTransition transition) {
         this.tiling = transition.map().tiling();
         this.tiles = transition.tiles();
         this.receipts = new ReceiptCheck(transition);

@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.trixel.catalog.placement.TileMap;
-import org.trixel.catalog.state.tables.Disks;
-import org.trixel.catalog.state.tables.Transition;
+import org.trixel.catalog.state.tables.DiskTable;
+import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.model.error.ErrorCode;
@@ -29,7 +29,7 @@ import org.trixel.protocol.v1.TileSetProto;
 final class ReceiptCheck {
     private static final int MAX_VERDICTS_KEPT = 1 << 14;
 
-    private final Transition transition;
+    private final StateTransition transition;
     private final TileMap map;
     private final List<Member> members;
     private final Map<String, Integer> numbers = new HashMap<>();
@@ -37,7 +37,7 @@ final class ReceiptCheck {
     /** Sets of nodes, by their numbers, that meet the copy rule. */
     private final Set<BitSet> enough = new HashSet<>();
 
-    ReceiptCheck(Transition transition) {
+    ReceiptCheck(StateTransition transition) {
         this.transition = transition;
         this.map = transition.map();
         this.members = map.federation().members();
@@ -88,8 +88,8 @@ final class ReceiptCheck {
     }
 
     private boolean isCurrent(Receipt receipt) {
-        return disks.computeIfAbsent(receipt.getNode(), node -> Disks.of(transition.store(), node))
-                .filter(start -> Disks.honours(start, receipt))
+        return disks.computeIfAbsent(receipt.getNode(), node -> DiskTable.of(transition.store(), node))
+                .filter(start -> DiskTable.honours(start, receipt))
                 .isPresent();
     }
 

@@ -2,8 +2,8 @@ package org.trixel.catalog.state.commands;
 
 import java.util.Collections;
 import org.trixel.catalog.state.queries.StateView;
-import org.trixel.catalog.state.tables.Transition;
-import org.trixel.catalog.store.Store;
+import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Command.KindCase;
 import org.trixel.catalog.v1.Head;
@@ -30,7 +30,7 @@ public final class ReserveQuotas {
 
     private ReserveQuotas() {}
 
-    static long report(Transition transition, Command.DiskReport report) {
+    static long report(StateTransition transition, Command.DiskReport report) {
         Head.Builder head = transition.head();
         if (report.getIsFull() && head.getSeatsList().contains(report.getSeat())) {
             head.putFullDisks(report.getSeat(), report.getReserveBytes());
@@ -47,9 +47,9 @@ public final class ReserveQuotas {
      * Refuses a command that may not be stored now. A repeat passes, so that its client learns that it took effect. Jobs
      * share their commands, and are checked one by one.
      */
-    public static void check(Store store, StateView view, Command command) {
+    public static void check(KeyValueStore store, StateView view, Command command) {
         HeadOrBuilder head = view.head();
-        if (!areInForce(head) || Units.isRepeat(store, command)) {
+        if (!areInForce(head) || CommitCommands.isRepeat(store, command)) {
             return;
         }
         if (isCharged(view, command)) {
@@ -74,8 +74,8 @@ public final class ReserveQuotas {
         if (!areInForce(head)) {
             return;
         }
-        if (Jobs.isLarge(job)) {
-            throw refusal("jobs with over %d KiB of text and regions".formatted(Jobs.MIN_LARGE_JOB_BYTES >> 10));
+        if (JobCommands.isLarge(job)) {
+            throw refusal("jobs with over %d KiB of text and regions".formatted(JobCommands.MIN_LARGE_JOB_BYTES >> 10));
         }
         if (!fits(head, KindCase.CONFIRM, bytesOf(job))) {
             throw refusal("more jobs until older ones expire");

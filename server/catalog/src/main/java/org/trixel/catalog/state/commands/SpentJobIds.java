@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.trixel.catalog.state.tables.Table;
-import org.trixel.catalog.state.tables.Transition;
-import org.trixel.catalog.store.Key;
+import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -24,29 +24,29 @@ final class SpentJobIds {
     private SpentJobIds() {}
 
     static void check(StoreReader store, String id) {
-        if (store.get(Table.SPENT_JOB_IDS.key.and(id)).isPresent()) {
+        if (store.get(CatalogTable.SPENT_JOB_IDS.key.and(id)).isPresent()) {
             throw new TrixelException(ErrorCode.UNKNOWN_JOB, "Job '%s' has expired. Submit it again.", id);
         }
     }
 
-    static void add(Transition transition, String id) {
-        if (Horizon.policy(transition.head()).jobs().compareTo(KEPT) < 0) {
-            Key age = Table.SPENT_JOB_AGES
+    static void add(StateTransition transition, String id) {
+        if (VersionHorizon.policy(transition.head()).jobs().compareTo(KEPT) < 0) {
+            StoreKey age = CatalogTable.SPENT_JOB_AGES
                     .key
                     .and(transition.head().getClockMillis())
                     .and(id);
-            transition.changes().put(Table.SPENT_JOB_IDS.key.and(id), new byte[0]);
-            transition.changes().put(age, id.getBytes(UTF_8));
+            transition.pendingWrites().put(CatalogTable.SPENT_JOB_IDS.key.and(id), new byte[0]);
+            transition.pendingWrites().put(age, id.getBytes(UTF_8));
             ReserveQuotas.chargeJobs(transition.head(), BYTES_AN_ID);
         }
     }
 
-    static void removeOld(Transition transition, int most) {
-        Key before = Table.SPENT_JOB_AGES.key.and(transition.head().getClockMillis() - KEPT.toMillis());
+    static void removeOld(StateTransition transition, int most) {
+        StoreKey before = CatalogTable.SPENT_JOB_AGES.key.and(transition.head().getClockMillis() - KEPT.toMillis());
         AtomicInteger removed = new AtomicInteger();
-        transition.store().scan(Table.SPENT_JOB_AGES.key, before, (age, id) -> {
-            transition.changes().remove(age);
-            transition.changes().remove(Table.SPENT_JOB_IDS.key.and(new String(id, UTF_8)));
+        transition.store().scan(CatalogTable.SPENT_JOB_AGES.key, before, (age, id) -> {
+            transition.pendingWrites().remove(age);
+            transition.pendingWrites().remove(CatalogTable.SPENT_JOB_IDS.key.and(new String(id, UTF_8)));
             ReserveQuotas.chargeJobs(transition.head(), -BYTES_AN_ID);
             return removed.incrementAndGet() < most;
         });

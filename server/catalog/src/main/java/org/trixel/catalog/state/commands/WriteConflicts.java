@@ -7,11 +7,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.trixel.catalog.state.tables.Drops;
-import org.trixel.catalog.state.tables.Table;
-import org.trixel.catalog.state.tables.Transition;
-import org.trixel.catalog.store.Key;
-import org.trixel.catalog.store.Store;
+import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.DropTable;
+import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.UnitRecord;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
@@ -29,12 +29,12 @@ final class WriteConflicts {
     /** An ingest that has missed more deletes than this is refused unread, which costs its client one more try. */
     static final int MAX_TOMBSTONES_READ = 1024;
 
-    private final Transition transition;
+    private final StateTransition transition;
     private final Dataset dataset;
     private final long seenVersion;
 
     /** To be made before the write takes its version. */
-    WriteConflicts(Transition transition, Dataset dataset, long seenVersion) {
+    WriteConflicts(StateTransition transition, Dataset dataset, long seenVersion) {
         long newest = transition.head().getVersion();
         if (seenVersion < 0 || seenVersion > newest) {
             throw new TrixelException(
@@ -49,11 +49,13 @@ final class WriteConflicts {
     }
 
     /** Every delete leaves a tombstone, since even one that removed nothing must outlast an older ingest. */
-    static void putTombstone(Transition transition, Dataset dataset, DeleteRequest delete, long version) {
+    static void putTombstone(StateTransition transition, Dataset dataset, DeleteRequest delete, long version) {
         DeleteRequest.Builder units = delete.hasGranule()
                 ? DeleteRequest.newBuilder().setGranule(delete.getGranule())
                 : DeleteRequest.newBuilder().setSteps(delete.getSteps());
-        transition.changes().put(Table.TOMBSTONES.key.and(dataset.id()).and(version), units.build());
+        transition
+                .pendingWrites()
+                .put(CatalogTable.TOMBSTONES.key.and(dataset.id()).and(version), units.build());
     }
 
     /** For a unit that the write would replace or remove. */
@@ -65,10 +67,10 @@ final class WriteConflicts {
 
     /** Deletes need no such check, since two of them have the same effect in either order. */
     void checkTombstones(IngestManifest manifest) {
-        Key prefix = Table.TOMBSTONES.key.and(dataset.id());
+        StoreKey prefix = CatalogTable.TOMBSTONES.key.and(dataset.id());
         List<DeleteRequest> missed = new ArrayList<>();
         transition.store().scan(prefix.and(seenVersion + 1), prefix.end(), (_, units) -> {
-            missed.add(Store.parse(units, DeleteRequest.parser()));
+            missed.add(KeyValueStore.parse(units, DeleteRequest.parser()));
             return missed.size() <= MAX_TOMBSTONES_READ;
         });
         if (missed.size() > MAX_TOMBSTONES_READ || (!missed.isEmpty() && anyConcerns(missed, manifest))) {
@@ -78,8 +80,8 @@ final class WriteConflicts {
 
     /** A drop removes every unit, and goes by a name that may have passed to a newer dataset. */
     void checkWholeDataset() {
-        if (Units.totals(transition.store(), dataset.id()).getLastIngest() > seenVersion
-                || Drops.firstVersionOf(transition.store(), dataset) > seenVersion) {
+        if (CommitCommands.totals(transition.store(), dataset.id()).getLastIngest() > seenVersion
+                || DropTable.firstVersionOf(transition.store(), dataset) > seenVersion) {
             throw conflict();
         }
     }

@@ -11,10 +11,10 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.trixel.catalog.state.tables.Table;
+import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.TimeIndex;
-import org.trixel.catalog.store.Key;
-import org.trixel.catalog.store.Store;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.view.CatalogView.Ingest;
 import org.trixel.catalog.view.StoredBatch;
@@ -23,7 +23,7 @@ import org.trixel.catalog.view.StoredBatch;
  * Reads ingests for the walks of repair and upkeep, in bounded heap, since no budget charges those. Nothing is cached: a
  * walk over all batches would only push out those that jobs read.
  */
-public record IngestPages(Store store, StateView view) {
+public record IngestPages(KeyValueStore store, StateView view) {
     /** A page ends with the batch that takes it past this, even within an ingest. */
     public static final long MAX_PAGE_BYTES = 4 << 20;
 
@@ -31,7 +31,7 @@ public record IngestPages(Store store, StateView view) {
     private static final int SERIALS_A_SEARCH = 1 << 24;
 
     /** @param rest the key of the first batch that the last ingest has beyond these */
-    private record Page(List<Part> parts, @Nullable Key rest) {}
+    private record Page(List<Part> parts, @Nullable StoreKey rest) {}
 
     private record Part(long serial, String dataset, List<StoredBatch> batches) {}
 
@@ -40,7 +40,7 @@ public record IngestPages(Store store, StateView view) {
         if (serial >= newest) {
             return List.of();
         }
-        Page page = read(Table.BATCHES.key.and(serial + 1), newest, limit);
+        Page page = read(CatalogTable.BATCHES.key.and(serial + 1), newest, limit);
         return page.parts().stream()
                 .map(part -> new Ingest(
                         part.serial(),
@@ -69,7 +69,7 @@ public record IngestPages(Store store, StateView view) {
         return found.stream().mapToLong(offset -> first + offset);
     }
 
-    private Iterable<StoredBatch> withRest(Part part, @Nullable Key rest) {
+    private Iterable<StoredBatch> withRest(Part part, @Nullable StoreKey rest) {
         Iterable<Page> pages = () -> new AbstractSequentialIterator<>(new Page(List.of(part), rest)) {
             @Override
             protected @Nullable Page computeNext(Page last) {
@@ -83,13 +83,13 @@ public record IngestPages(Store store, StateView view) {
                         : page.parts().getFirst().batches()));
     }
 
-    private Page read(Key from, long lastSerial, int maxIngests) {
+    private Page read(StoreKey from, long lastSerial, int maxIngests) {
         long completeThrough = view.version();
         long mapIndex = view.tileMap().index();
         List<Part> parts = new ArrayList<>();
-        AtomicReference<@Nullable Key> rest = new AtomicReference<>();
+        AtomicReference<@Nullable StoreKey> rest = new AtomicReference<>();
         AtomicLong heapBytes = new AtomicLong();
-        store.scan(from, Table.BATCHES.key.and(lastSerial + 1), (key, value) -> {
+        store.scan(from, CatalogTable.BATCHES.key.and(lastSerial + 1), (key, value) -> {
             long serial = key.numberFromEnd(1);
             // Any of an ingest's batches may have been collected, the first too.
             boolean isNewIngest = parts.isEmpty() || parts.getLast().serial() != serial;
@@ -97,7 +97,7 @@ public record IngestPages(Store store, StateView view) {
                 rest.set(isNewIngest ? null : key);
                 return false;
             }
-            BatchRecord record = Store.parse(value, BatchRecord.parser());
+            BatchRecord record = KeyValueStore.parse(value, BatchRecord.parser());
             if (isNewIngest) {
                 parts.add(new Part(serial, record.getDataset(), new ArrayList<>()));
             }

@@ -22,33 +22,33 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.placement.CopyRule;
-import org.trixel.catalog.placement.Seat;
+import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.placement.SeatPlan;
-import org.trixel.catalog.placement.Splitting;
+import org.trixel.catalog.placement.SplitSettings;
 import org.trixel.catalog.placement.TileMap;
-import org.trixel.catalog.placement.Voters;
-import org.trixel.catalog.state.commands.Datasets;
-import org.trixel.catalog.state.commands.Horizon;
-import org.trixel.catalog.state.commands.Jobs;
-import org.trixel.catalog.state.commands.Units;
+import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.state.commands.CommitCommands;
+import org.trixel.catalog.state.commands.DatasetCommands;
+import org.trixel.catalog.state.commands.JobCommands;
+import org.trixel.catalog.state.commands.VersionHorizon;
+import org.trixel.catalog.state.tables.BucketStatisticsTable;
+import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DatasetCheck;
-import org.trixel.catalog.state.tables.Disks;
-import org.trixel.catalog.state.tables.Drops;
+import org.trixel.catalog.state.tables.DiskTable;
+import org.trixel.catalog.state.tables.DropTable;
 import org.trixel.catalog.state.tables.EntryBudget;
-import org.trixel.catalog.state.tables.Format;
-import org.trixel.catalog.state.tables.Outlines;
-import org.trixel.catalog.state.tables.Roll;
+import org.trixel.catalog.state.tables.MemberRegistry;
+import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.state.tables.StoredMap;
-import org.trixel.catalog.state.tables.Table;
 import org.trixel.catalog.state.tables.TimeIndex;
-import org.trixel.catalog.store.Key;
-import org.trixel.catalog.store.Store;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.catalog.v1.Totals;
+import org.trixel.catalog.view.BucketStatistics;
 import org.trixel.catalog.view.CatalogView;
-import org.trixel.catalog.view.Outline;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
@@ -61,7 +61,7 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.JobRecord;
 
 /**
@@ -81,7 +81,11 @@ public final class StateView implements CatalogView {
     private static final int MAX_JOB_READS = 2;
 
     private record Published(
-            Head head, SortedMap<String, Dataset> datasets, Dropped dropped, Roll roll, TileMap tileMap) {}
+            Head head,
+            SortedMap<String, Dataset> datasets,
+            DroppedDatasets dropped,
+            MemberRegistry memberRegistry,
+            TileMap tileMap) {}
 
     private record Place(long serial, int number) {
         static final Comparator<Place> ORDER =
@@ -94,10 +98,11 @@ public final class StateView implements CatalogView {
 
     private record Paging(String dataset, TimeRange times, long version) {}
 
-    private final Store store;
+    private final KeyValueStore store;
     private final Federation founders;
     private final TileMap firstMap;
-    private final MergeGuard mergeGuard = new MergeGuard(() -> storedHead().getLastMerge());
+    private final CompactionReadGuard compactionReadGuard =
+            new CompactionReadGuard(() -> storedHead().getLastMerge());
     private final Cache<Place, LoadedBatch> batches = Caffeine.newBuilder()
             .executor(Runnable::run)
             .softValues()
@@ -125,18 +130,18 @@ public final class StateView implements CatalogView {
     private volatile long datasetBytes;
     private volatile @Nullable EntryBudget applying;
 
-    public StateView(Store store, Federation founders) {
+    public StateView(KeyValueStore store, Federation founders) {
         this.store = store;
         this.founders = founders;
         this.firstMap = TileMap.of(founders);
-        Format.check(storedHead());
-        Roll roll = Roll.load(store, founders);
+        StateFormat.check(storedHead());
+        MemberRegistry memberRegistry = MemberRegistry.load(store, founders);
         this.published = new Published(
                 storedHead(),
-                Datasets.load(store, Map.of()),
-                Dropped.load(store, _ -> Optional.empty()),
-                roll,
-                storedMap(roll));
+                DatasetCommands.load(store, Map.of()),
+                DroppedDatasets.load(store, _ -> Optional.empty()),
+                memberRegistry,
+                storedMap(memberRegistry));
         weighDatasets();
     }
 
@@ -162,44 +167,47 @@ public final class StateView implements CatalogView {
     }
 
     public void publishFromStore() {
-        publishFromStore(Datasets.load(store, published.datasets()), Dropped.load(store, _ -> Optional.empty()));
+        publishFromStore(
+                DatasetCommands.load(store, published.datasets()), DroppedDatasets.load(store, _ -> Optional.empty()));
     }
 
     /** Decodes no dataset but the one that the entry changed, since all of them may take a hundred megabytes. */
     public void publishAfterEntry(Optional<String> changedDataset) {
         SortedMap<String, Dataset> known = published.datasets();
         publishFromStore(
-                changedDataset.map(name -> Datasets.reload(store, known, name)).orElse(known),
-                Dropped.load(store, this::datasetById));
+                changedDataset
+                        .map(name -> DatasetCommands.reload(store, known, name))
+                        .orElse(known),
+                DroppedDatasets.load(store, this::datasetById));
     }
 
-    private void publishFromStore(SortedMap<String, Dataset> datasets, Dropped dropped) {
-        Roll roll = Roll.load(store, founders);
+    private void publishFromStore(SortedMap<String, Dataset> datasets, DroppedDatasets dropped) {
+        MemberRegistry memberRegistry = MemberRegistry.load(store, founders);
         published = new Published(
                 storedHead(),
                 datasets,
                 dropped,
-                roll,
+                memberRegistry,
                 storedHead().getMapIndex() == tileMap().index()
-                        ? tileMap().withFederation(roll.federation())
-                        : storedMap(roll));
+                        ? tileMap().withFederation(memberRegistry.federation())
+                        : storedMap(memberRegistry));
         weighDatasets();
     }
 
-    private TileMap storedMap(Roll roll) {
-        return StoredMap.load(store, firstMap.withFederation(roll.federation()), storedHead());
+    private TileMap storedMap(MemberRegistry memberRegistry) {
+        return StoredMap.load(store, firstMap.withFederation(memberRegistry.federation()), storedHead());
     }
 
     public Head head() {
         return published.head();
     }
 
-    public MergeGuard mergeGuard() {
-        return mergeGuard;
+    public CompactionReadGuard compactionReadGuard() {
+        return compactionReadGuard;
     }
 
-    public Roll roll() {
-        return published.roll();
+    public MemberRegistry roll() {
+        return published.memberRegistry();
     }
 
     Head headAt(long snapshot) {
@@ -224,7 +232,7 @@ public final class StateView implements CatalogView {
     }
 
     Optional<BatchRecord> findRecord(long serial, int number) {
-        return store.get(Units.batchKey(serial, number), BatchRecord.parser());
+        return store.get(CommitCommands.batchKey(serial, number), BatchRecord.parser());
     }
 
     BatchRecord record(long serial, int number) {
@@ -276,9 +284,9 @@ public final class StateView implements CatalogView {
 
     @Override
     public Optional<JobRecord> job(String id) {
-        Waits.acquire(jobReads, 1);
+        InterruptibleWaits.acquire(jobReads, 1);
         try {
-            return Jobs.named(store, id).filter(job -> job.getSnapshot() <= version());
+            return JobCommands.named(store, id).filter(job -> job.getSnapshot() <= version());
         } finally {
             jobReads.release();
         }
@@ -286,20 +294,20 @@ public final class StateView implements CatalogView {
 
     @Override
     public Optional<String> diskOf(Member member) {
-        return Disks.of(store, member.name()).map(Registration::getDisk);
+        return DiskTable.of(store, member.name()).map(Registration::getDisk);
     }
 
     @Override
     public long startsOf(Member member) {
-        return Disks.of(store, member.name()).map(Registration::getStarts).orElse(0L);
+        return DiskTable.of(store, member.name()).map(Registration::getStarts).orElse(0L);
     }
 
     @Override
     public List<Member> voters() {
         List<String> seats = head().getSeatsList();
         return seats.isEmpty()
-                ? Voters.of(founders)
-                : seats.stream().map(id -> member(Seat.parse(id).node())).toList();
+                ? InitialVoters.of(founders)
+                : seats.stream().map(id -> member(VoterSeat.parse(id).node())).toList();
     }
 
     @Override
@@ -308,8 +316,8 @@ public final class StateView implements CatalogView {
     }
 
     @Override
-    public Splitting splitting() {
-        return Splitting.of(head().getSplitting());
+    public SplitSettings splitting() {
+        return SplitSettings.of(head().getSplitting());
     }
 
     @Override
@@ -329,9 +337,9 @@ public final class StateView implements CatalogView {
 
     @Override
     public List<StoredBatch> batches(String dataset, TimeRange times, long snapshot) {
-        Horizon.checkKept(headAt(snapshot), snapshot);
+        VersionHorizon.checkKept(headAt(snapshot), snapshot);
         if (datasetById(dataset).isEmpty()) {
-            Drops.checkNotCondemned(store, dataset);
+            DropTable.checkNotCondemned(store, dataset);
         }
         Search search = new Search(dataset, times, snapshot, head().getLastMerge());
         Answer known = answers.getIfPresent(search);
@@ -378,9 +386,9 @@ public final class StateView implements CatalogView {
     }
 
     @Override
-    public List<Outline> outlines(String dataset, TimeRange times, long snapshot, int limit) {
-        Horizon.checkKept(headAt(snapshot), snapshot);
-        List<Outline> outlines = Outlines.search(store, dataset, times, snapshot, limit);
+    public List<BucketStatistics> outlines(String dataset, TimeRange times, long snapshot, int limit) {
+        VersionHorizon.checkKept(headAt(snapshot), snapshot);
+        List<BucketStatistics> outlines = BucketStatisticsTable.search(store, dataset, times, snapshot, limit);
         if (!outlines.isEmpty()) {
             checkNotCollected(dataset, snapshot);
         }
@@ -421,8 +429,8 @@ public final class StateView implements CatalogView {
 
     @Override
     public Summary summary(String name) {
-        Dataset dataset = Datasets.named(datasetsByName(), name);
-        Totals totals = Units.totals(store, dataset.id());
+        Dataset dataset = DatasetCommands.named(datasetsByName(), name);
+        Totals totals = CommitCommands.totals(store, dataset.id());
         return new Summary(totals.getUnits(), liveTimes(dataset), totals.getCells(), totals.getBytes());
     }
 
@@ -432,7 +440,7 @@ public final class StateView implements CatalogView {
         try {
             Answer answer = answers.getIfPresent(search);
             if (answer == null) {
-                answer = mergeGuard.read(() -> search(search));
+                answer = compactionReadGuard.read(() -> search(search));
                 answers.put(search, answer);
             }
             return answer;
@@ -472,8 +480,8 @@ public final class StateView implements CatalogView {
      * that has missed one is refused, and never reads as empty.
      */
     private void checkNotCollected(String dataset, long snapshot) {
-        Horizon.checkKept(storedHead(), snapshot);
-        Drops.checkNotCondemned(store, dataset);
+        VersionHorizon.checkKept(storedHead(), snapshot);
+        DropTable.checkNotCondemned(store, dataset);
     }
 
     private LoadedBatch load(Place place) {
@@ -490,16 +498,19 @@ public final class StateView implements CatalogView {
             return Optional.empty();
         }
         if (dataset.schema().geometry() instanceof Geometry.Swath) {
-            return mergeGuard.read(() -> TimeIndex.span(store, dataset.id()));
+            return compactionReadGuard.read(() -> TimeIndex.span(store, dataset.id()));
         }
-        Key steps = Table.UNITS.key.and(dataset.id());
+        StoreKey steps = CatalogTable.UNITS.key.and(dataset.id());
         return Stream.concat(store.firstKey(steps).stream(), store.lastKey(steps).stream())
                 .map(step -> new TimeRange(step.numberFromEnd(0), step.numberFromEnd(0) + 1))
                 .reduce(TimeRange::span);
     }
 
     public Head storedHead() {
-        return store.get(Table.HEAD.key, Head.parser())
-                .orElse(Head.newBuilder().setFormat(Format.CURRENT).setIndex(-1).build());
+        return store.get(CatalogTable.HEAD.key, Head.parser())
+                .orElse(Head.newBuilder()
+                        .setFormat(StateFormat.CURRENT)
+                        .setIndex(-1)
+                        .build());
     }
 }

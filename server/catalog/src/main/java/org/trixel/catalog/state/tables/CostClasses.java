@@ -32,7 +32,9 @@ public final class CostClasses {
 
     /** Packs a command in the smallest class that it is likely to fit. */
     public static Proposal firstTry(Command command) {
-        return Proposals.pack(command).toBuilder().setCostClass(guess(command)).build();
+        return ProposalCodec.pack(command).toBuilder()
+                .setCostClass(guess(command))
+                .build();
     }
 
     /** It has an id of its own, so that the outcome of a late copy of the last try is not taken for its own. */

@@ -1,20 +1,20 @@
 package org.trixel.catalog.state.tables;
 
 import java.util.Optional;
-import org.trixel.catalog.store.Key;
+import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
 
 /** Charges an entry for each row that it reads, before the row is parsed. */
 record MeteredReader(StoreReader store, EntryBudget budget) implements StoreReader {
     @Override
-    public Optional<byte[]> get(Key key) {
+    public Optional<byte[]> get(StoreKey key) {
         Optional<byte[]> value = store.get(key);
         budget.chargeRead(key.length() + (long) value.map(bytes -> bytes.length).orElse(0));
         return value;
     }
 
     @Override
-    public void scan(Key from, Key to, Visitor visitor) {
+    public void scan(StoreKey from, StoreKey to, Visitor visitor) {
         budget.chargeRead(from.length());
         store.scan(from, to, (key, value) -> {
             budget.chargeRead(key.length() + (long) value.length);

@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.trixel.catalog.placement.Split;
 import org.trixel.catalog.placement.TileMap;
-import org.trixel.catalog.store.Key;
-import org.trixel.catalog.store.Store;
+import org.trixel.catalog.placement.TileSplit;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.SlotRecord;
 import org.trixel.catalog.v1.SplitRecord;
@@ -20,27 +20,27 @@ import org.trixel.protocol.ModelWire;
 public final class StoredMap {
     private StoredMap() {}
 
-    public static TileMap load(Store store, TileMap first, Head head) {
-        List<Split> splits = new ArrayList<>();
+    public static TileMap load(KeyValueStore store, TileMap first, Head head) {
+        List<TileSplit> splits = new ArrayList<>();
         store.scan(
-                Table.SPLITS.key,
-                Table.SPLITS.key.end(),
-                (_, value) -> splits.add(decode(Store.parse(value, SplitRecord.parser()))));
-        return first.withHolders(slots(store, Table.HOLDERS, first.federation()))
-                .withMoves(slots(store, Table.MOVES, first.federation()), List.of())
+                CatalogTable.SPLITS.key,
+                CatalogTable.SPLITS.key.end(),
+                (_, value) -> splits.add(decode(KeyValueStore.parse(value, SplitRecord.parser()))));
+        return first.withHolders(slots(store, CatalogTable.HOLDERS, first.federation()))
+                .withMoves(slots(store, CatalogTable.MOVES, first.federation()), List.of())
                 .withSplits(splits, List.of())
                 .at(head.getMapIndex());
     }
 
-    public static Key keyOf(Tile split) {
-        return Table.SPLITS
+    public static StoreKey keyOf(Tile split) {
+        return CatalogTable.SPLITS
                 .key
                 .and(split.period().start())
                 .and(split.period().end())
                 .and(split.trixel().id());
     }
 
-    public static SplitRecord encode(Split split) {
+    public static SplitRecord encode(TileSplit split) {
         return SplitRecord.newBuilder()
                 .setTile(ModelWire.encode(split.tile()))
                 .setLevels(split.levels())
@@ -50,8 +50,8 @@ public final class StoredMap {
                 .build();
     }
 
-    public static Split decode(SplitRecord split) {
-        return new Split(
+    public static TileSplit decode(SplitRecord split) {
+        return new TileSplit(
                 ModelWire.decode(split.getTile()),
                 split.getLevels(),
                 split.getParts(),
@@ -70,10 +70,10 @@ public final class StoredMap {
         return slot.getHoldersList().stream().map(federation::member).toList();
     }
 
-    private static Map<Integer, List<Member>> slots(Store store, Table table, Federation federation) {
+    private static Map<Integer, List<Member>> slots(KeyValueStore store, CatalogTable table, Federation federation) {
         Map<Integer, List<Member>> slots = new HashMap<>();
         store.scan(table.key, table.key.end(), (_, value) -> {
-            SlotRecord slot = Store.parse(value, SlotRecord.parser());
+            SlotRecord slot = KeyValueStore.parse(value, SlotRecord.parser());
             slots.put(slot.getSlot(), holdersOf(slot, federation));
             return true;
         });

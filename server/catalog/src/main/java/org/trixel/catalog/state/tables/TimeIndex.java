@@ -10,10 +10,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.trixel.catalog.state.commands.Units;
-import org.trixel.catalog.store.Changes;
-import org.trixel.catalog.store.Key;
-import org.trixel.catalog.store.Store;
+import org.trixel.catalog.state.commands.CommitCommands;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.PendingWrites;
+import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.time.TimeRange;
@@ -39,11 +39,11 @@ public final class TimeIndex {
     private TimeIndex() {}
 
     /** Returns the batch's span class. */
-    public static int put(Changes changes, BatchRecord batch) {
+    public static int put(PendingWrites pendingWrites, BatchRecord batch) {
         TimeRange times = ModelWire.decode(batch.getTimes());
         TimeRange live = liveTimes(batch).orElse(times);
         long goneAt = batch.getHiddenAtList().contains(0L) ? Long.MAX_VALUE : Collections.max(batch.getHiddenAtList());
-        changes.put(
+        pendingWrites.put(
                 keyOf(batch),
                 ByteBuffer.allocate(5 * Long.BYTES)
                         .putLong(times.end())
@@ -55,20 +55,22 @@ public final class TimeIndex {
         return spanClass(times);
     }
 
-    public static void remove(Changes changes, BatchRecord batch) {
-        changes.remove(keyOf(batch));
+    public static void remove(PendingWrites pendingWrites, BatchRecord batch) {
+        pendingWrites.remove(keyOf(batch));
     }
 
     /** Visits, in no useful order, the batches that overlap a range and have a unit visible at a snapshot. */
-    public static void search(Store store, String dataset, TimeRange range, long snapshot, Visitor visitor) {
+    public static void search(KeyValueStore store, String dataset, TimeRange range, long snapshot, Visitor visitor) {
         search(store, dataset, range, (version, goneAt) -> version <= snapshot && goneAt > snapshot, visitor);
     }
 
     /** The earliest time by which more than so many batches of one span class have started in a range, or else its end. */
-    public static long startAfter(Store store, String dataset, TimeRange range, int batches) {
+    public static long startAfter(KeyValueStore store, String dataset, TimeRange range, int batches) {
         AtomicLong end = new AtomicLong(range.end());
-        for (long classes = Units.totals(store, dataset).getSpanClasses(); classes != 0; classes &= classes - 1) {
-            Key prefix = prefix(dataset, Long.numberOfTrailingZeros(classes));
+        for (long classes = CommitCommands.totals(store, dataset).getSpanClasses();
+                classes != 0;
+                classes &= classes - 1) {
+            StoreKey prefix = prefix(dataset, Long.numberOfTrailingZeros(classes));
             AtomicInteger met = new AtomicInteger();
             store.scan(prefix.and(range.start()), prefix.and(range.end()), (key, _) -> {
                 if (met.incrementAndGet() > batches) {
@@ -81,14 +83,15 @@ public final class TimeIndex {
     }
 
     /** Visits at least the batches, hidden ones too, that have a piece in a period or may be given a rim there. */
-    public static void searchAround(Store store, Dataset dataset, TimeRange period, Visitor visitor) {
+    public static void searchAround(KeyValueStore store, Dataset dataset, TimeRange period, Visitor visitor) {
         long reach = Math.max(
-                dataset.ingestHalo().millis(), Units.totals(store, dataset.id()).getOverhangMillis());
+                dataset.ingestHalo().millis(),
+                CommitCommands.totals(store, dataset.id()).getOverhangMillis());
         search(store, dataset.id(), period.widenedBy(reach), (_, _) -> true, visitor);
     }
 
     /** Visits all of a dataset's batches, hidden ones too. */
-    public static void searchAll(Store store, String dataset, Visitor visitor) {
+    public static void searchAll(KeyValueStore store, String dataset, Visitor visitor) {
         search(store, dataset, TimeRange.ALWAYS, (_, _) -> true, visitor);
     }
 
@@ -102,13 +105,14 @@ public final class TimeIndex {
                 .orElse(0);
     }
 
-    private static void search(Store store, String dataset, TimeRange range, Lifetime wanted, Visitor visitor) {
+    private static void search(KeyValueStore store, String dataset, TimeRange range, Lifetime wanted, Visitor visitor) {
         TimeRange times = range.intersection(TimeRange.ALWAYS);
-        long classes =
-                times.start() < times.end() ? Units.totals(store, dataset).getSpanClasses() : 0;
+        long classes = times.start() < times.end()
+                ? CommitCommands.totals(store, dataset).getSpanClasses()
+                : 0;
         for (; classes != 0; classes &= classes - 1) {
             int spanClass = Long.numberOfTrailingZeros(classes);
-            Key prefix = prefix(dataset, spanClass);
+            StoreKey prefix = prefix(dataset, spanClass);
             store.scan(prefix.and(times.start() - (1L << spanClass)), prefix.and(times.end()), (key, value) -> {
                 ByteBuffer row = ByteBuffer.wrap(value);
                 long end = row.getLong();
@@ -129,11 +133,13 @@ public final class TimeIndex {
     }
 
     /** From the first start to the last end of the live units. Reads the two ends of the index only. */
-    public static Optional<TimeRange> span(Store store, String dataset) {
+    public static Optional<TimeRange> span(KeyValueStore store, String dataset) {
         List<TimeRange> ends = new ArrayList<>();
-        for (long classes = Units.totals(store, dataset).getSpanClasses(); classes != 0; classes &= classes - 1) {
+        for (long classes = CommitCommands.totals(store, dataset).getSpanClasses();
+                classes != 0;
+                classes &= classes - 1) {
             int spanClass = Long.numberOfTrailingZeros(classes);
-            Key prefix = prefix(dataset, spanClass);
+            StoreKey prefix = prefix(dataset, spanClass);
             Optional<TimeRange> first = firstOf(store, prefix);
 
             first.ifPresent(times -> ends.add(times.span(lastOf(store, prefix, 1L << spanClass, times))));
@@ -141,7 +147,7 @@ public final class TimeIndex {
         return ends.stream().reduce(TimeRange::span);
     }
 
-    private static Optional<TimeRange> firstOf(Store store, Key prefix) {
+    private static Optional<TimeRange> firstOf(KeyValueStore store, StoreKey prefix) {
         AtomicReference<@Nullable TimeRange> span = new AtomicReference<>();
         store.scan(prefix, prefix.end(), (key, row) -> {
             liveTimes(row).ifPresent(times -> span.updateAndGet(sofar -> sofar == null ? times : sofar.span(times)));
@@ -151,10 +157,10 @@ public final class TimeIndex {
     }
 
     /** Looks further and further back, until no batch that starts earlier could end later. */
-    private static TimeRange lastOf(Store store, Key prefix, long longest, TimeRange first) {
+    private static TimeRange lastOf(KeyValueStore store, StoreKey prefix, long longest, TimeRange first) {
         AtomicReference<TimeRange> span = new AtomicReference<>(first);
         long from = store.lastKey(prefix).map(key -> key.numberFromEnd(2)).orElse(first.start());
-        Key to = prefix.end();
+        StoreKey to = prefix.end();
         for (long step = longest; ; from -= step, step *= 2) {
             store.scan(prefix.and(from), to, (key, row) -> {
                 liveTimes(row).ifPresent(times -> span.set(span.get().span(times)));
@@ -174,7 +180,7 @@ public final class TimeIndex {
                 : Optional.empty();
     }
 
-    private static Key keyOf(BatchRecord batch) {
+    private static StoreKey keyOf(BatchRecord batch) {
         TimeRange times = ModelWire.decode(batch.getTimes());
         return prefix(batch.getDataset(), spanClass(times))
                 .and(times.start())
@@ -186,7 +192,7 @@ public final class TimeIndex {
         return Long.SIZE - Long.numberOfLeadingZeros(times.end() - times.start());
     }
 
-    private static Key prefix(String dataset, int spanClass) {
-        return Table.TIMES.key.and(dataset).and(spanClass);
+    private static StoreKey prefix(String dataset, int spanClass) {
+        return CatalogTable.TIMES.key.and(dataset).and(spanClass);
     }
 }

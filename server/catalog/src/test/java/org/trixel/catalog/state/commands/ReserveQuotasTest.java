@@ -17,7 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.Samples;
-import org.trixel.catalog.state.Keeping;
+import org.trixel.catalog.state.RetentionRegistry;
 import org.trixel.catalog.state.TestLog;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
@@ -32,12 +32,12 @@ class ReserveQuotasTest {
     Path folder;
 
     private TestLog log;
-    private Keeping keeping;
+    private RetentionRegistry retentionRegistry;
 
     @BeforeEach
     void start() {
         log = new TestLog(folder);
-        keeping = log.replica.keeping((command, _) -> log.append(command.toBuilder()));
+        retentionRegistry = log.replica.keeping((command, _) -> log.append(command.toBuilder()));
         log.replica.apply(Entry.newBuilder()
                 .setTerm(log.term)
                 .setIndex(log.replica.index() + 1)
@@ -94,7 +94,7 @@ class ReserveQuotasTest {
 
         for (Duration passed = Duration.ZERO; passed.toDays() < 2; passed = passed.plusMinutes(10)) {
             log.leaderMillis += Duration.ofMinutes(10).toMillis();
-            keeping.collect(Duration.ZERO);
+            retentionRegistry.collect(Duration.ZERO);
         }
 
         assertThat(confirmMany("again")).isEqualTo(first);
@@ -118,7 +118,7 @@ class ReserveQuotasTest {
     }
 
     private void drop(String name) {
-        keeping.drop(UUID.randomUUID(), name, log.view.version(), Duration.ZERO);
+        retentionRegistry.drop(UUID.randomUUID(), name, log.view.version(), Duration.ZERO);
     }
 
     private long confirmMany(String prefix) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.Samples;
-import org.trixel.catalog.state.Custody;
+import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.state.TestLog;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.error.ErrorCode;
@@ -26,12 +26,12 @@ import org.trixel.protocol.v1.IngestManifest;
 /** A write that reaches the log late undoes nothing that its client had not seen. */
 class WriteConflictsTest {
     private TestLog log;
-    private Custody custody;
+    private IngestRegistry ingestRegistry;
 
     @BeforeEach
     void open(@TempDir Path folder) {
         log = new TestLog(folder);
-        custody = log.replica.custody((command, _) -> log.append(command.toBuilder()));
+        ingestRegistry = log.replica.custody((command, _) -> log.append(command.toBuilder()));
     }
 
     @AfterEach
@@ -45,13 +45,13 @@ class WriteConflictsTest {
         log.commit(steps(log.view, 1, 2));
 
         assertConflicts(commit(late));
-        assertThat(custody.fateOf(idOf(late))).isInstanceOf(Custody.Open.class);
-        assertThat(custody.outcomeOf(idOf(late))).isEmpty();
+        assertThat(ingestRegistry.fateOf(idOf(late))).isInstanceOf(IngestRegistry.Open.class);
+        assertThat(ingestRegistry.outcomeOf(idOf(late))).isEmpty();
 
         assertThat(log.append(commit(late.setSeenVersion(1)))).isEqualTo(2);
         log.commit(steps(log.view, 0, 1));
         assertThat(log.append(commit(late.setSeenVersion(0)))).as("a repeat").isEqualTo(2);
-        assertThat(custody.outcomeOf(idOf(late))).contains(outcome(2, 1));
+        assertThat(ingestRegistry.outcomeOf(idOf(late))).contains(outcome(2, 1));
     }
 
     @Test
@@ -76,7 +76,7 @@ class WriteConflictsTest {
         log.append(commit(step));
         log.append(commit(granule("orbit")));
         log.append(delete(deleteHours(0, 5)));
-        assertThat(custody.outcomeOf(idOf(step))).contains(outcome(5, 0));
+        assertThat(ingestRegistry.outcomeOf(idOf(step))).contains(outcome(5, 0));
     }
 
     @Test

@@ -24,7 +24,7 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.v1.DatasetProto;
-import org.trixel.testing.Search;
+import org.trixel.testing.RandomSearch;
 
 class DatasetCheckTest {
     @Test
@@ -70,9 +70,9 @@ class DatasetCheckTest {
 
     @Test
     void aGridIsInOrderJustIfOrderingLeavesItAsItIs() {
-        Random random = Search.random();
+        Random random = RandomSearch.random();
         int inOrder = 0;
-        for (int round = 0; round < Search.tries(20_000); round++) {
+        for (int round = 0; round < RandomSearch.tries(20_000); round++) {
             int[] latitudes = random.ints(random.nextInt(4), -4, 5)
                     .map(step -> step * 30_000_000)
                     .toArray();
@@ -114,7 +114,7 @@ class DatasetCheckTest {
             flaw.accept(dataset);
             Command.Builder create =
                     Command.newBuilder().setCreate(Command.Create.newBuilder().setDataset(dataset));
-            assertRefused(code, () -> Proposals.pack(create.build()));
+            assertRefused(code, () -> ProposalCodec.pack(create.build()));
         }
     }
 }

@@ -11,9 +11,9 @@ import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.TrixelException;
-import org.trixel.node.rpc.Network;
-import org.trixel.node.scheduler.Chore;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.scheduler.PeriodicTask;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.CompactionRequest;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.CompactionState;
@@ -28,21 +28,21 @@ public final class Compactor implements AutoCloseable {
     private static final Duration LONGEST_REST = Duration.ofMinutes(2);
     private static final int REWRITES_A_ROUND = 16;
 
-    private final Network network;
+    private final PeerNetwork network;
     private final Catalog catalog;
     private final Duration renewalPeriod;
-    private final Chore chore;
-    private Backlog backlog;
+    private final PeriodicTask periodicTask;
+    private CompactionBacklog backlog;
     /** After a failure, which may have had every holder write pieces in vain. */
     private Duration rest = Duration.ZERO;
 
     /** @param renewalPeriod how often a lease must be renewed */
-    public Compactor(Network network, Catalog catalog, Duration renewalPeriod) {
+    public Compactor(PeerNetwork network, Catalog catalog, Duration renewalPeriod) {
         this.network = network;
         this.catalog = catalog;
         this.renewalPeriod = renewalPeriod;
-        backlog = new Backlog(catalog.view());
-        chore = new Chore("compact", PAUSE, this::mergeSmall, this::rewriteWasteful);
+        backlog = new CompactionBacklog(catalog.view());
+        periodicTask = new PeriodicTask("compact", PAUSE, this::mergeSmall, this::rewriteWasteful);
     }
 
     /** Answers {@code trixel compaction}. */
@@ -58,15 +58,15 @@ public final class Compactor implements AutoCloseable {
 
     private void mergeSmall() {
         if (!isActive()) {
-            backlog = new Backlog(catalog.view());
+            backlog = new CompactionBacklog(catalog.view());
             return;
         }
-        for (Backlog.Due due : backlog.due(settings())) {
-            Backlog.Candidates candidates = backlog.candidatesOf(due.group());
+        for (CompactionBacklog.Due due : backlog.due(settings())) {
+            CompactionBacklog.Candidates candidates = backlog.candidatesOf(due.group());
             Halo ingestHalo = ingestHaloOf(due.group().dataset());
-            long maxBytes = Tiers.maxMergedBytes(due.group().halo(), ingestHalo);
+            long maxBytes = SizeTieredPolicy.maxMergedBytes(due.group().halo(), ingestHalo);
             List<List<StoredBatch>> merges =
-                    Tiers.merges(candidates.batches(), Tiers.Size::of, maxBytes, due.isQuiet());
+                    SizeTieredPolicy.merges(candidates.batches(), SizeTieredPolicy.Size::of, maxBytes, due.isQuiet());
             if (!merges.stream().allMatch(batches -> attempt(batches, Optional.of(ingestHalo)))) {
                 backlog.postpone(due);
                 return;
@@ -86,12 +86,12 @@ public final class Compactor implements AutoCloseable {
     }
 
     private boolean attempt(List<StoredBatch> batches, Optional<Halo> ingestHalo) {
-        Waits.sleep(rest);
+        InterruptibleWaits.sleep(rest);
         if (!isActive()) {
             return false;
         }
         try {
-            new Merge(network, catalog, batches, ingestHalo).run(renewalPeriod);
+            new CompactionAttempt(network, catalog, batches, ingestHalo).run(renewalPeriod);
             rest = Duration.ZERO;
             return true;
         } catch (TrixelException e) {
@@ -116,6 +116,6 @@ public final class Compactor implements AutoCloseable {
 
     @Override
     public void close() {
-        chore.close();
+        periodicTask.close();
     }
 }

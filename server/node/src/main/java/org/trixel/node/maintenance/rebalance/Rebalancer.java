@@ -10,14 +10,14 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.TileMap;
-import org.trixel.catalog.rebalance.Rebalancing;
+import org.trixel.catalog.rebalance.RebalancePlanner;
 import org.trixel.model.federation.Member;
-import org.trixel.node.maintenance.Planner;
-import org.trixel.node.maintenance.Steward;
-import org.trixel.protocol.rpc.Patience;
+import org.trixel.node.maintenance.MaintenanceController;
+import org.trixel.node.maintenance.MaintenancePlanner;
+import org.trixel.protocol.rpc.IdleTimeout;
 
 /** Keeps slots moving towards the members' weights, a few for each node at a time, and raises the copy rule once they allow it. */
-public final class Rebalancer implements Planner {
+public final class Rebalancer implements MaintenancePlanner {
     private static final Logger LOG = LoggerFactory.getLogger(Rebalancer.class);
 
     /** On their way to one node. A round lasts a second or more, so this bounds the disturbance to jobs. */
@@ -32,16 +32,16 @@ public final class Rebalancer implements Planner {
     private static final Duration PAUSE_IF_BLOCKED = Duration.ofSeconds(5);
 
     private final Catalog catalog;
-    private final Prover prover;
+    private final CompletenessCollector completenessCollector;
 
     /** The last map that left nothing to begin, whoever was up. */
     private @Nullable TileMap restingMap;
 
-    private Patience pause = new Patience(Duration.ZERO);
+    private IdleTimeout pause = new IdleTimeout(Duration.ZERO);
 
-    public Rebalancer(Catalog catalog, Prover prover) {
+    public Rebalancer(Catalog catalog, CompletenessCollector completenessCollector) {
         this.catalog = catalog;
-        this.prover = prover;
+        this.completenessCollector = completenessCollector;
     }
 
     @Override
@@ -51,13 +51,13 @@ public final class Rebalancer implements Planner {
         SeatPlan next = seats.next(map.federation());
         List<Integer> misguided = movesToDrainingNodes(map);
         if (!misguided.isEmpty()) {
-            catalog.reshaping().cancel(misguided, List.of(), Steward.CATALOG_WAIT);
+            catalog.reshaping().cancel(misguided, List.of(), MaintenanceController.CATALOG_WAIT);
         } else if (!next.equals(seats) && next.isMetBy(catalog.view().voters(), map)) {
             LOG.info(
                     "The seats are now {}, and data survives {}",
                     next.seatsBySite(),
                     next.copyRule().description());
-            catalog.enrolment().settle(Steward.CATALOG_WAIT);
+            catalog.enrolment().settle(MaintenanceController.CATALOG_WAIT);
         } else if (!map.equals(restingMap) && pause.isOver()) {
             beginRound(map, seats);
         }
@@ -66,20 +66,20 @@ public final class Rebalancer implements Planner {
     private void beginRound(TileMap map, SeatPlan seats) {
         int mostArriving = mostArriving();
         Map<Integer, List<Member>> moves =
-                Rebalancing.nextRound(map, new Rebalancing.Terms(seats, _ -> true, mostArriving));
+                RebalancePlanner.nextRound(map, new RebalancePlanner.Terms(seats, _ -> true, mostArriving));
         if (moves.isEmpty()) {
             restingMap = map;
             return;
         }
         List<Member> active = map.federation().active();
-        Set<Member> able = prover.ask(active).able();
+        Set<Member> able = completenessCollector.ask(active).able();
         if (!able.containsAll(active)) {
-            moves = Rebalancing.nextRound(map, new Rebalancing.Terms(seats, able::contains, mostArriving));
+            moves = RebalancePlanner.nextRound(map, new RebalancePlanner.Terms(seats, able::contains, mostArriving));
         }
         if (moves.isEmpty()) {
-            pause = new Patience(PAUSE_IF_BLOCKED);
+            pause = new IdleTimeout(PAUSE_IF_BLOCKED);
         } else {
-            catalog.reshaping().begin(map, moves, List.of(), Steward.CATALOG_WAIT);
+            catalog.reshaping().begin(map, moves, List.of(), MaintenanceController.CATALOG_WAIT);
             LOG.info("Began to move {} slots", moves.size());
         }
     }

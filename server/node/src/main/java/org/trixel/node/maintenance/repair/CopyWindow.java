@@ -1,7 +1,7 @@
 package org.trixel.node.maintenance.repair;
 
 import java.util.LongSummaryStatistics;
-import org.trixel.protocol.rpc.Connection;
+import org.trixel.protocol.rpc.NodeConnection;
 
 /** Flow control for one call that copies pieces: how many may be in the heap at once, and what to reserve for them. */
 record CopyWindow(int repliesAhead, long heapBytes) {
@@ -13,7 +13,7 @@ record CopyWindow(int repliesAhead, long heapBytes) {
     /** Reserves for the messages in the window, one of them again as an array, and the pieces that await a sync. */
     static CopyWindow of(LongSummaryStatistics maxSizes) {
         long largest = maxSizes.getMax();
-        int ahead = Math.clamp(MAX_BYTES_AHEAD / Math.max(1, largest), 1, Connection.REPLIES_AHEAD);
+        int ahead = Math.clamp(MAX_BYTES_AHEAD / Math.max(1, largest), 1, NodeConnection.REPLIES_AHEAD);
         return new CopyWindow(
                 ahead,
                 Math.min(maxSizes.getSum(), ahead * largest) + largest + Math.min(maxSizes.getSum(), BYTES_A_SYNC));

@@ -6,8 +6,8 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.node.data.LocalPieces;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.Stopwatch;
-import org.trixel.protocol.rpc.Waits;
 
 /** Reads every piece now and then, slowly, so that rot is repaired before the other copies have rotted too. */
 final class Scrubber {
@@ -26,40 +26,44 @@ final class Scrubber {
     private static final Duration FIRST_REST =
             Duration.ofSeconds(Long.getLong("trixel.firstScrubSeconds", SHORTEST_REST.toSeconds()));
 
-    private final Duties duties;
+    private final ExpectedPieces expectedPieces;
     private final LocalPieces pieces;
-    private final ReplayGate replay;
+    private final LogReplayBarrier replay;
     private final BiConsumer<String, StoredBatch> onAbsent;
     private Duration rest = FIRST_REST;
     private long bytesSincePause;
 
-    Scrubber(Duties duties, LocalPieces pieces, ReplayGate replay, BiConsumer<String, StoredBatch> onAbsent) {
-        this.duties = duties;
+    Scrubber(
+            ExpectedPieces expectedPieces,
+            LocalPieces pieces,
+            LogReplayBarrier replay,
+            BiConsumer<String, StoredBatch> onAbsent) {
+        this.expectedPieces = expectedPieces;
         this.pieces = pieces;
         this.replay = replay;
         this.onAbsent = onAbsent;
     }
 
     void restAndScrub() {
-        Waits.sleep(rest);
+        InterruptibleWaits.sleep(rest);
         replay.awaitOpen();
         Stopwatch pass = new Stopwatch();
-        duties.forEachBatchAfter(0, this::scrub);
+        expectedPieces.forEachBatchAfter(0, this::scrub);
         rest = Comparators.min(
                 LONGEST_REST, pass.elapsed().multipliedBy(REST_TO_PASS).plus(SHORTEST_REST));
     }
 
     private void scrub(String dataset, StoredBatch batch) {
-        if (duties.all(dataset, batch).filter(duty -> !isIntact(duty)).count() > 0) {
+        if (expectedPieces.all(dataset, batch).filter(duty -> !isIntact(duty)).count() > 0) {
             onAbsent.accept(dataset, batch);
         }
     }
 
-    private boolean isIntact(Duties.Duty duty) {
+    private boolean isIntact(ExpectedPieces.Duty duty) {
         Optional<Integer> length = pieces.verify(duty.key());
         bytesSincePause += SEEK_BYTES + length.orElse(0);
         if (bytesSincePause >= MIN_BYTES_BETWEEN_PAUSES) {
-            Waits.sleep(Duration.ofSeconds(bytesSincePause).dividedBy(BYTES_A_SECOND));
+            InterruptibleWaits.sleep(Duration.ofSeconds(bytesSincePause).dividedBy(BYTES_A_SECOND));
             bytesSincePause = 0;
         }
         return length.isPresent();

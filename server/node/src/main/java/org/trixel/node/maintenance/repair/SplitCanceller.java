@@ -5,8 +5,8 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
-import org.trixel.catalog.placement.Split;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.placement.TileSplit;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
 
@@ -18,7 +18,7 @@ public record SplitCanceller(Catalog catalog) {
     /** Does nothing unless the tile is a child of a pending split. */
     public void cancelSplitInto(Tile child) {
         TileMap map = catalog.view().tileMap();
-        List<Split> pending = map.lineage(child).stream()
+        List<TileSplit> pending = map.lineage(child).stream()
                 .flatMap(larger -> map.splitOf(larger).stream())
                 .filter(split -> split.isPending() && split.children().contains(child))
                 .toList();

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.trixel.mesh.Box;
-import org.trixel.mesh.Cover;
 import org.trixel.mesh.Htm;
 import org.trixel.mesh.Trixel;
+import org.trixel.mesh.TrixelCover;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
@@ -44,11 +44,11 @@ final class CellSample {
     }
 
     /** Gives each cell to every child that owns it, or has it in its halo. */
-    Forecast forecast(Division division) {
-        List<Tile> children = division.childrenOf(tile);
-        int trixels = children.size() / division.parts();
+    SplitForecast forecast(SplitShape splitShape) {
+        List<Tile> children = splitShape.childrenOf(tile);
+        int trixels = children.size() / splitShape.parts();
         List<int[]> places = placesByLevels.computeIfAbsent(
-                division.levels(),
+                splitShape.levels(),
                 levels -> cells.stream().map(cell -> placesOf(cell, levels)).toList());
         long[] counts = new long[children.size()];
         for (int first = 0; first < counts.length; first += trixels) {
@@ -64,8 +64,8 @@ final class CellSample {
         }
         long headers = Math.min(bytes, pieces * BYTES_AN_EMPTY_PIECE);
         double bytesACell = (double) (bytes - headers) / Math.max(cells.size(), 1);
-        return new Forecast(
-                division,
+        return new SplitForecast(
+                splitShape,
                 bytes,
                 Arrays.stream(counts)
                         .mapToObj(count -> headers + Math.round(count * bytesACell))
@@ -77,8 +77,8 @@ final class CellSample {
         return IntStream.iterate(0, index -> index < cells.size(), index -> index + PATCH_STRIDE)
                 .mapToObj(cells::get)
                 .mapToLong(cell -> children.stream()
-                        .filter(child ->
-                                child.period().overlaps(cell.times()) && Cover.mayTouch(child.trixel(), cell.extent()))
+                        .filter(child -> child.period().overlaps(cell.times())
+                                && TrixelCover.mayTouch(child.trixel(), cell.extent()))
                         .count())
                 .map(count -> Math.max(count, 1))
                 .average()
@@ -95,13 +95,14 @@ final class CellSample {
             Trixel home = Htm.trixelOf(cell.latitude(), cell.longitude(), level);
             long first = tile.trixel().id() << 2 * levels;
             return IntStream.range(0, 1 << 2 * levels)
-                    .filter(place -> Cover.mayBeWithin(
+                    .filter(place -> TrixelCover.mayBeWithin(
                             home, new Trixel(first + place), cell.halo().millimetres()))
                     .toArray();
         }
         List<Trixel> near = cell.halo().millimetres() == 0
                 ? List.of(Htm.trixelOf(cell.latitude(), cell.longitude(), level))
-                : Cover.ofCap(cell.latitude(), cell.longitude(), cell.halo().millimetres(), level);
+                : TrixelCover.ofCap(
+                        cell.latitude(), cell.longitude(), cell.halo().millimetres(), level);
         return near.stream()
                 .filter(trixel -> trixel.ancestor(tile.trixel().level()).equals(tile.trixel()))
                 .mapToInt(trixel -> (int) (trixel.id() - (tile.trixel().id() << 2 * levels)))

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
-import org.trixel.catalog.placement.Splitting;
-import org.trixel.node.maintenance.split.Survey.Heat;
+import org.trixel.catalog.placement.SplitSettings;
+import org.trixel.node.maintenance.split.LoadSurvey.Heat;
 import org.trixel.protocol.v1.NodeHeat;
 
 /** Which tiles are too large or too busy, and how small their children should be. Pure. */
@@ -37,7 +37,7 @@ final class HotTiles {
     private HotTiles() {}
 
     /** The hottest first. */
-    static List<Hot> find(Survey survey, Splitting settings) {
+    static List<Hot> find(LoadSurvey survey, SplitSettings settings) {
         if (survey.nodes().isEmpty()) {
             return List.of();
         }
@@ -60,7 +60,7 @@ final class HotTiles {
         return excess > 1 ? Optional.of(new Hot(heat, excess, Math.max(childBytes, 1))) : Optional.empty();
     }
 
-    private static double byteLimit(Collection<NodeHeat> nodes, Splitting settings) {
+    private static double byteLimit(Collection<NodeHeat> nodes, SplitSettings settings) {
         double fairShare = mean(nodes, NodeHeat::getBytes);
         List<NodeHeat> withUnsplit =
                 nodes.stream().filter(node -> node.getMedianBytes() > 0).toList();
@@ -70,7 +70,7 @@ final class HotTiles {
     }
 
     /** Site by site, since a job runs at one. */
-    private static Map<String, Double> loadLimits(Survey survey, Splitting settings) {
+    private static Map<String, Double> loadLimits(LoadSurvey survey, SplitSettings settings) {
         Map<String, Double> limits = new HashMap<>();
         survey.nodes().keySet().stream()
                 .collect(Collectors.groupingBy(

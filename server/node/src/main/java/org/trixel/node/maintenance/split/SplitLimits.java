@@ -29,12 +29,12 @@ final class SplitLimits {
      * Datasets with no cells in the tile yet count too. Halos in space are left to {@link #checkGrowth}: wide ones are
      * usual for small, coarse datasets, and must not keep a fine dataset's tiles from being split.
      */
-    static void checkPeriods(List<Tile> tiles, Division division, CatalogView catalog) {
-        if (division.parts() == 1 || tiles.isEmpty()) {
+    static void checkPeriods(List<Tile> tiles, SplitShape splitShape, CatalogView catalog) {
+        if (splitShape.parts() == 1 || tiles.isEmpty()) {
             return;
         }
         long shortest =
-                tiles.stream().mapToLong(tile -> tile.period().length()).min().orElseThrow() / division.parts();
+                tiles.stream().mapToLong(tile -> tile.period().length()).min().orElseThrow() / splitShape.parts();
         for (Dataset dataset : catalog.datasets()) {
             if (!dataset.schema().isTimeless()
                     && HaloCost.copiesInTime(dataset.ingestHalo(), shortest) > HaloCost.MAX_COPIES) {
@@ -49,7 +49,7 @@ final class SplitLimits {
         }
     }
 
-    static void checkGrowth(Tile tile, Forecast forecast) {
+    static void checkGrowth(Tile tile, SplitForecast forecast) {
         if (forecast.total() > Math.max(MIN_REFUSED_BYTES, HaloCost.MAX_USUAL_COPIES * forecast.bytes())) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
@@ -63,9 +63,9 @@ final class SplitLimits {
     }
 
     /** Small and empty tiles may be split only while their bucket has few leaves, whichever splits made those. */
-    static void checkSmallLeaves(List<Placement.Plan> plans, TileMap map) {
+    static void checkSmallLeaves(List<ChildPlacement.Plan> plans, TileMap map) {
         Map<TimeRange, Integer> added = new HashMap<>();
-        for (Placement.Plan plan : plans) {
+        for (ChildPlacement.Plan plan : plans) {
             int children = plan.forecast().children().size();
             if (plan.forecast().bytes() < children * MIN_USEFUL_CHILD_BYTES) {
                 added.merge(bucketOf(plan.heat().tile(), map), children - 1, Integer::sum);

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.trixel.job.group.Chunk;
 import org.trixel.mesh.Box;
-import org.trixel.mesh.Cover;
 import org.trixel.mesh.Trixel;
+import org.trixel.mesh.TrixelCover;
 import org.trixel.model.tile.Tile;
 
 /** Counts, for each band of a chunk, the tiles at its latitudes that are not yet merged. Thread-safe. */
@@ -58,7 +58,7 @@ final class OpenBands {
         if (open.isEmpty()) {
             return;
         }
-        Box box = bounds.computeIfAbsent(trixel, Cover::bounds);
+        Box box = bounds.computeIfAbsent(trixel, TrixelCover::bounds);
         for (Band band : open) {
             if (box.south() <= band.box.north() && box.north() >= band.box.south()) {
                 band.tilesLeft += tiles;

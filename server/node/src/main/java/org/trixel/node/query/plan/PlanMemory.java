@@ -5,9 +5,9 @@ import org.trixel.job.Job;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.MemoryUse;
-import org.trixel.node.scheduler.Cpu;
+import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.InlineAttempt;
-import org.trixel.node.scheduler.Share;
+import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.memory.JobMemory;
 import org.trixel.node.scheduler.memory.MemoryPool;
 
@@ -22,11 +22,11 @@ public final class PlanMemory {
     /** Expected of any task, so that thousands of small ones wait, and do not all pause with memory in hand. */
     private static final long TASK_BYTES = 2 << 20;
 
-    private final Cpu cpu;
+    private final CpuScheduler cpu;
     private final JobMemory memory;
     private final MemoryPool aheadPlans;
 
-    public PlanMemory(Cpu cpu, JobMemory memory) {
+    public PlanMemory(CpuScheduler cpu, JobMemory memory) {
         this.cpu = cpu;
         this.memory = memory;
         this.aheadPlans = MemoryPool.newQuota(memory.plans().capacity() / 16);
@@ -38,7 +38,7 @@ public final class PlanMemory {
     }
 
     private <T> T parseInTurn(String user, int recordBytes, Supplier<T> parser) {
-        Share share = new Share(user, 0);
+        JobShare share = new JobShare(user, 0);
         long textBytes = BYTES_PER_RECORD_BYTE * recordBytes;
         return memory.preparation().computeWithAccount(share, TASK_BYTES + 2 * textBytes, account -> {
             account.add(MemoryUse.TEXT, textBytes);
@@ -48,7 +48,7 @@ public final class PlanMemory {
 
     /** Runs work that goes over all of a job's tiles, in its user's turn. */
     public <T> T walk(String user, Supplier<T> work) {
-        Share share = new Share(user, 0);
+        JobShare share = new JobShare(user, 0);
         return memory.preparation()
                 .computeWithAccount(share, TASK_BYTES, account -> cpu.compute(share, () -> account.call(work)));
     }

@@ -12,8 +12,8 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.stream.IntStream;
 import org.trixel.mesh.Box;
-import org.trixel.mesh.Cover;
 import org.trixel.mesh.Trixel;
+import org.trixel.mesh.TrixelCover;
 import org.trixel.model.tile.Tile;
 
 /**
@@ -22,18 +22,18 @@ import org.trixel.model.tile.Tile;
  */
 final class TileQueue {
     private final SequencedMap<Trixel, Queue<Integer>> fresh;
-    private final FreshReads reads;
+    private final RecentDiskReads reads;
     private final List<Queue<Integer>> begun = new ArrayList<>();
     private int left;
 
-    private TileQueue(SequencedMap<Trixel, Queue<Integer>> runs, FreshReads reads) {
+    private TileQueue(SequencedMap<Trixel, Queue<Integer>> runs, RecentDiskReads reads) {
         this.reads = reads;
         fresh = runs;
         left = runs.values().stream().mapToInt(Queue::size).sum();
     }
 
     static TileQueue inOrder(int count) {
-        TileQueue queue = new TileQueue(new LinkedHashMap<>(), new FreshReads());
+        TileQueue queue = new TileQueue(new LinkedHashMap<>(), new RecentDiskReads());
         queue.begun.add(new ArrayDeque<>(IntStream.range(0, count).boxed().toList()));
         queue.left = count;
         return queue;
@@ -44,7 +44,7 @@ final class TileQueue {
      * the trixels near the poles, which have several times the cells of others, go first, so the lanes end together.
      * But a trixel that has just come from the disk goes before all.
      */
-    static TileQueue byTrixel(List<Tile> tiles, FreshReads reads) {
+    static TileQueue byTrixel(List<Tile> tiles, RecentDiskReads reads) {
         Map<Trixel, Queue<Integer>> runs = new LinkedHashMap<>();
         for (int item = 0; item < tiles.size(); item++) {
             runs.computeIfAbsent(tiles.get(item).trixel(), _ -> new ArrayDeque<>())
@@ -59,7 +59,7 @@ final class TileQueue {
     }
 
     private static long areaOnGrid(Trixel trixel) {
-        Box bounds = Cover.bounds(trixel);
+        Box bounds = TrixelCover.bounds(trixel);
         return (long) bounds.width() * (bounds.north() - bounds.south());
     }
 

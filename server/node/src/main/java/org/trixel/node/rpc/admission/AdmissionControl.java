@@ -11,7 +11,7 @@ import java.util.Optional;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.node.rpc.admission.RequestPool.Reservation;
-import org.trixel.protocol.rpc.Failures;
+import org.trixel.protocol.rpc.RpcFailures;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.PeersGrpc;
 
@@ -52,7 +52,7 @@ public final class AdmissionControl implements ServerInterceptor {
                                     next.startCall(new MeteredReplies<>(admitted, connection, replyBuffers), sent),
                             headers);
         } catch (TrixelException e) {
-            Failures.close(call, e);
+            RpcFailures.close(call, e);
             return new ServerCall.Listener<>() {};
         }
     }

@@ -23,9 +23,9 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.node.rpc.admission.RequestPool.Reservation;
 import org.trixel.protocol.ParsedSize;
-import org.trixel.protocol.rpc.Failures;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.RpcFailures;
 import org.trixel.protocol.rpc.Stopwatch;
-import org.trixel.protocol.rpc.Waits;
 
 /**
  * Backpressure for one call: a message that its handler asks for is read only when its pool has room. The room is kept
@@ -134,7 +134,7 @@ final class AdmittedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
                         "The request arrives too slowly for a node that others are waiting for. Try again later, or at"
                                 + " another node.");
             }
-            Waits.sleep(GRACE.dividedBy(6));
+            InterruptibleWaits.sleep(GRACE.dividedBy(6));
         }
     }
 
@@ -183,7 +183,7 @@ final class AdmittedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
 
     private void refuse(TrixelException reason) {
         refused = true;
-        Failures.close(this, reason);
+        RpcFailures.close(this, reason);
     }
 
     @Override

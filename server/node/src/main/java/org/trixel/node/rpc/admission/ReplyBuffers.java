@@ -1,7 +1,7 @@
 package org.trixel.node.rpc.admission;
 
 import org.trixel.node.rpc.admission.RequestPool.Reservation;
-import org.trixel.node.scheduler.FairQueue;
+import org.trixel.node.scheduler.FairSemaphore;
 
 /**
  * Bounds the replies to clients that are being serialised, or wait for their socket's thread. From then on they count
@@ -11,10 +11,10 @@ import org.trixel.node.scheduler.FairQueue;
 final class ReplyBuffers {
     private static final int UNIT_BYTES = 1 << 10;
 
-    private final FairQueue queue;
+    private final FairSemaphore queue;
 
     ReplyBuffers(long bytes) {
-        queue = new FairQueue((int) Math.clamp(bytes / UNIT_BYTES, 1, Integer.MAX_VALUE / 2));
+        queue = new FairSemaphore((int) Math.clamp(bytes / UNIT_BYTES, 1, Integer.MAX_VALUE / 2));
     }
 
     /** Waits until there is room, or the thread is interrupted. */
@@ -22,7 +22,7 @@ final class ReplyBuffers {
         if (bytes < RequestLimits.MIN_COUNTED_BYTES) {
             return Reservation.NONE;
         }
-        FairQueue.Ticket ticket = queue.join(caller, Math.min(bytes / UNIT_BYTES, queue.capacity()));
+        FairSemaphore.Ticket ticket = queue.join(caller, Math.min(bytes / UNIT_BYTES, queue.capacity()));
         try {
             ticket.await();
             return ticket::close;

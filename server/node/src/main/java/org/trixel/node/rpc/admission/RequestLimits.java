@@ -5,7 +5,7 @@ import java.util.Map;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.node.scheduler.memory.ParentBudget.Role;
 import org.trixel.protocol.ParsedSize;
-import org.trixel.protocol.rpc.Connection;
+import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.PeersGrpc;
 
@@ -52,7 +52,8 @@ public final class RequestLimits {
         RequestPool surveys = clientsPool("surveys of the federation", heapBytes / 32);
         Limit reshaping = new Limit(MIB, MIB / 2, clientsPool("widenings and splits", heapBytes / 32));
         // Apart from the calls for jobs, which hold their requests for as long as a client leaves its result unread.
-        Limit upkeep = new Limit(Connection.LARGEST_MESSAGE_BYTES, 0, peersPool("requests for upkeep", heapBytes / 16));
+        Limit upkeep =
+                new Limit(NodeConnection.LARGEST_MESSAGE_BYTES, 0, peersPool("requests for upkeep", heapBytes / 16));
         byMethod = Map.ofEntries(
                 entry(ClientsGrpc.getStatusMethod(), new Limit(MIB, MIB / 2, surveys)),
                 entry(ClientsGrpc.getChangeMembersMethod(), new Limit(MIB, MIB / 2, surveys)),
@@ -62,11 +63,11 @@ public final class RequestLimits {
                 entry(ClientsGrpc.getReplicateMethod(), parcels(32 * MIB, clientsPool("parcels", heapBytes / 16))),
                 entry(
                         PeersGrpc.getRelayMethod(),
-                        parcels(Connection.LARGEST_MESSAGE_BYTES, peersPool("parcels", heapBytes / 8))),
+                        parcels(NodeConnection.LARGEST_MESSAGE_BYTES, peersPool("parcels", heapBytes / 8))),
                 entry(
                         PeersGrpc.getStoreMethod(),
                         parcels(
-                                Connection.LARGEST_MESSAGE_BYTES,
+                                NodeConnection.LARGEST_MESSAGE_BYTES,
                                 new RequestPool(
                                         "parcels",
                                         heapBytes / 32,
@@ -89,8 +90,8 @@ public final class RequestLimits {
                 entry(ClientsGrpc.getFetchMethod(), job),
                 entry(ClientsGrpc.getPingMethod(), new Limit(1 << 10, 0, commands)));
         otherClientCalls = new Limit(MIB, 0, commands);
-        otherPeerCalls =
-                new Limit(Connection.LARGEST_MESSAGE_BYTES, 0, peersPool("requests of other nodes", heapBytes / 16));
+        otherPeerCalls = new Limit(
+                NodeConnection.LARGEST_MESSAGE_BYTES, 0, peersPool("requests of other nodes", heapBytes / 16));
         parsedObjects = new RequestPool(
                 "requests with long lists", heapBytes / 32, maxWaiting(), parent, Role.HOLDER, /* copies= */ 1);
     }

@@ -4,9 +4,9 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.node.scheduler.FairQueue;
+import org.trixel.node.scheduler.FairSemaphore;
 import org.trixel.node.scheduler.memory.ParentBudget;
-import org.trixel.protocol.rpc.Patience;
+import org.trixel.protocol.rpc.IdleTimeout;
 
 /**
  * Memory for one class of requests in flight, shared fairly among callers. A request that is larger than the pool has it
@@ -29,7 +29,7 @@ public final class RequestPool {
     }
 
     private final String contents;
-    private final FairQueue queue;
+    private final FairSemaphore queue;
     private final int maxWaiting;
     private final ParentBudget.Child inParent;
     private final int copies;
@@ -40,7 +40,7 @@ public final class RequestPool {
      */
     RequestPool(String contents, long bytes, int maxWaiting, ParentBudget parent, ParentBudget.Role role, int copies) {
         this.contents = contents;
-        this.queue = new FairQueue((int) Math.clamp(bytes / UNIT_BYTES, 1, Integer.MAX_VALUE / 2));
+        this.queue = new FairSemaphore((int) Math.clamp(bytes / UNIT_BYTES, 1, Integer.MAX_VALUE / 2));
         this.maxWaiting = maxWaiting;
         this.inParent = parent.newChild(role, copies * bytes / 16);
         this.copies = copies;
@@ -52,7 +52,7 @@ public final class RequestPool {
      * @throws TrixelException {@code OVERLOADED} if the queue is full or stands still, or the parent stays full
      */
     public Reservation reserve(String caller, long bytes, BooleanSupplier isCancelled) {
-        FairQueue.Ticket ticket = queue.join(caller, Math.clamp(bytes / UNIT_BYTES, 1, queue.capacity()));
+        FairSemaphore.Ticket ticket = queue.join(caller, Math.clamp(bytes / UNIT_BYTES, 1, queue.capacity()));
         try {
             if (!ticket.await(Duration.ZERO)) {
                 await(ticket, isCancelled);
@@ -69,16 +69,16 @@ public final class RequestPool {
         }
     }
 
-    private void await(FairQueue.Ticket ticket, BooleanSupplier isCancelled) {
+    private void await(FairSemaphore.Ticket ticket, BooleanSupplier isCancelled) {
         if (maxWaiting == 0 || queue.waiting() > maxWaiting) {
             throw overloaded();
         }
-        Patience patience = new Patience(MAX_STANDSTILL);
+        IdleTimeout idleTimeout = new IdleTimeout(MAX_STANDSTILL);
         while (!ticket.await(POLL_INTERVAL)) {
             if (isCancelled.getAsBoolean()) {
                 throw new TrixelException(ErrorCode.CANCELLED, "The request was cancelled.");
             }
-            if (patience.isOver() && queue.stillFor().compareTo(MAX_STANDSTILL) >= 0) {
+            if (idleTimeout.isOver() && queue.stillFor().compareTo(MAX_STANDSTILL) >= 0) {
                 throw overloaded();
             }
         }

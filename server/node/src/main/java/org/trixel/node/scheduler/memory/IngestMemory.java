@@ -3,7 +3,7 @@ package org.trixel.node.scheduler.memory;
 import java.time.Duration;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.node.scheduler.FairQueue;
+import org.trixel.node.scheduler.FairSemaphore;
 
 /**
  * Admission control for the ingests that a node cuts itself. Each reserves its memory before it sends a cell. Small ones
@@ -13,15 +13,15 @@ public final class IngestMemory {
     private static final int UNIT_BYTES = 1 << 10;
     private static final long MIN_BYTES = 32 << 20;
 
-    private final FairQueue small;
-    private final FairQueue large;
+    private final FairSemaphore small;
+    private final FairSemaphore large;
     private final ParentBudget.Child inParent;
 
     public IngestMemory(long bytes, ParentBudget parent) {
         inParent = parent.newChild(ParentBudget.Role.HOLDER, bytes / 16);
         int units = (int) (Math.max(MIN_BYTES, bytes) / UNIT_BYTES);
-        small = new FairQueue(units / 4);
-        large = new FairQueue(units - small.capacity());
+        small = new FairSemaphore(units / 4);
+        large = new FairSemaphore(units - small.capacity());
     }
 
     /** The most that one ingest can reserve. */
@@ -32,7 +32,7 @@ public final class IngestMemory {
     /** Fails with {@link ErrorCode#OVERLOADED} if there is no room in time. */
     public Reservation reserve(String user, long bytes, Duration wait) {
         int units = (int) (Math.min(bytes, maxBytes()) / UNIT_BYTES);
-        FairQueue pool = units <= small.capacity() / 2 ? small : large;
+        FairSemaphore pool = units <= small.capacity() / 2 ? small : large;
         Reservation reservation = new Reservation(pool, pool.join(user, units), inParent.newLease());
         try {
             if (!reservation.ticket.await(wait)) {
@@ -50,11 +50,11 @@ public final class IngestMemory {
     }
 
     public static final class Reservation implements AutoCloseable {
-        private final FairQueue pool;
-        private final FairQueue.Ticket ticket;
+        private final FairSemaphore pool;
+        private final FairSemaphore.Ticket ticket;
         private final ParentBudget.Lease lease;
 
-        private Reservation(FairQueue pool, FairQueue.Ticket ticket, ParentBudget.Lease lease) {
+        private Reservation(FairSemaphore pool, FairSemaphore.Ticket ticket, ParentBudget.Lease lease) {
             this.pool = pool;
             this.ticket = ticket;
             this.lease = lease;

@@ -9,8 +9,8 @@ import java.util.function.Function;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.CacheAllowance;
 import org.trixel.model.work.MemoryAccount;
-import org.trixel.node.scheduler.FairQueue;
-import org.trixel.node.scheduler.Share;
+import org.trixel.node.scheduler.FairSemaphore;
+import org.trixel.node.scheduler.JobShare;
 
 /**
  * Makes work wait its turn for heap, so that overload means queueing rather than a dead node. Work whose turn has come
@@ -36,11 +36,11 @@ public final class MemoryBudget {
     /** A longer time between two checks was spent waiting for a core, and is not counted as work. */
     private static final long MAX_CHECK_GAP_NANOS = 10_000_000;
 
-    private final FairQueue common;
-    private final FairQueue reserve;
+    private final FairSemaphore common;
+    private final FairSemaphore reserve;
 
     /** Limits the part of the common memory that tasks may hold which cannot be preempted until their next save point. */
-    private final FairQueue demoted;
+    private final FairSemaphore demoted;
 
     private final int guaranteedUnits;
     private final ParentBudget.Child commonInParent;
@@ -62,9 +62,9 @@ public final class MemoryBudget {
     private MemoryBudget(
             long bytes, ParentBudget parent, ParentBudget.Role role, long guaranteed, long guaranteedToSmallJobs) {
         freeCacheBytes = new AtomicLong(bytes);
-        common = new FairQueue((int) Math.max(1, bytes / UNIT_BYTES));
-        reserve = new FairQueue(reserveUnitsOf(bytes));
-        demoted = new FairQueue(Math.max(1, common.capacity() / 2));
+        common = new FairSemaphore((int) Math.max(1, bytes / UNIT_BYTES));
+        reserve = new FairSemaphore(reserveUnitsOf(bytes));
+        demoted = new FairSemaphore(Math.max(1, common.capacity() / 2));
         guaranteedUnits = (int) (guaranteed / UNIT_BYTES);
         commonInParent = parent.newChild(role, guaranteed);
         reserveInParent = parent.newChild(role, guaranteedToSmallJobs);
@@ -75,7 +75,7 @@ public final class MemoryBudget {
     }
 
     /** Work that needs under a megabyte never waits; work that needs more than the budget runs alone. */
-    public void with(Share share, long bytes, Runnable work) {
+    public void with(JobShare share, long bytes, Runnable work) {
         try (Reservation reservation = new Reservation(share, unitsOf(bytes), /* isDemoted= */ false)) {
             reservation.await();
             work.run();
@@ -89,7 +89,7 @@ public final class MemoryBudget {
      *
      * @param work may be run several times, so it must leave nothing half done when a charge throws
      */
-    public <T> T computeWithAccount(Share share, long expectedBytes, Function<MemoryAccount, T> work) {
+    public <T> T computeWithAccount(JobShare share, long expectedBytes, Function<MemoryAccount, T> work) {
         return computePreemptibly(share, expectedBytes, (account, _) -> work.apply(account));
     }
 
@@ -98,14 +98,15 @@ public final class MemoryBudget {
      * two-level feedback queue. A task that finishes no step within its quantum is stopped once, and demoted: it is run
      * again, undisturbed until its next save point, but demoted tasks together get only half of the common memory.
      */
-    public void withPreemptibleAccount(Share share, long expectedBytes, BiConsumer<MemoryAccount, Preemption> work) {
+    public void withPreemptibleAccount(JobShare share, long expectedBytes, BiConsumer<MemoryAccount, Preemption> work) {
         var _ = computePreemptibly(share, expectedBytes, (account, preemption) -> {
             work.accept(account, preemption);
             return true;
         });
     }
 
-    private <T> T computePreemptibly(Share share, long expectedBytes, BiFunction<MemoryAccount, Preemption, T> work) {
+    private <T> T computePreemptibly(
+            JobShare share, long expectedBytes, BiFunction<MemoryAccount, Preemption, T> work) {
         int units = unitsOf(expectedBytes);
         boolean isDemoted = false;
         while (true) {
@@ -128,13 +129,13 @@ public final class MemoryBudget {
     }
 
     /** Twice what was refused, unless only that would make the task depend on the parent. */
-    private int unitsForRetry(Share share, int refused) {
-        FairQueue line = lineFor(share, refused);
+    private int unitsForRetry(JobShare share, int refused) {
+        FairSemaphore line = lineFor(share, refused);
         int doubled = Math.min(2 * refused, line.capacity());
         return line == common && refused <= guaranteedUnits ? Math.min(doubled, guaranteedUnits) : doubled;
     }
 
-    public void withAccount(Share share, long expectedBytes, Consumer<MemoryAccount> work) {
+    public void withAccount(JobShare share, long expectedBytes, Consumer<MemoryAccount> work) {
         var _ = computeWithAccount(share, expectedBytes, account -> {
             work.accept(account);
             return true;
@@ -145,7 +146,7 @@ public final class MemoryBudget {
         return (int) Math.min(common.capacity(), bytes / UNIT_BYTES);
     }
 
-    private FairQueue lineFor(Share share, int units) {
+    private FairSemaphore lineFor(JobShare share, int units) {
         return share.isSmall() && units <= reserve.capacity() ? reserve : common;
     }
 
@@ -194,20 +195,20 @@ public final class MemoryBudget {
     }
 
     private final class Reservation implements Preemption, AutoCloseable {
-        private final Share share;
+        private final JobShare share;
         private final boolean isDemoted;
-        private final FairQueue line;
-        private final FairQueue.Ticket inDemoted;
+        private final FairSemaphore line;
+        private final FairSemaphore.Ticket inDemoted;
         private final ParentBudget.Child child;
         private final ParentBudget.Lease inParent;
-        private FairQueue.Ticket inCommon;
-        private FairQueue.Ticket inReserve;
+        private FairSemaphore.Ticket inCommon;
+        private FairSemaphore.Ticket inReserve;
         private int units;
         private boolean isClosed;
         private long checkedAt = System.nanoTime();
         private long workedNanos;
 
-        Reservation(Share share, int units, boolean isDemoted) {
+        Reservation(JobShare share, int units, boolean isDemoted) {
             this.share = share;
             this.units = units;
             this.isDemoted = isDemoted;
@@ -222,7 +223,7 @@ public final class MemoryBudget {
         /** A demoted task joins its line only when its turn has come, or it would hold memory while it waits. */
         void await() {
             inDemoted.await();
-            FairQueue.Ticket ticket = line.join(share.user(), units);
+            FairSemaphore.Ticket ticket = line.join(share.user(), units);
             if (line == reserve) {
                 inReserve = ticket;
             } else {
@@ -264,7 +265,7 @@ public final class MemoryBudget {
                     || (isDemoted && isStuck(demoted));
         }
 
-        private static boolean isStuck(FairQueue line) {
+        private static boolean isStuck(FairSemaphore line) {
             return line.waiting() > 0 && line.stillFor().compareTo(STANDSTILL) >= 0;
         }
 

@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.protocol.rpc.Patience;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /**
  * Bounds the sum of a node's memory pools, as Elasticsearch's parent circuit breaker does. Each pool is large enough for
@@ -121,15 +121,15 @@ public final class ParentBudget {
         }
 
         public void growWithin(long more, Duration wait) {
-            Patience patience = new Patience(wait);
+            IdleTimeout idleTimeout = new IdleTimeout(wait);
             while (!tryGrow(more)) {
-                if (wait.isZero() || patience.isOver()) {
+                if (wait.isZero() || idleTimeout.isOver()) {
                     throw new TrixelException(
                             ErrorCode.OVERLOADED,
                             "Other jobs and ingests fill the node's memory. Try again later or at another node, run fewer"
                                     + " at once, or allow a longer --timeout.");
                 }
-                Waits.sleep(POLL_INTERVAL);
+                InterruptibleWaits.sleep(POLL_INTERVAL);
             }
         }
 

@@ -7,9 +7,9 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.trixel.catalog.state.Custody;
-import org.trixel.catalog.state.Replica;
-import org.trixel.catalog.state.tables.Proposals;
+import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.catalog.state.tables.ProposalCodec;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Proposal;
@@ -32,12 +32,12 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
-import org.trixel.node.data.Removals;
+import org.trixel.node.data.PieceRemovalGuard;
 import org.trixel.node.data.SamplePiece;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.TileSetProto;
@@ -54,8 +54,8 @@ final class OneNode implements AutoCloseable {
                     .flatMap(site -> IntStream.range(0, 5).mapToObj(n -> new Member(site + n, site, "localhost", 1, 2)))
                     .toList(),
             Tiling.DEFAULT);
-    final Replica replica;
-    final Custody custody;
+    final CatalogReplica replica;
+    final IngestRegistry ingestRegistry;
     final PieceStore store;
     final List<Member> holders;
     final Member outsider;
@@ -69,8 +69,8 @@ final class OneNode implements AutoCloseable {
 
     OneNode(Path folder) {
         store = DiskPieceStore.open(folder.resolve("pieces"));
-        replica = new Replica(folder.resolve("catalog"), federation, 100, () -> {});
-        custody = replica.custody((command, _) -> write(command.toBuilder()));
+        replica = new CatalogReplica(folder.resolve("catalog"), federation, 100, () -> {});
+        ingestRegistry = replica.custody((command, _) -> write(command.toBuilder()));
         holders = replica.view().tileMap().holders(TILE);
         outsider = replica.view().tileMap().candidates(TILE, "a").get(2);
         federation.members().forEach(member -> register(member, "first disk of " + member));
@@ -90,13 +90,13 @@ final class OneNode implements AutoCloseable {
         inBetween = () -> {};
         racer.run();
         writes++;
-        Proposal proposal = Proposals.pack(command.build());
+        Proposal proposal = ProposalCodec.pack(command.build());
         CompletableFuture<Long> outcome = replica.expect(proposal);
         replica.apply(Entry.newBuilder()
                 .setIndex(replica.index() + 1)
                 .setProposal(proposal)
                 .build());
-        return Waits.join(outcome);
+        return InterruptibleWaits.join(outcome);
     }
 
     void register(Member member, String disk) {
@@ -143,16 +143,22 @@ final class OneNode implements AutoCloseable {
         return replica.view().diskOf(member).orElseThrow();
     }
 
-    Silence newSilence() {
-        return new Silence(
-                custody,
+    LeaseMonitor newSilence() {
+        return new LeaseMonitor(
+                ingestRegistry,
                 _ -> write(Command.newBuilder().setConfirm(Command.Confirm.getDefaultInstance())),
-                Sweeping.DEFAULT_PATIENCE);
+                SweepService.DEFAULT_PATIENCE);
     }
 
-    Sweeper newSweeper(Member self, Silence silence) {
-        Sweeper sweeper =
-                new Sweeper(self, replica.view(), () -> isReady, custody, store, new Removals(replica.view()), silence);
+    PieceSweeper newSweeper(Member self, LeaseMonitor leaseMonitor) {
+        PieceSweeper sweeper = new PieceSweeper(
+                self,
+                replica.view(),
+                () -> isReady,
+                ingestRegistry,
+                store,
+                new PieceRemovalGuard(replica.view()),
+                leaseMonitor);
         store.listen(sweeper);
         return sweeper;
     }

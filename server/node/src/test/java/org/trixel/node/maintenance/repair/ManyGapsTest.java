@@ -25,37 +25,37 @@ class ManyGapsTest {
     @Test
     void batchesThatAreNotListedAreCountedAndFetched(@TempDir Path folder) {
         try (LoneCatalog catalog = SwathCatalog.open(folder)) {
-            SwathCatalog.ingest(catalog, TILE, Gaps.MAX_LISTED);
+            SwathCatalog.ingest(catalog, TILE, MissingPieces.MAX_LISTED);
             SwathCatalog.ingest(catalog, LAST, 1);
             CatalogView view = catalog.view();
-            Duties duties = new Duties(A1, view, view::tileMap);
-            Gaps gaps = new Gaps(duties, key -> here.contains(key.batch()));
-            duties.forEachBatchAfter(0, gaps::review);
+            ExpectedPieces expectedPieces = new ExpectedPieces(A1, view, view::tileMap);
+            MissingPieces missingPieces = new MissingPieces(expectedPieces, key -> here.contains(key.batch()));
+            expectedPieces.forEachBatchAfter(0, missingPieces::review);
             int lastSlot = view.tileMap().slotOf(LAST);
 
-            assertThat(gaps.total().pieces()).isEqualTo(Gaps.MAX_LISTED + 1);
-            assertThat(gaps.slotsThrough(view.index()).get(lastSlot)).isTrue();
+            assertThat(missingPieces.total().pieces()).isEqualTo(MissingPieces.MAX_LISTED + 1);
+            assertThat(missingPieces.slotsThrough(view.index()).get(lastSlot)).isTrue();
 
-            gaps.forEachBatch((_, _) -> {});
-            assertThat(gaps.total().slots().get(lastSlot))
+            missingPieces.forEachBatch((_, _) -> {});
+            assertThat(missingPieces.total().slots().get(lastSlot))
                     .as("after a round in vain")
                     .isTrue();
 
-            gaps.forEachBatch((_, batch) -> {
+            missingPieces.forEachBatch((_, batch) -> {
                 if (batch.has(LAST)) {
                     here.add(batch.id());
                 }
             });
-            assertThat(gaps.total().pieces())
+            assertThat(missingPieces.total().pieces())
                     .as("though no listed one can be had")
-                    .isEqualTo(Gaps.MAX_LISTED);
-            assertThat(gaps.total().slots().get(lastSlot)).isFalse();
+                    .isEqualTo(MissingPieces.MAX_LISTED);
+            assertThat(missingPieces.total().slots().get(lastSlot)).isFalse();
 
-            gaps.forEachBatch((dataset, batch) -> {
+            missingPieces.forEachBatch((dataset, batch) -> {
                 here.add(batch.id());
-                gaps.review(dataset, batch);
+                missingPieces.review(dataset, batch);
             });
-            assertThat(gaps.isEmpty()).isTrue();
+            assertThat(missingPieces.isEmpty()).isTrue();
         }
     }
 }

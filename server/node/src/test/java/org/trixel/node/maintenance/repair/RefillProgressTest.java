@@ -40,15 +40,15 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.trixel.node.data.Datasets;
+import org.trixel.node.data.DatasetLookup;
+import org.trixel.node.data.HaloExchange;
 import org.trixel.node.data.LocalPieces;
-import org.trixel.node.data.RimExchange;
 import org.trixel.node.data.SamplePiece;
 import org.trixel.node.rpc.FakeNetwork;
-import org.trixel.node.rpc.Meter;
-import org.trixel.node.scheduler.Cpu;
+import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.ParentBudget;
-import org.trixel.node.scheduler.memory.PieceWork;
+import org.trixel.node.scheduler.memory.PieceTaskRunner;
 import org.trixel.piece.DerivedPiece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.cut.Batch;
@@ -71,22 +71,24 @@ class RefillProgressTest {
 
     private final ParentBudget fullParent = new ParentBudget(1 << 30, () -> 1 << 30);
     private final FakeNetwork network = new FakeNetwork();
-    private final Cpu cpu = new Cpu(1);
-    private final PieceWork work = new PieceWork(cpu, fullParent);
+    private final CpuScheduler cpu = new CpuScheduler(1);
+    private final PieceTaskRunner work = new PieceTaskRunner(cpu, fullParent);
     private Predicate<PieceKey> isUnreadable = _ -> false;
     private LoneCatalog catalog;
     private PieceStore store;
-    private RimExchange exchange;
-    private Refill refill;
+    private HaloExchange exchange;
+    private PieceFetcher pieceFetcher;
 
     @BeforeEach
     void open(@TempDir Path folder) {
         catalog = new LoneCatalog(folder.resolve("catalog"), new Federation(List.of(A1, A2), Tiling.DEFAULT));
         catalog.create(UUID.randomUUID(), DATASET, Duration.ZERO);
         store = DiskPieceStore.open(folder.resolve("pieces"));
-        exchange = new RimExchange(network, catalog.view(), new Datasets(catalog), new LocalPieces(sources()), work);
+        exchange =
+                new HaloExchange(network, catalog.view(), new DatasetLookup(catalog), new LocalPieces(sources()), work);
         network.routes.stream(PeersGrpc.getExtractMethod(), exchange::extract);
-        refill = new Refill(network, catalog.view(), new LocalPieces(store), exchange, cpu, work, fullParent, _ -> {});
+        pieceFetcher = new PieceFetcher(
+                network, catalog.view(), new LocalPieces(store), exchange, cpu, work, fullParent, _ -> {});
     }
 
     @AfterEach
@@ -105,7 +107,7 @@ class RefillProgressTest {
                         .build());
         PieceKey key = new PieceKey(BATCH, tile(128));
 
-        refill.fetch(List.of(dutyOf(key, Batch.MAX_PIECE_BYTES)), /* waitsForTwins= */ false);
+        pieceFetcher.fetch(List.of(dutyOf(key, Batch.MAX_PIECE_BYTES)), /* waitsForTwins= */ false);
 
         assertThat(store.has(key)).isTrue();
     }
@@ -127,7 +129,7 @@ class RefillProgressTest {
 
     @Test
     void aSourceThatTheDiskCannotReadFailsOnlyItsOwnRims() {
-        Tile source = RimExchange.sources(DATASET, batchOf(1), tile(128), WIDER, Tiling.DEFAULT)
+        Tile source = HaloExchange.sources(DATASET, batchOf(1), tile(128), WIDER, Tiling.DEFAULT)
                 .findFirst()
                 .orElseThrow();
         isUnreadable = key -> key.tile().equals(source);
@@ -153,8 +155,8 @@ class RefillProgressTest {
         isUnreadable = _ -> true;
         PieceKey rim = new PieceKey(BATCH, tile(128), WIDER);
 
-        refill.backfill(List.of(dutyOf(rim, 1)), 0, () -> {});
-        assertThatThrownBy(() -> refill.backfill(List.of(dutyOf(rim, 8 << 20)), 0, () -> {}))
+        pieceFetcher.backfill(List.of(dutyOf(rim, 1)), 0, () -> {});
+        assertThatThrownBy(() -> pieceFetcher.backfill(List.of(dutyOf(rim, 8 << 20)), 0, () -> {}))
                 .hasMessageContaining("stays pending");
     }
 
@@ -162,7 +164,7 @@ class RefillProgressTest {
     void aJobWithinTheHaloWaitsForRimsThatAreTooLargeToFetch() {
         Answer tooLarge = Answer.newBuilder()
                 .addItems(0)
-                .setContent(UnsafeByteOperations.unsafeWrap(new byte[(int) RimExchange.LARGEST_RIM_BYTES + 1]))
+                .setContent(UnsafeByteOperations.unsafeWrap(new byte[(int) HaloExchange.LARGEST_RIM_BYTES + 1]))
                 .build();
         network.routes.unary(
                 PeersGrpc.getExtractMethod(),
@@ -179,9 +181,9 @@ class RefillProgressTest {
                         TrixelException.class,
                         () -> exchange.gather(
                                 DATASET,
-                                List.of(new RimExchange.Target(tile(128), List.of(batchOf(1)))),
+                                List.of(new HaloExchange.Target(tile(128), List.of(batchOf(1)))),
                                 reach,
-                                new Meter(network)))
+                                new JobTrafficCounter(network)))
                 .code();
     }
 
@@ -190,7 +192,7 @@ class RefillProgressTest {
         List<PieceKey> rims = LongStream.of(trixels)
                 .mapToObj(trixel -> new PieceKey(BATCH, tile(trixel), WIDER))
                 .toList();
-        refill.gather(rims.stream().map(key -> dutyOf(key, pieceBytes)).toList(), () -> {});
+        pieceFetcher.gather(rims.stream().map(key -> dutyOf(key, pieceBytes)).toList(), () -> {});
         return rims.stream().filter(store::has).map(PieceKey::tile).toList();
     }
 
@@ -208,8 +210,8 @@ class RefillProgressTest {
         return new Tile(new Trixel(trixel), PERIOD);
     }
 
-    private static Duties.Duty dutyOf(PieceKey key, long pieceBytes) {
-        return new Duties.Duty(DATASET, batchOf(pieceBytes), key, 0, false);
+    private static ExpectedPieces.Duty dutyOf(PieceKey key, long pieceBytes) {
+        return new ExpectedPieces.Duty(DATASET, batchOf(pieceBytes), key, 0, false);
     }
 
     private static StoredBatch batchOf(long pieceBytes) {

@@ -6,7 +6,7 @@ import static org.trixel.node.maintenance.split.Surveys.tile;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.trixel.catalog.placement.Splitting;
+import org.trixel.catalog.placement.SplitSettings;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.maintenance.split.HotTiles.Hot;
 
@@ -22,7 +22,9 @@ class HotTilesTest {
                 .with(tile(132), 50 * GB, 0);
 
         assertThat(hot(large)).containsExactly(tile(132), tile(131));
-        assertThat(HotTiles.find(large.survey(), Splitting.DEFAULT).getFirst().childBytes())
+        assertThat(HotTiles.find(large.survey(), SplitSettings.DEFAULT)
+                        .getFirst()
+                        .childBytes())
                 .isBetween(GB, 3 * GB);
     }
 
@@ -60,13 +62,14 @@ class HotTilesTest {
 
     @Test
     void nothingIsHotWhenNoNodeAnswers() {
-        assertThat(HotTiles.find(new Survey(Map.of()), Splitting.DEFAULT)).isEmpty();
+        assertThat(HotTiles.find(new LoadSurvey(Map.of()), SplitSettings.DEFAULT))
+                .isEmpty();
     }
 
     private static List<Tile> hot(Surveys nodes) {
-        return HotTiles.find(nodes.survey(), Splitting.DEFAULT).stream()
+        return HotTiles.find(nodes.survey(), SplitSettings.DEFAULT).stream()
                 .map(Hot::heat)
-                .map(Survey.Heat::tile)
+                .map(LoadSurvey.Heat::tile)
                 .toList();
     }
 }

@@ -53,7 +53,7 @@ final class Surveys {
         return this;
     }
 
-    Survey survey() {
-        return new Survey(nodes);
+    LoadSurvey survey() {
+        return new LoadSurvey(nodes);
     }
 }

@@ -26,20 +26,20 @@ import org.trixel.model.dataset.Variable;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
-import org.trixel.node.data.Datasets;
-import org.trixel.node.query.merge.KeptChunks;
-import org.trixel.node.query.merge.Merger;
+import org.trixel.node.data.DatasetLookup;
+import org.trixel.node.query.merge.ChunkResultCache;
+import org.trixel.node.query.merge.MergeService;
+import org.trixel.node.query.plan.JobPlanner;
 import org.trixel.node.query.plan.PlanMemory;
-import org.trixel.node.query.plan.Plans;
 import org.trixel.node.rpc.FakeNetwork;
-import org.trixel.node.scheduler.Cpu;
+import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.JobQueue;
 import org.trixel.node.scheduler.memory.JobMemory;
 import org.trixel.node.scheduler.memory.MemoryBudget;
 import org.trixel.node.scheduler.memory.MemoryPool;
 import org.trixel.node.scheduler.memory.ParentBudget;
-import org.trixel.protocol.rpc.Crew;
 import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.PeersGrpc;
@@ -56,7 +56,7 @@ class AheadLimitsTest {
             "{from: rain, time: [2020-01-01, 2020-01-02], compute: {cells: count(rain.v)}} #" + "-".repeat(7000);
 
     private final FakeNetwork network = new FakeNetwork();
-    private final Cpu cpu = new Cpu(1);
+    private final CpuScheduler cpu = new CpuScheduler(1);
     private final MemoryPool planPool = new MemoryPool(8 * MIB, ParentBudget.ofThisHeap(() -> 0));
     private final JobMemory memory = new JobMemory(
             budget(), budget(), budget(), planPool, new MemoryPool(MIB, ParentBudget.ofThisHeap(() -> 0)), MIB);
@@ -67,8 +67,8 @@ class AheadLimitsTest {
     Path folder;
 
     private LoneCatalog catalog;
-    private Plans plans;
-    private Admission admission;
+    private JobPlanner plans;
+    private JobAdmission admission;
 
     @BeforeEach
     void start() {
@@ -80,8 +80,8 @@ class AheadLimitsTest {
                 List.of(new Variable("v", "", List.of())));
         catalog.create(UUID.randomUUID(), new Dataset("rain", schema, Halo.DEFAULT, Map.of()), FOR_EVER);
         PlanMemory planMemory = new PlanMemory(cpu, memory);
-        plans = new Plans(catalog, new Datasets(catalog), Tiling.DEFAULT, planMemory);
-        admission = new Admission(network, catalog, plans, planMemory, Limits.DEFAULT);
+        plans = new JobPlanner(catalog, new DatasetLookup(catalog), Tiling.DEFAULT, planMemory);
+        admission = new JobAdmission(network, catalog, plans, planMemory, JobLimits.DEFAULT);
     }
 
     @AfterEach
@@ -94,12 +94,12 @@ class AheadLimitsTest {
     @Test
     void jobsThatNeverEndLeaveMostOfThePlansMemoryToOthers() throws InterruptedException {
         network.routes.stream(PeersGrpc.getMergeMethod(), (_, _, _) -> getStuck());
-        try (RunningJobs running = new RunningJobs(catalog.keeping())) {
-            Coordinator coordinator = new Coordinator(
+        try (JobLeaseRenewer running = new JobLeaseRenewer(catalog.keeping())) {
+            JobCoordinator coordinator = new JobCoordinator(
                     network,
                     catalog.view(),
                     admission,
-                    Limits.DEFAULT,
+                    JobLimits.DEFAULT,
                     running,
                     new JobQueue(1),
                     null,
@@ -118,12 +118,12 @@ class AheadLimitsTest {
     @Test
     void aChunkThatMakesNoProgressIsGivenUpAndComputedWhenItIsFetched() throws IOException, InterruptedException {
         Duration maxStandstill = Duration.ofMillis(300);
-        KeptChunks kept = new KeptChunks(folder.resolve("kept"), () -> true);
+        ChunkResultCache kept = new ChunkResultCache(folder.resolve("kept"), () -> true);
         MergeRequest fetch = MergeRequest.newBuilder()
                 .setJob(admission.confirm(submission(), _ -> {}).reference())
                 .build();
         List<JobFrame> frames = new ArrayList<>();
-        try (Crew rival = new Crew(1)) {
+        try (TaskGroup rival = new TaskGroup(1)) {
             rival.start(() -> cpu.run(cpu.upkeep(), this::getStuck));
             isStuck.await();
             Stopwatch taken = new Stopwatch();
@@ -144,8 +144,9 @@ class AheadLimitsTest {
         awaitUninterruptibly(goOn);
     }
 
-    private Merger merger(KeptChunks kept, Duration maxStandstill) {
-        return new Merger(network, catalog.view(), plans, kept, Limits.DEFAULT, cpu, memory.merges(), maxStandstill);
+    private MergeService merger(ChunkResultCache kept, Duration maxStandstill) {
+        return new MergeService(
+                network, catalog.view(), plans, kept, JobLimits.DEFAULT, cpu, memory.merges(), maxStandstill);
     }
 
     private static SubmitRequest submission() {

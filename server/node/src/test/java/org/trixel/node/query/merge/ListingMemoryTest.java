@@ -13,13 +13,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.LoneCatalog;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tiling;
-import org.trixel.node.data.Datasets;
+import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.data.SwathCatalog;
-import org.trixel.node.query.coordinator.Limits;
+import org.trixel.node.query.coordinator.JobLimits;
+import org.trixel.node.query.plan.JobPlanner;
 import org.trixel.node.query.plan.PlanMemory;
-import org.trixel.node.query.plan.Plans;
 import org.trixel.node.rpc.FakeNetwork;
-import org.trixel.node.scheduler.Cpu;
+import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.JobMemory;
 import org.trixel.node.scheduler.memory.MemoryBudget;
 import org.trixel.node.scheduler.memory.ParentBudget;
@@ -32,14 +32,14 @@ class ListingMemoryTest {
     @Test
     void theBatchesBehindAChunksTilesAreChargedToItsMerge(@TempDir Path folder) {
         try (LoneCatalog catalog = SwathCatalog.open(folder);
-                Cpu cpu = new Cpu(1)) {
+                CpuScheduler cpu = new CpuScheduler(1)) {
             SwathCatalog.ingest(catalog, TILE, 10_000);
             ParentBudget heap = ParentBudget.ofThisHeap(() -> 0);
-            Plans plans = new Plans(
-                    catalog, new Datasets(catalog), Tiling.DEFAULT, new PlanMemory(cpu, JobMemory.within(heap)));
+            JobPlanner plans = new JobPlanner(
+                    catalog, new DatasetLookup(catalog), Tiling.DEFAULT, new PlanMemory(cpu, JobMemory.within(heap)));
             MemoryBudget merges = new MemoryBudget(2 << 20, heap, ParentBudget.Role.HOLDER);
-            Merger merger = new Merger(
-                    new FakeNetwork(), catalog.view(), plans, null, Limits.DEFAULT, cpu, merges, Duration.ZERO);
+            MergeService merger = new MergeService(
+                    new FakeNetwork(), catalog.view(), plans, null, JobLimits.DEFAULT, cpu, merges, Duration.ZERO);
             // Away from the batches' tile, so that listing is all that there is to do.
             JobRecord job = JobRecord.newBuilder()
                     .setText(

@@ -24,7 +24,7 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.model.work.CacheAllowance;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.node.data.SwathCatalog;
-import org.trixel.node.scheduler.Cpu;
+import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.JobMemory;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.protocol.v1.JobRecord;
@@ -39,9 +39,9 @@ class BatchPagingTest {
     private final MemoryAccount account =
             new MemoryAccount(LIMIT_BYTES, bytes -> bytes, new CacheAllowance(new AtomicLong()));
     private final List<Tile> tiles = new ArrayList<>();
-    private final Cpu cpu = new Cpu(1);
+    private final CpuScheduler cpu = new CpuScheduler(1);
     private LoneCatalog catalog;
-    private Plan plan;
+    private JobPlan plan;
 
     @BeforeEach
     void ingest(@TempDir Path folder) {
@@ -51,7 +51,7 @@ class BatchPagingTest {
             SwathCatalog.ingest(catalog, tiles.getLast(), BATCHES_A_BUCKET);
         }
         String text = "{from: swath, time: [1969-01-01, 1980-01-01], compute: {n: count(swath.v)}}";
-        plan = new Plan(
+        plan = new JobPlan(
                 JobRecord.newBuilder().setSnapshot(catalog.view().version()).build(),
                 Job.bind(JobSpec.parse(text), "", catalog.view()::dataset),
                 TILING,

@@ -10,9 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.LoneCatalog;
 import org.trixel.model.tile.Tiling;
-import org.trixel.node.data.Datasets;
+import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.data.SwathCatalog;
-import org.trixel.node.scheduler.Cpu;
+import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.JobMemory;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.protocol.v1.JobRecord;
@@ -22,14 +22,14 @@ class PlanCacheTest {
     @Test
     void aCachedPlanGivesWayBeforeMemoryRunsOut(@TempDir Path folder) {
         try (LoneCatalog catalog = SwathCatalog.open(folder);
-                Cpu cpu = new Cpu(1)) {
+                CpuScheduler cpu = new CpuScheduler(1)) {
             PlanMemory memory = new PlanMemory(cpu, JobMemory.within(ParentBudget.ofThisHeap(() -> 0)));
-            Plans plans = new Plans(catalog, new Datasets(catalog), Tiling.DEFAULT, memory);
+            JobPlanner plans = new JobPlanner(catalog, new DatasetLookup(catalog), Tiling.DEFAULT, memory);
             JobRecord record = JobRecord.newBuilder()
                     .setText("{from: swath, time: [1970-01-01, 1970-01-02], compute: {n: count(swath.v)}}")
                     .build();
-            Plans.Checked job = plans.check(record, Duration.ZERO);
-            WeakReference<Plan> cached = new WeakReference<>(plans.of(job));
+            JobPlanner.Checked job = plans.check(record, Duration.ZERO);
+            WeakReference<JobPlan> cached = new WeakReference<>(plans.of(job));
             assertThat(cached.refersTo(plans.of(job))).isTrue();
 
             // Soft references are cleared before this is refused. Nothing is allocated, so nothing else runs short.

@@ -7,7 +7,7 @@ import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.node.scheduler.Cpu;
+import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.protocol.v1.ScanRequest;
 import org.trixel.protocol.v1.TileProto;
@@ -22,11 +22,11 @@ class ScanListMemoryTest {
         ScanRequest request = ScanRequest.newBuilder()
                 .addAllTiles(Collections.nCopies(16_384, TileProto.getDefaultInstance()))
                 .build();
-        try (Cpu cpu = new Cpu(1);
+        try (CpuScheduler cpu = new CpuScheduler(1);
                 var _ = lists.hold(MORE_THAN_FIT)) {
-            Scanner scanner = new Scanner(null, null, null, null, null, null, cpu, null, null, lists);
+            ScanService scanService = new ScanService(null, null, null, null, null, null, cpu, null, null, lists);
 
-            assertThatThrownBy(() -> scanner.scan(null, request, _ -> {}))
+            assertThatThrownBy(() -> scanService.scan(null, request, _ -> {}))
                     .isInstanceOfSatisfying(
                             TrixelException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.OVERLOADED));
         }

@@ -9,8 +9,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.trixel.mesh.Cover;
 import org.trixel.mesh.Trixel;
+import org.trixel.mesh.TrixelCover;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 
@@ -23,7 +23,8 @@ class TileQueueTest {
     @Test
     void everyTileIsTakenOnceWhicheverLaneAsks() {
         Random random = new Random(1);
-        for (TileQueue queue : List.of(TileQueue.byTrixel(TILES, new FreshReads()), TileQueue.inOrder(TILES.size()))) {
+        for (TileQueue queue :
+                List.of(TileQueue.byTrixel(TILES, new RecentDiskReads()), TileQueue.inOrder(TILES.size()))) {
             List<TileQueue.Cursor> lanes =
                     Stream.generate(queue::newCursor).limit(9).toList();
             List<Integer> taken = new ArrayList<>();
@@ -36,18 +37,20 @@ class TileQueueTest {
 
     @Test
     void aLaneKeepsToOneTrixelAndPolarOnesComeFirst() {
-        TileQueue queue = TileQueue.byTrixel(TILES, new FreshReads());
+        TileQueue queue = TileQueue.byTrixel(TILES, new RecentDiskReads());
         TileQueue.Cursor lane = queue.newCursor();
         Trixel first = TILES.get(lane.next().orElseThrow()).trixel();
         assertThat(TILES.get(queue.newCursor().next().orElseThrow()).trixel()).isNotEqualTo(first);
         assertThat(TILES.get(lane.next().orElseThrow()).trixel()).isEqualTo(first);
-        assertThat(Math.max(Cover.bounds(first).north(), -Cover.bounds(first).south()))
+        assertThat(Math.max(
+                        TrixelCover.bounds(first).north(),
+                        -TrixelCover.bounds(first).south()))
                 .isEqualTo(90_000_000);
     }
 
     @Test
     void aLaneGoesNextToWhatWasLastReadFromTheDiskButOnlyOnce() {
-        FreshReads reads = new FreshReads();
+        RecentDiskReads reads = new RecentDiskReads();
         TileQueue.Cursor lane = TileQueue.byTrixel(TILES, reads).newCursor();
         Trixel first = TILES.get(lane.next().orElseThrow()).trixel();
         Trixel older = Trixel.all(2).get(3);

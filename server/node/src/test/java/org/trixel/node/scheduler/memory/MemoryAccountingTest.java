@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.MemoryUse;
-import org.trixel.node.scheduler.Share;
+import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.Threads;
 
 class MemoryAccountingTest {
@@ -21,7 +21,7 @@ class MemoryAccountingTest {
     private final Threads threads = new Threads();
     private final MemoryBudget memory =
             new MemoryBudget(100 * MIB, ParentBudget.ofThisHeap(() -> 0), ParentBudget.Role.WORKER);
-    private final Share share = new Share("ann", LARGE);
+    private final JobShare share = new JobShare("ann", LARGE);
 
     @AfterEach
     void stop() {

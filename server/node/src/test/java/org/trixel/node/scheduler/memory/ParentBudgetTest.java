@@ -15,19 +15,19 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.node.data.SamplePiece;
-import org.trixel.node.scheduler.Share;
+import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.Threads;
 import org.trixel.node.scheduler.memory.ParentBudget.Lease;
 import org.trixel.node.scheduler.memory.ParentBudget.Role;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.verify.PieceVerifier;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 
 @Timeout(120)
 class ParentBudgetTest {
     private static final long MIB = 1 << 20;
     private static final long HEAP = 1024 * MIB;
-    private static final Share LARGE = new Share("user", Threads.LARGE);
+    private static final JobShare LARGE = new JobShare("user", Threads.LARGE);
 
     private final AtomicLong catalogBytes = new AtomicLong();
     private final ParentBudget parent = new ParentBudget(HEAP, catalogBytes::get);
@@ -68,7 +68,7 @@ class ParentBudgetTest {
     @Test
     void smallJobsHaveTheirMinimumsOnAFullNode() {
         fill(Role.WORKER);
-        Share small = new Share("user", Threads.SMALL);
+        JobShare small = new JobShare("user", Threads.SMALL);
 
         assertThat(jobs.plans().tryHold("plan", MIB)).isPresent();
         jobs.merges().with(small, 8 * MIB, () -> jobs.scans().with(small, 8 * MIB, () -> {}));
@@ -98,7 +98,7 @@ class ParentBudgetTest {
                     running.incrementAndGet();
                     try {
                         while (true) {
-                            Waits.sleep(Duration.ofMillis(1));
+                            InterruptibleWaits.sleep(Duration.ofMillis(1));
                             preemption.check();
                         }
                     } finally {

@@ -10,9 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.trixel.node.scheduler.Share;
+import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.Threads;
-import org.trixel.protocol.rpc.Waits;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /** The budget has 64 MiB, and 16 more for small jobs. */
 @Timeout(120)
@@ -38,7 +38,7 @@ class PreemptionTest {
         }
 
         for (long other : new long[] {Threads.SMALL, Threads.LARGE}) {
-            budget.with(new Share("honest", other), TASK_BYTES, () -> {});
+            budget.with(new JobShare("honest", other), TASK_BYTES, () -> {});
         }
 
         assertThat(starts.get()).as("none is stopped twice").isLessThanOrEqualTo(2 * tasks);
@@ -48,7 +48,7 @@ class PreemptionTest {
     void tasksWithSavePointsTakeTurns() {
         startEndless(Threads.SMALL, Preemption::atSavePoint);
 
-        budget.with(new Share("honest", Threads.SMALL), TASK_BYTES, () -> {});
+        budget.with(new JobShare("honest", Threads.SMALL), TASK_BYTES, () -> {});
 
         Threads.until(() -> starts.get() == 2);
     }
@@ -57,7 +57,7 @@ class PreemptionTest {
     void aTaskThatKeepsNobodyWaitingIsLeftAlone() {
         startEndless(Threads.SMALL, Preemption::check);
 
-        Waits.sleep(Duration.ofSeconds(3));
+        InterruptibleWaits.sleep(Duration.ofSeconds(3));
 
         assertThat(starts.get()).isEqualTo(1);
     }
@@ -65,10 +65,10 @@ class PreemptionTest {
     private void startEndless(long cells, Consumer<Preemption> eachMoment) {
         int before = starts.get() + budget.waiting();
         threads.start(
-                () -> budget.withPreemptibleAccount(new Share("careless", cells), TASK_BYTES, (_, preemption) -> {
+                () -> budget.withPreemptibleAccount(new JobShare("careless", cells), TASK_BYTES, (_, preemption) -> {
                     starts.incrementAndGet();
                     while (true) {
-                        Waits.sleep(Duration.ofMillis(1));
+                        InterruptibleWaits.sleep(Duration.ofMillis(1));
                         eachMoment.accept(preemption);
                     }
                 }),

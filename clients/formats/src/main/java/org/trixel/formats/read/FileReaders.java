@@ -1,0 +1,37 @@
+package org.trixel.formats.read;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.trixel.formats.read.array.ArrayFile;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.error.TrixelException;
+
+/**
+ * Opens files for ingest. Every failure is a {@link TrixelException} that names the file and the remedy.
+ *
+ * <p>Each format's package shows a file as {@link ArrayFile arrays with attributes}, and the package {@code cf} alone
+ * says what they mean. {@code docs/datasets.md} gives the rules.
+ */
+public final class FileReaders {
+    /** The keys that {@code options} may have. */
+    public static final List<String> OPTIONS =
+            List.of("latitude", "longitude", "time", "accumulation", "timeless", "swath", "leap-seconds");
+
+    /** For each open file. It fills only where chunks are read in parts. */
+    private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 5;
+
+    private FileReaders() {}
+
+    /** @param variables exactly those that the schema is to list, in order; empty for all that can be used */
+    public static CellSource open(Path file, Map<String, String> options, List<String> variables) {
+        return FileSource.open(file, ReadOptions.of(options), variables, CACHE_BYTES);
+    }
+
+    /** Says how {@link #open} would understand a file if no variables were named. */
+    public static Inspection inspect(Path file, Map<String, String> options) {
+        try (var source = FileSource.open(file, ReadOptions.of(options), List.of(), CACHE_BYTES)) {
+            return source.readErrorTranslator().run(new FileInspector(source)::inspect);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package org.trixel.formats.read;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.trixel.formats.read.array.ArrayFile;
+import org.trixel.formats.read.array.FileBytes;
+import org.trixel.formats.read.array.UnreadableFile;
+import org.trixel.formats.read.grib.Grib2File;
+import org.trixel.formats.read.hdf5.Hdf5File;
+import org.trixel.formats.read.netcdf3.Netcdf3File;
+import org.trixel.formats.read.zarr.ZarrStore;
+
+/** Tells a file's format by its content, never by its name. */
+final class FormatDetector {
+    private static final int HEAD_BYTES = 256;
+    private static final String HDF4 = "\016\003\023\001";
+    private static final List<String> TIFFS = List.of("II*\0", "MM\0*", "II+\0", "MM\0+");
+
+    /** Gzip, bzip2, zip, xz, zstd and compress. */
+    private static final List<String> ARCHIVES =
+            List.of("\037\213", "BZh", "PK\3\4", "\3757zXZ", "(\265/\375", "\037\235");
+
+    private FormatDetector() {}
+
+    static ArrayFile open(Path path, ReadOptions options) throws IOException {
+        if (Files.isDirectory(path)) {
+            return ZarrStore.open(path);
+        }
+        if (!Files.isRegularFile(path)) {
+            throw new UnreadableFile(
+                    Files.exists(path)
+                            ? "it is not a plain file. Save it as one"
+                            : "there is no such file. Check the path");
+        }
+        var bytes = new FileBytes(path);
+        try {
+            return open(path, bytes, options);
+        } catch (Throwable e) {
+            bytes.close();
+            throw e;
+        }
+    }
+
+    private static ArrayFile open(Path path, FileBytes bytes, ReadOptions options) throws IOException {
+        String head = new String(bytes.read(0, Math.min(HEAD_BYTES, bytes.size())), StandardCharsets.ISO_8859_1);
+        if (head.startsWith("CDF\1") || head.startsWith("CDF\2")) {
+            return Netcdf3File.open(path, bytes);
+        }
+        if (head.startsWith("CDF\5")) {
+            throw new UnreadableFile("it is CDF-5, which Trixel does not read. Convert it with `nccopy -k netCDF-4`");
+        }
+        if (Hdf5File.recognises(bytes)) {
+            return Hdf5File.open(bytes);
+        }
+        if (ARCHIVES.stream().anyMatch(head::startsWith)) {
+            throw new UnreadableFile("it is compressed or archived as a whole. Unpack it first");
+        }
+        if (head.startsWith(HDF4)) {
+            throw new UnreadableFile("it is HDF4, which Trixel does not read. Convert it with `h4tonccf_nc4`");
+        }
+        if (TIFFS.stream().anyMatch(head::startsWith)) {
+            throw new UnreadableFile(
+                    "it is TIFF, which Trixel does not read. Convert it with `gdal_translate -of netCDF -co WRITE_LONLAT=YES`");
+        }
+        if (head.contains("GRIB") || Grib2File.followsHeader(bytes)) {
+            return Grib2File.open(path, bytes, options.accumulation());
+        }
+        throw new UnreadableFile(
+                head.isEmpty()
+                        ? "it is empty. Copy or download it again"
+                        : "it is not NetCDF, HDF5, Zarr or GRIB2. Convert it to one of those");
+    }
+}

@@ -1,0 +1,78 @@
+package org.trixel.formats.read.array;
+
+import com.google.common.primitives.Doubles;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An array's attributes. Formats differ in the types that they give them, so the reader says which it expects.
+ *
+ * @param values lists of strings and numbers; an unsigned 64-bit number may be given as a long with the same bits
+ */
+public record ArrayAttributes(Map<String, List<Object>> values) {
+    /**
+     * The value of an attribute that holds records, references or the like. Asking for it throws {@link UnreadableFile}:
+     * taken for absent, a fill value or a scale factor would silently change every value.
+     */
+    public static final List<Object> UNREADABLE = List.of(new Object());
+
+    /** The names of those that can be asked for, in order. */
+    public List<String> readableNames() {
+        return values.keySet().stream().filter(this::isReadable).sorted().toList();
+    }
+
+    public boolean has(String name) {
+        return !values.getOrDefault(name, List.of()).isEmpty();
+    }
+
+    /** Trimmed, and empty if there is none. */
+    public String text(String name) {
+        return String.join(" ", parts(name).stream().map(String::valueOf).toList())
+                .trim();
+    }
+
+    /** Numbers written as text are included; other text is not. */
+    public List<Number> numbers(String name) {
+        var numbers = new ArrayList<Number>();
+        for (Object value : parts(name)) {
+            Number number = value instanceof Number given
+                    ? given
+                    : parse(value.toString().trim());
+            if (number != null) {
+                numbers.add(number);
+            }
+        }
+        return numbers;
+    }
+
+    /** Empty if it has too few {@link #numbers}. */
+    public Optional<Number> number(String name, int index) {
+        return numbers(name).stream().skip(index).findFirst();
+    }
+
+    public ArrayAttributes with(String name, Object value) {
+        var more = new HashMap<>(values);
+        more.put(name, List.of(value));
+        return new ArrayAttributes(more);
+    }
+
+    private boolean isReadable(String name) {
+        return !UNREADABLE.equals(values.get(name));
+    }
+
+    private List<Object> parts(String name) {
+        if (!isReadable(name)) {
+            throw new UnreadableFile(
+                    "an attribute '%s' cannot be read as text or numbers. Rewrite it as one of those", name);
+        }
+        return values.getOrDefault(name, List.of());
+    }
+
+    private static @Nullable Double parse(String text) {
+        return Doubles.tryParse(text.equals("nan") ? "NaN" : text);
+    }
+}

@@ -1,0 +1,95 @@
+package org.trixel.formats.read.array;
+
+import com.github.luben.zstd.Zstd;
+import com.scalableminds.bloscjava.Blosc;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.zip.DataFormatException;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.Inflater;
+
+/** The compressors that HDF5 and Zarr share. None gives more than {@code limit} bytes, whatever its input claims. */
+public final class ChunkCompression {
+    private static final int BLOSC_HEADER_BYTES = 16;
+
+    private static final VarHandle PAIRS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private ChunkCompression() {}
+
+    /** One stage of decoding a chunk. */
+    public interface Stage {
+        byte[] decode(byte[] encoded, int limit) throws IOException;
+    }
+
+    public static byte[] zlib(byte[] encoded, int limit) {
+        try (var inflater = new Inflater()) {
+            inflater.setInput(encoded);
+            byte[] decoded = new byte[limit];
+            int length = inflater.inflate(decoded);
+            if (!inflater.finished() && (inflater.inflate(new byte[1]) > 0 || !inflater.finished())) {
+                throw UnreadableFile.damaged("a compressed chunk does not end where it should");
+            }
+            return trimmed(decoded, length);
+        } catch (DataFormatException e) {
+            throw UnreadableFile.damaged("a compressed chunk has " + e.getMessage());
+        }
+    }
+
+    public static byte[] gzip(byte[] encoded, int limit) throws IOException {
+        try (var stream = new GZIPInputStream(new ByteArrayInputStream(encoded), 1 << 16)) {
+            byte[] decoded = new byte[limit];
+            int length = stream.readNBytes(decoded, 0, limit);
+            if (stream.read() >= 0) {
+                throw UnreadableFile.damaged("a compressed chunk is too long");
+            }
+            return trimmed(decoded, length);
+        }
+    }
+
+    public static byte[] zstd(byte[] encoded, int limit) {
+        byte[] decoded = new byte[limit];
+        return trimmed(decoded, (int) Zstd.decompress(decoded, encoded));
+    }
+
+    /** The native code trusts the two lengths in the header, so they are checked here. */
+    public static byte[] blosc(byte[] encoded, int limit) {
+        ByteBuffer header = ByteBuffer.wrap(encoded).order(ByteOrder.LITTLE_ENDIAN);
+        if (encoded.length < BLOSC_HEADER_BYTES
+                || header.getInt(4) < 1
+                || header.getInt(4) > limit
+                || header.getInt(12) != encoded.length) {
+            throw UnreadableFile.damaged("a Blosc chunk has the wrong length");
+        }
+        return Blosc.decompress(encoded);
+    }
+
+    /** Undoes the shuffle that puts every number's first byte together, then every second byte, and so on. */
+    public static byte[] unshuffle(byte[] shuffled, int numberBytes) {
+        if (numberBytes < 1 || numberBytes > Long.BYTES) {
+            throw UnreadableFile.damaged("bytes are shuffled in groups of " + numberBytes);
+        }
+        byte[] bytes = new byte[shuffled.length];
+        int count = shuffled.length / numberBytes;
+        int place = 0;
+        // Two bytes at a store, over half as many passes.
+        for (; place + 1 < numberBytes; place += 2) {
+            for (int i = 0, low = place * count, high = low + count; i < count; i++) {
+                PAIRS.set(bytes, i * numberBytes + place, (short) (shuffled[low + i] & 0xff | shuffled[high + i] << 8));
+            }
+        }
+        for (int i = 0; place < numberBytes && i < count; i++) {
+            bytes[i * numberBytes + place] = shuffled[place * count + i];
+        }
+        System.arraycopy(shuffled, count * numberBytes, bytes, count * numberBytes, shuffled.length % numberBytes);
+        return bytes;
+    }
+
+    private static byte[] trimmed(byte[] bytes, int length) {
+        return length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+    }
+}

@@ -1,0 +1,21 @@
+package org.trixel.formats.read.array;
+
+import com.google.errorprone.annotations.FormatMethod;
+
+/** Why a file, or one variable of it, cannot be read correctly. The file's name is added where this is caught. */
+public final class UnreadableFile extends RuntimeException {
+    @FormatMethod
+    public UnreadableFile(String format, Object... arguments) {
+        super(format.formatted(arguments));
+    }
+
+    public static UnreadableFile truncated(long needed, long present) {
+        return new UnreadableFile(
+                "it is truncated: it should have at least %d bytes, but has %d. Copy or download it again",
+                needed, present);
+    }
+
+    public static UnreadableFile damaged(String detail) {
+        return new UnreadableFile("it is damaged or truncated (%s). Copy or download it again", detail);
+    }
+}

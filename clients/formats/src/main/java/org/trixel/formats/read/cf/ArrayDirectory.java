@@ -1,0 +1,105 @@
+package org.trixel.formats.read.cf;
+
+import com.google.common.base.Strings;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.trixel.formats.read.array.ArrayDimension;
+import org.trixel.formats.read.array.FileArray;
+
+/** Looks up a file's arrays as CF and users name them. */
+final class ArrayDirectory {
+    private final Map<String, FileArray> byPath = new LinkedHashMap<>();
+    private final Set<String> bounds = new HashSet<>();
+
+    ArrayDirectory(List<FileArray> arrays) {
+        arrays.forEach(array -> byPath.put("/" + array.path(), array));
+        for (FileArray array : arrays) {
+            for (String attribute : List.of("bounds", "climatology")) {
+                seenFrom(array, array.attributes().text(attribute)).ifPresent(found -> bounds.add(found.path()));
+            }
+        }
+    }
+
+    Collection<FileArray> all() {
+        return byPath.values();
+    }
+
+    boolean isBounds(FileArray array) {
+        return bounds.contains(array.path());
+    }
+
+    /** What a name in one array's attribute means: a path, or the nearest such array in its group or those above. */
+    Optional<FileArray> seenFrom(FileArray from, String name) {
+        if (name.startsWith("/")) {
+            return Optional.ofNullable(byPath.get(name));
+        }
+        String relative = name.replaceFirst("^(\\.\\.?/)+", "");
+        String group = from.group();
+        for (int up = 0; name.startsWith("../", 3 * up); up++) {
+            group = parentOf(group);
+        }
+        for (; !group.isEmpty(); group = parentOf(group)) {
+            if (byPath.containsKey(group + relative)) {
+                return Optional.of(byPath.get(group + relative));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Those that a variable names in its {@code coordinates} attribute. */
+    Stream<FileArray> listedBy(FileArray variable) {
+        return Arrays.stream(variable.attributes().text("coordinates").split("[\\s,]+"))
+                .flatMap(name -> seenFrom(variable, name).stream());
+    }
+
+    boolean lists(FileArray variable, FileArray coordinate) {
+        return listedBy(variable).anyMatch(listed -> listed == coordinate);
+    }
+
+    /** What a user's name may mean: the array with that path, or else all with that last part. */
+    List<FileArray> named(String name) {
+        if (name.contains("/")) {
+            return Stream.ofNullable(byPath.get(name.startsWith("/") ? name : "/" + name))
+                    .toList();
+        }
+        return all().stream().filter(array -> array.name().equals(name)).toList();
+    }
+
+    /** The coordinate variable of one of an array's dimensions. */
+    Optional<FileArray> axisOf(FileArray array, ArrayDimension dimension) {
+        return seenFrom(array, dimension.name())
+                .filter(axis -> axis.dimensions().equals(List.of(dimension)));
+    }
+
+    Stream<FileArray> axesOf(FileArray array) {
+        return array.dimensions().stream().flatMap(dimension -> axisOf(array, dimension).stream());
+    }
+
+    /** For messages. */
+    static String list(Collection<FileArray> arrays) {
+        int shown = 12;
+        String first = arrays.stream().limit(shown).map(FileArray::path).collect(Collectors.joining(", "));
+        return arrays.size() <= shown ? first : first + " and %d more".formatted(arrays.size() - shown);
+    }
+
+    /** How many groups, from the root down, the two arrays have in common. */
+    static long sharedDepth(FileArray one, FileArray other) {
+        return Strings.commonPrefix(one.group(), other.group())
+                .chars()
+                .filter(letter -> letter == '/')
+                .count();
+    }
+
+    /** Empty for the root. */
+    static String parentOf(String group) {
+        return group.substring(0, group.lastIndexOf('/', group.length() - 2) + 1);
+    }
+}

@@ -1,0 +1,77 @@
+package org.trixel.formats.read.cf;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.trixel.formats.read.array.ArrayDimension;
+import org.trixel.formats.read.array.FileArray;
+
+/**
+ * The coordinates that place a variable's values in space and time.
+ *
+ * @param ignoredDimensions without a clock, the time dimensions of length 1: the step is dated by attributes, or is
+ *     declared timeless
+ */
+record CoordinateFrame(
+        FileArray latitude,
+        FileArray longitude,
+        Optional<TimeCoordinates> clock,
+        List<ArrayDimension> ignoredDimensions) {
+
+    CoordinateFrame(FileArray latitude, FileArray longitude, Optional<TimeCoordinates> clock) {
+        this(latitude, longitude, clock, List.of());
+    }
+
+    List<ArrayDimension> positionDimensions() {
+        return union(latitude.dimensions(), longitude.dimensions());
+    }
+
+    List<ArrayDimension> timeDimensions() {
+        return clock.map(TimeCoordinates::dimensions).orElse(List.of());
+    }
+
+    boolean isSwath() {
+        return !Collections.disjoint(positionDimensions(), timeDimensions());
+    }
+
+    /** Whether latitude and longitude each run along one dimension of their own. */
+    boolean hasAxes() {
+        return latitude.dimensions().size() == 1
+                && longitude.dimensions().size() == 1
+                && positionDimensions().size() == 2;
+    }
+
+    /** Those that tell the cells of one unit apart, in row-major order. */
+    List<ArrayDimension> cellDimensions() {
+        List<ArrayDimension> positions = positionDimensions();
+        List<ArrayDimension> outer = timeDimensions().stream()
+                .filter(dimension -> isSwath() && !positions.contains(dimension))
+                .toList();
+        return union(outer, positions);
+    }
+
+    List<ArrayDimension> stepDimensions() {
+        return isSwath() ? List.of() : timeDimensions();
+    }
+
+    List<ArrayDimension> furtherDimensionsOf(FileArray variable) {
+        List<ArrayDimension> own = union(positionDimensions(), timeDimensions());
+        return variable.dimensions().stream()
+                .filter(dimension -> !own.contains(dimension) && !ignoredDimensions.contains(dimension))
+                .toList();
+    }
+
+    String timeNames() {
+        return clock.map(time -> ArrayDirectory.list(time.arrays())).orElse("");
+    }
+
+    /** The same for equal frames only. */
+    String describe() {
+        return "%s, %s and %s".formatted(latitude.path(), longitude.path(), clock.isEmpty() ? "no time" : timeNames());
+    }
+
+    private static List<ArrayDimension> union(List<ArrayDimension> first, List<ArrayDimension> second) {
+        return Stream.concat(first.stream(), second.stream()).distinct().toList();
+    }
+}

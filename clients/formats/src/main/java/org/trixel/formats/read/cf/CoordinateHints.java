@@ -1,0 +1,21 @@
+package org.trixel.formats.read.cf;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What the user says of position and time, where the file does not say.
+ *
+ * @param time none; one variable with CF's units; such a reference time and the offsets from it; or date fields from
+ *     the year down
+ * @param timeless whether the cells hold at every time, whatever date the file gives
+ * @param swath whether a file with a single time is a granule of a swath, and not a step of a grid
+ * @param countsLeapSeconds whether the file's times count them; empty if the file is to tell
+ */
+public record CoordinateHints(
+        Optional<String> latitude,
+        Optional<String> longitude,
+        List<String> time,
+        boolean timeless,
+        boolean swath,
+        Optional<Boolean> countsLeapSeconds) {}

@@ -1,0 +1,61 @@
+package org.trixel.formats.read.cf;
+
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.trixel.formats.read.array.FileArray;
+
+/** What a coordinate can stand for, and how CF tells. */
+enum CoordinateRole {
+    LATITUDE("degrees?[_ ]?n(orth)?", "lat|latitude"),
+    LONGITUDE("degrees?[_ ]?e(ast)?", "lon|long|longitude"),
+    TIME("", "");
+
+    private final Pattern units;
+    private final Pattern names;
+
+    CoordinateRole(String units, String names) {
+        this.units = Pattern.compile("(?i)" + units);
+        this.names = Pattern.compile("(?i)" + names);
+    }
+
+    /** Whether an array has this role for the variables that name it as a coordinate. */
+    boolean fits(FileArray array) {
+        String given = array.attributes().text("units");
+        if (this == TIME) {
+            return TimeUnits.resembles(given);
+        }
+        boolean saysNothingElse = standardName(array).isEmpty() && given.matches("(?i)(deg(rees?)?)?");
+        return isDeclaredBy(array)
+                || (saysNothingElse && names.matcher(array.name()).matches());
+    }
+
+    /** Whether it says so plainly enough to serve variables that do not name it. */
+    boolean isDeclaredBy(FileArray array) {
+        String given = array.attributes().text("units");
+        String standardName = standardName(array);
+        if (this == TIME) {
+            return TimeUnits.resembles(given)
+                    && (isMeantAsTime(array)
+                            || (standardName.isEmpty()
+                                    && array.name().matches("(?i).*time.*")
+                                    && !array.dimensions().isEmpty()));
+        }
+        return standardName.equals(toString()) || (units.matcher(given).matches() && !standardName.startsWith("grid_"));
+    }
+
+    /** Whether or not its units can be understood. */
+    static boolean isMeantAsTime(FileArray array) {
+        return standardName(array).equals("time")
+                || array.attributes().text("axis").equals("T")
+                || array.name().equalsIgnoreCase("time");
+    }
+
+    static String standardName(FileArray array) {
+        return array.attributes().text("standard_name");
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

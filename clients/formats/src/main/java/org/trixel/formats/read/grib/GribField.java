@@ -1,0 +1,194 @@
+package org.trixel.formats.read.grib;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import org.trixel.formats.read.array.UnreadableFile;
+import org.trixel.model.time.Calendar;
+import org.trixel.model.time.TimeRange;
+import ucar.nc2.grib.grib2.Grib2Pds;
+import ucar.nc2.grib.grib2.Grib2SectionIdentification;
+import ucar.nc2.grib.grib2.Grib2SectionProductDefinition;
+import ucar.nc2.grib.grib2.table.WmoCodeTable;
+
+/** One quantity at one time and level, over a whole grid. The numbers in this class are those of WMO's tables. */
+record GribField(
+        int discipline,
+        Grib2SectionIdentification identification,
+        GribGrid grid,
+        Grib2SectionProductDefinition definition,
+        PackedValues values) {
+
+    /** At an instant or over an interval, alone or as a member of an ensemble. */
+    private static final Set<Integer> PLAIN_TEMPLATES = Set.of(0, 1, 8, 11);
+
+    /** The error of a forecast or of an analysis, which has the parameter number of the quantity itself. */
+    private static final Set<Integer> ERROR_PROCESSES = Set.of(6, 7);
+
+    private static final int SURFACE = 1;
+    private static final int ACCUMULATION = 1;
+    private static final int NEGATIVELY_PERTURBED = 2;
+    private static final int MRMS = 209;
+    private static final int NONE = 255;
+
+    /** Says what the field is, but for its time, level and member: {@code temperature_isobaric}, say. */
+    String name() {
+        ByteBuffer raw = raw();
+        int category = raw.get(9) & 0xff;
+        int number = raw.get(10) & 0xff;
+        String parameter = entry().map(entry -> words(entry.getName()))
+                .orElse("parameter_%d_%d_%d".formatted(discipline, category, number));
+        if (!isPlain()) {
+            return parameter + "_template_" + definition.getPDSTemplateNumber();
+        }
+        int statistic = product().getStatisticalProcessType();
+        return parameter
+                + (statistic < 0 || statistic == ACCUMULATION ? "" : "_" + statisticName(statistic))
+                + (ERROR_PROCESSES.contains(product().getGenProcessType()) ? "_error" : "")
+                + (product().getLevelType1() == SURFACE ? "" : "_" + levelName());
+    }
+
+    String units() {
+        // The library puts dots where WMO has spaces.
+        String units = entry().map(WmoCodeTable.TableEntry::getUnit).orElse("").replaceAll("\\.(?=[A-Za-z])", " ");
+        return product().getStatisticalProcessType() == ACCUMULATION ? AccumulatedUnits.of(units) : units;
+    }
+
+    /** MRMS writes flags such as -99 and -3 among its values, and only its own table says which they are. */
+    boolean hasUndeclaredFlags() {
+        return discipline == MRMS;
+    }
+
+    /** Present if the parameter is not WMO's, since each centre gives such a number a meaning of its own. */
+    Optional<Integer> definingCentre() {
+        return entry().isPresent() ? Optional.empty() : Optional.of(identification.getCenter_id());
+    }
+
+    boolean isPlain() {
+        return PLAIN_TEMPLATES.contains(definition.getPDSTemplateNumber());
+    }
+
+    String levelName() {
+        String name = switch (product().getLevelType1()) {
+            case SURFACE -> "surface";
+            case 10, 200 -> "atmosphere";
+            case 100 -> "isobaric";
+            case 101 -> "sea_level";
+            case 102 -> "altitude";
+            case 103 -> "height";
+            case 105 -> "hybrid";
+            case 106 -> "depth";
+            default -> "level" + product().getLevelType1();
+        };
+        return product().getLevelType2() == NONE ? name : name + "_layer";
+    }
+
+    /** Of a layer, the first of its two surfaces. Empty for the ground, the tropopause and the like. */
+    Optional<Double> level() {
+        return surfaceAt(23);
+    }
+
+    Optional<Double> secondLevel() {
+        return product().getLevelType2() == NONE ? Optional.empty() : surfaceAt(29);
+    }
+
+    /** Empty outside an ensemble. Where members are numbered in pairs, the negatively perturbed one is negative. */
+    Optional<Integer> member() {
+        if (!(product() instanceof Grib2Pds.PdsEnsemble ensemble)) {
+            return Optional.empty();
+        }
+        int number = ensemble.getPerturbationNumber();
+        return Optional.of(ensemble.getPerturbationType() == NEGATIVELY_PERTURBED ? -number : number);
+    }
+
+    boolean isInterval() {
+        return product().isTimeInterval();
+    }
+
+    /** Empty for an instant. Either way the field's time is the end. */
+    TimeRange period() {
+        if (product() instanceof Grib2Pds.PdsInterval interval) {
+            Grib2Pds.TimeInterval outer = interval.getTimeIntervals()[0];
+            long end = interval.getIntervalTimeEnd().getMillis();
+            return new TimeRange(end - millis(outer.timeRangeLength, outer.timeRangeUnit), end);
+        }
+        long time = identification.getReferenceDate().getMillis()
+                + millis(product().getForecastTime(), product().getTimeUnit());
+        return new TimeRange(time, time);
+    }
+
+    long lengthMillis() {
+        TimeRange period = period();
+        return period.end() - period.start();
+    }
+
+    private Optional<Double> surfaceAt(int offset) {
+        int scale = raw().get(offset);
+        if (scale == -1 || raw().getInt(offset + 1) == -1) {
+            return Optional.empty();
+        }
+        int digits = GribGrid.signed(raw().getInt(offset + 1));
+        return Optional.of(
+                BigDecimal.valueOf(digits, scale < 0 ? -(scale & 0x7f) : scale).doubleValue());
+    }
+
+    private ByteBuffer raw() {
+        return ByteBuffer.wrap(definition.getRawBytes());
+    }
+
+    private Grib2Pds product() {
+        try {
+            return definition.getPDS();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Numbers from 192 up are each centre's own. */
+    private Optional<WmoCodeTable.TableEntry> entry() {
+        return Optional.ofNullable(
+                        WmoCodeTable.getParameterEntry(discipline, raw().get(9) & 0xff, raw().get(10) & 0xff))
+                .filter(entry -> entry.start == entry.stop && entry.start < 192);
+    }
+
+    String statisticName() {
+        return statisticName(product().getStatisticalProcessType());
+    }
+
+    private static String statisticName(int code) {
+        return switch (code) {
+            case 0 -> "average";
+            case ACCUMULATION -> "accumulation";
+            case 2 -> "maximum";
+            case 3 -> "minimum";
+            default -> "statistic" + code;
+        };
+    }
+
+    private static String words(String text) {
+        return text.toLowerCase(Locale.ROOT)
+                .replaceAll("[^a-z0-9]+", " ")
+                .strip()
+                .replace(' ', '_');
+    }
+
+    private static long millis(long count, int unit) {
+        return count
+                * switch (unit) {
+                    case 0 -> 60_000;
+                    case 1 -> Calendar.HOUR_MILLIS;
+                    case 2 -> Calendar.DAY_MILLIS;
+                    case 10 -> 3 * Calendar.HOUR_MILLIS;
+                    case 11 -> 6 * Calendar.HOUR_MILLIS;
+                    case 12 -> 12 * Calendar.HOUR_MILLIS;
+                    case 13 -> 1000;
+                    default ->
+                        throw new UnreadableFile(
+                                "its times are in unit %d, of no fixed length. Convert it to NetCDF", unit);
+                };
+    }
+}

@@ -1,0 +1,108 @@
+package org.trixel.formats.read.grib;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.trixel.formats.read.array.UnreadableFile;
+import ucar.unidata.util.GaussianLatitudes;
+
+/**
+ * A regular or Gaussian grid of latitudes and longitudes. Its corners are taken from the section itself, since the
+ * library rounds them to float32, which is tens of microdegrees.
+ */
+record GribGrid(ByteBuffer section) {
+    private static final int REGULAR = 0;
+    private static final int GAUSSIAN = 40;
+    private static final int MOST_POINTS = 1 << 26;
+    private static final int MOST_PARALLELS = 4000;
+
+    private static final int WESTWARD = 0x80;
+    private static final int BY_COLUMN = 0x20;
+    private static final int ALTERNATING_OR_STAGGERED = 0x1f;
+
+    void check() {
+        if ((template() != REGULAR && template() != GAUSSIAN)
+                || section.get(10) != 0
+                || (scanning() & ALTERNATING_OR_STAGGERED) != 0) {
+            throw new UnreadableFile(
+                    "its grid (template 3.%d) is not plain rows of latitude and columns of longitude."
+                            + " Convert it to NetCDF, with cfgrib for example",
+                    template());
+        }
+        if (rows() < 1
+                || columns() < 1
+                || (long) rows() * columns() != section.getInt(6)
+                || section.getInt(6) > MOST_POINTS) {
+            throw new UnreadableFile("its grid of %d by %d points is damaged, or too large", rows(), columns());
+        }
+    }
+
+    int rows() {
+        return section.getInt(34);
+    }
+
+    int columns() {
+        return section.getInt(30);
+    }
+
+    boolean isByColumn() {
+        return (scanning() & BY_COLUMN) != 0;
+    }
+
+    double[] latitudes() {
+        return template() == GAUSSIAN ? gaussian(degrees(46), degrees(55)) : spaced(degrees(46), degrees(55), rows());
+    }
+
+    double[] longitudes() {
+        double first = degrees(50);
+        double last = degrees(59);
+        double turn = (scanning() & WESTWARD) != 0 ? -360 : 360;
+        return spaced(first, (last - first) * turn <= 0 ? last + turn : last, columns());
+    }
+
+    /** GRIB writes a sign and a magnitude. */
+    static int signed(int bits) {
+        return bits < 0 ? -(bits & Integer.MAX_VALUE) : bits;
+    }
+
+    private double[] gaussian(double first, double last) {
+        int parallels = section.getInt(67);
+        if (parallels < 1 || parallels > MOST_PARALLELS) {
+            throw UnreadableFile.damaged("a Gaussian grid has %d parallels".formatted(parallels));
+        }
+        double slack = 0.01;
+        double[] rising = Arrays.stream(new GaussianLatitudes(2 * parallels).latd)
+                .filter(latitude ->
+                        latitude > Math.min(first, last) - slack && latitude < Math.max(first, last) + slack)
+                .sorted()
+                .toArray();
+        if (rising.length != rows()) {
+            throw UnreadableFile.damaged("a Gaussian grid's corners do not match its rows");
+        }
+        return IntStream.range(0, rows())
+                .mapToDouble(row -> rising[first < last ? row : rows() - 1 - row])
+                .toArray();
+    }
+
+    private static double[] spaced(double first, double last, int count) {
+        return IntStream.range(0, count)
+                .mapToDouble(index -> first + (last - first) * index / Math.max(1, count - 1))
+                .toArray();
+    }
+
+    private double degrees(int offset) {
+        int basicAngle = section.getInt(38);
+        int subdivisions = section.getInt(42);
+        return (double) signed(section.getInt(offset))
+                * Math.max(1, basicAngle)
+                / (basicAngle > 0 && subdivisions > 0 ? subdivisions : 1e6);
+    }
+
+    private int template() {
+        return Short.toUnsignedInt(section.getShort(12));
+    }
+
+    private int scanning() {
+        return section.get(71);
+    }
+}

@@ -1,0 +1,134 @@
+package org.trixel.formats.read.grib;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.trixel.formats.read.array.FileBytes;
+import org.trixel.formats.read.array.UnreadableFile;
+import ucar.nc2.grib.grib2.Grib2SectionBitMap;
+import ucar.nc2.grib.grib2.Grib2SectionData;
+import ucar.nc2.grib.grib2.Grib2SectionDataRepresentation;
+import ucar.nc2.grib.grib2.Grib2SectionGridDefinition;
+import ucar.nc2.grib.grib2.Grib2SectionIdentification;
+import ucar.nc2.grib.grib2.Grib2SectionIndicator;
+import ucar.nc2.grib.grib2.Grib2SectionProductDefinition;
+import ucar.unidata.io.RandomAccessFile;
+
+/**
+ * Hands each section of a GRIB2 file to netCDF-Java's reader for it. The library's own scanner is not used, because it
+ * skips a damaged or truncated message and goes on.
+ */
+final class GribMessages {
+    private static final int INDICATOR_BYTES = 16;
+    private static final int END_BYTES = 4;
+
+    /** Messages may have a bulletin's heading, or padding, between them. */
+    private static final int LONGEST_GAP = 512;
+
+    /** Before the first message there may be a longer header, of text and padding only. */
+    private static final int MAX_HEADER_BYTES = 1 << 16;
+
+    /** The word, two reserved bytes or a length, the discipline, and the edition: a header may have the word alone. */
+    private static final Pattern START = Pattern.compile("(?s)GRIB...[\\x01\\x02]");
+
+    private static final Pattern BINARY = Pattern.compile("[\\x04-\\x08\\x0e-\\x1d\\xff]");
+
+    private static final int EARLIER_BITMAP = 254;
+
+    /** Sections come in order, but a message may repeat them from the second, third or fourth on. */
+    private static final Pattern SECTION_ORDER = Pattern.compile("12?34567(?:(?:2?3)?4567)*+");
+
+    private final FileBytes bytes;
+    private final RandomAccessFile input;
+    private final List<GribField> fields = new ArrayList<>();
+
+    GribMessages(FileBytes bytes, RandomAccessFile input) {
+        this.bytes = bytes;
+        this.input = input;
+    }
+
+    /** The length of the text before the first message, or empty if no message follows such text. */
+    static OptionalInt headerLength(FileBytes bytes) throws IOException {
+        String head = new String(bytes.read(0, Math.min(MAX_HEADER_BYTES, bytes.size())), StandardCharsets.ISO_8859_1);
+        Matcher start = START.matcher(head);
+        return start.find() && !BINARY.matcher(head).region(0, start.start()).find()
+                ? OptionalInt.of(start.start())
+                : OptionalInt.empty();
+    }
+
+    List<GribField> read() throws IOException {
+        for (long position = headerLength(bytes).orElse(0); position < bytes.size(); ) {
+            String next = text(position, Math.min(LONGEST_GAP, bytes.size() - position));
+            int gap = next.indexOf("GRIB");
+            if (gap >= 0 && !next.substring(0, gap).contains("7777")) {
+                position = readMessage(position + gap);
+            } else if (next.trim().isEmpty()) {
+                position += Math.max(1, next.length() - END_BYTES);
+            } else {
+                throw UnreadableFile.damaged("what follows byte %d is not a message".formatted(position));
+            }
+        }
+        return fields;
+    }
+
+    private long readMessage(long start) throws IOException {
+        if (bytes.read(start, INDICATOR_BYTES)[7] != 2) {
+            throw new UnreadableFile("it is not GRIB edition 2. Convert it with `grib_set -s edition=2`");
+        }
+        input.seek(start);
+        var indicator = new Grib2SectionIndicator(input);
+        bytes.require(start, indicator.getMessageLength());
+        long end = start + indicator.getMessageLength() - END_BYTES;
+        var order = new StringBuilder();
+        var offsets = new ArrayList<Long>();
+        long position = start + INDICATOR_BYTES;
+        while (position < end) {
+            ByteBuffer head = ByteBuffer.wrap(bytes.read(position, 5));
+            offsets.add(position);
+            order.append((char) ('0' + head.get(4)));
+            position = head.getInt(0) < 5 ? Long.MAX_VALUE : position + head.getInt(0);
+        }
+        if (position != end
+                || !text(end, END_BYTES).equals("7777")
+                || !SECTION_ORDER.matcher(order).matches()) {
+            throw UnreadableFile.damaged("the message at byte %d is not whole".formatted(start));
+        }
+        readSections(indicator.getDiscipline(), order.toString(), offsets);
+        return end + END_BYTES;
+    }
+
+    private void readSections(int discipline, String order, List<Long> offsets) throws IOException {
+        var identification = new Grib2SectionIdentification(at(offsets.getFirst()));
+        Grib2SectionBitMap lastBitmap = null;
+        for (int product = order.indexOf('4'); product >= 0; product = order.indexOf('4', product + 1)) {
+            var grid = new Grib2SectionGridDefinition(at(offsets.get(order.lastIndexOf('3', product))));
+            var definition = new Grib2SectionProductDefinition(at(offsets.get(product)));
+            var packing = new Grib2SectionDataRepresentation(at(offsets.get(product + 1)));
+            var bitmap = new Grib2SectionBitMap(at(offsets.get(product + 2)));
+            var data = new Grib2SectionData(at(offsets.get(product + 3)));
+            if (bitmap.getBitMapIndicator() == 0) {
+                lastBitmap = bitmap;
+            } else if (bitmap.getBitMapIndicator() == EARLIER_BITMAP) {
+                bitmap = Objects.requireNonNull(lastBitmap, "a field refers to a bitmap that is not there");
+            }
+            var values = new PackedValues(grid.getNumberPoints(), packing, bitmap, data);
+            fields.add(new GribField(
+                    discipline, identification, new GribGrid(ByteBuffer.wrap(grid.getRawBytes())), definition, values));
+        }
+    }
+
+    private RandomAccessFile at(long offset) throws IOException {
+        input.seek(offset);
+        return input;
+    }
+
+    private String text(long offset, long length) throws IOException {
+        return new String(bytes.read(offset, length), StandardCharsets.ISO_8859_1);
+    }
+}

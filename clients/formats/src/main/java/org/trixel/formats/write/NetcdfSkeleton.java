@@ -1,0 +1,129 @@
+package org.trixel.formats.write;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.trixel.model.result.ResultLayout;
+import ucar.ma2.Array;
+import ucar.ma2.DataType;
+import ucar.ma2.InvalidRangeException;
+import ucar.nc2.Attribute;
+import ucar.nc2.NetcdfFileWriter;
+import ucar.nc2.Variable;
+
+/**
+ * Has the library write all of a NetCDF-3 file but the entries' values, for which it leaves room. The entries are its
+ * last variables. NetCDF-3 has no 64-bit integers, so counts and fine trixel ids are float64.
+ */
+final class NetcdfSkeleton {
+    private final NetcdfFileWriter file;
+
+    private NetcdfSkeleton(NetcdfFileWriter file) {
+        this.file = file;
+    }
+
+    /** @param hasRecords whether to make the first dimension unlimited */
+    static void write(Path path, ResultTable table, boolean hasRecords) throws IOException {
+        new NetcdfSkeleton(NetcdfFileWriter.createNew(NetcdfFileWriter.Version.netcdf3, path.toString()))
+                .write(table, hasRecords);
+    }
+
+    /** The bytes that one value of a coordinate takes. */
+    static int bytesOf(ResultDimension dimension) {
+        return typeOf(dimension).getSize();
+    }
+
+    private static DataType typeOf(ResultDimension dimension) {
+        return dimension.type() == ResultDimension.Type.INT ? DataType.INT : DataType.DOUBLE;
+    }
+
+    private void write(ResultTable table, boolean hasRecords) throws IOException {
+        file.setLargeFile(true);
+        file.setFill(false);
+        table.attributes().forEach((name, value) -> file.addGroupAttribute(null, attribute(name, value)));
+        List<ucar.nc2.Dimension> dimensions = new ArrayList<>();
+        List<Variable> coordinates = new ArrayList<>();
+        for (ResultDimension dimension : table.dimensions()) {
+            dimensions.add(
+                    hasRecords && dimensions.isEmpty()
+                            ? file.addUnlimitedDimension(dimension.name())
+                            : file.addDimension(null, dimension.name(), dimension.length()));
+            coordinates.add(
+                    define(dimension.name(), typeOf(dimension), List.of(dimensions.getLast()), dimension.attributes()));
+        }
+        Optional<Array> names = table.regionNames().map(NetcdfSkeleton::characters);
+        Optional<Variable> namesVariable = names.map(array -> defineNames(dimensions.getLast(), array));
+        for (ResultLayout.Entry entry : table.entries()) {
+            Map<String, Object> attributes = ResultTable.attributes(entry);
+            attributes.put("_FillValue", Double.NaN);
+            names.ifPresent(_ -> attributes.put("coordinates", ResultDimension.REGION_NAME));
+            define(entry.name(), DataType.DOUBLE, dimensions, attributes);
+        }
+        file.create();
+        try {
+            for (int i = 0; i < coordinates.size(); i++) {
+                Variable coordinate = coordinates.get(i);
+                SlabWriter.writeCoordinate(
+                        table.dimensions().get(i),
+                        (origin, extent, values) -> write(coordinate, origin, extent, values[0]));
+            }
+            if (names.isPresent()) {
+                write(namesVariable.orElseThrow(), new int[2], names.get());
+            }
+        } finally {
+            file.close();
+        }
+    }
+
+    private Variable defineNames(ucar.nc2.Dimension regions, Array characters) {
+        ucar.nc2.Dimension length =
+                file.addDimension(null, "region_name_length", characters.getShape()[1]);
+        return define(
+                ResultDimension.REGION_NAME, DataType.CHAR, List.of(regions, length), Map.of("_Encoding", "utf-8"));
+    }
+
+    private Variable define(
+            String name, DataType type, List<ucar.nc2.Dimension> dimensions, Map<String, Object> attributes) {
+        Variable variable = file.addVariable(null, name, type, dimensions);
+        attributes.forEach((key, value) -> file.addVariableAttribute(variable, attribute(key, value)));
+        return variable;
+    }
+
+    private void write(Variable variable, int[] origin, int[] extent, double[] values) throws IOException {
+        write(variable, origin, Array.factory(DataType.DOUBLE, extent, Arrays.copyOf(values, SlabWriter.size(extent))));
+    }
+
+    private void write(Variable variable, int[] origin, Array values) throws IOException {
+        try {
+            file.write(variable, origin, values);
+        } catch (InvalidRangeException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static Attribute attribute(String name, Object value) {
+        return switch (value) {
+            case Long whole when whole == whole.intValue() -> new Attribute(name, whole.intValue());
+            case Number number -> new Attribute(name, number.doubleValue());
+            default -> new Attribute(name, value.toString());
+        };
+    }
+
+    private static Array characters(List<String> names) {
+        List<byte[]> encoded = names.stream()
+                .map(name -> name.getBytes(StandardCharsets.UTF_8))
+                .toList();
+        int width = encoded.stream().mapToInt(bytes -> bytes.length).max().orElseThrow();
+        char[] characters = new char[names.size() * width];
+        for (int name = 0; name < names.size(); name++) {
+            new String(encoded.get(name), StandardCharsets.ISO_8859_1)
+                    .getChars(0, encoded.get(name).length, characters, name * width);
+        }
+        return Array.factory(DataType.CHAR, new int[] {names.size(), width}, characters);
+    }
+}

@@ -1,0 +1,148 @@
+package org.trixel.formats.write;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/** A hidden folder beside a result's destination, on the same disk, where the result is built and then moved from. */
+final class StagingFolder implements Closeable {
+    private final Path destination;
+    private final ResultFormat format;
+    private final Path folder;
+    private final Thread cleanUpAtExit = new Thread(this::discardQuietly);
+
+    private StagingFolder(Path destination, ResultFormat format, Path folder) {
+        this.destination = destination;
+        this.format = format;
+        this.folder = folder;
+    }
+
+    static StagingFolder beside(Path path, ResultFormat format) {
+        Path destination = path.toAbsolutePath();
+        checkReplaceable(destination, format);
+        if (!Files.isDirectory(destination.getParent())) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "There is no folder '%s' for the result. Make it first.",
+                    destination.getParent());
+        }
+        try {
+            Path folder = Files.createDirectory(destination.resolveSibling(".trixel-partial-" + randomSuffix()));
+            StagingFolder staging = new StagingFolder(destination, format, folder);
+            Runtime.getRuntime().addShutdownHook(staging.cleanUpAtExit);
+            return staging;
+        } catch (IOException e) {
+            throw new TrixelException(
+                            ErrorCode.BAD_ARGUMENT,
+                            "The folder '%s' cannot be written to. Choose another place for the result.",
+                            destination.getParent())
+                    .causedBy(e);
+        }
+    }
+
+    Path output() {
+        return folder.resolve("result");
+    }
+
+    /** A folder for temporary files, which may have any name but the output's. */
+    Path scratch() {
+        return folder;
+    }
+
+    void publish() throws IOException {
+        // Sync first, or a power cut could leave a new name on unwritten data, with the old file gone.
+        try (Stream<Path> files = Files.walk(output())) {
+            files.filter(Files::isRegularFile).toList().parallelStream().forEach(StagingFolder::sync);
+        }
+        moveIntoPlace();
+    }
+
+    @Override
+    public void close() throws IOException {
+        try {
+            Runtime.getRuntime().removeShutdownHook(cleanUpAtExit);
+        } catch (IllegalStateException _) {
+            // The program is ending, and the hook is at work.
+        }
+        discard();
+    }
+
+    private synchronized void moveIntoPlace() throws IOException {
+        checkReplaceable(destination, format);
+        if (format != ResultFormat.ZARR || !Files.exists(destination, LinkOption.NOFOLLOW_LINKS)) {
+            Files.move(output(), destination, StandardCopyOption.ATOMIC_MOVE);
+            return;
+        }
+        // No rename replaces a folder. Between the two, the old store has a name that a user would find.
+        Path previous = destination.resolveSibling(destination.getFileName() + ".previous-" + randomSuffix());
+        Files.move(destination, previous, StandardCopyOption.ATOMIC_MOVE);
+        try {
+            Files.move(output(), destination, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            Files.move(previous, destination, StandardCopyOption.ATOMIC_MOVE);
+            throw e;
+        }
+        MoreFiles.deleteRecursively(previous, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    private synchronized void discard() throws IOException {
+        if (Files.exists(folder)) {
+            MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    private void discardQuietly() {
+        try {
+            discard();
+        } catch (IOException e) {
+            LoggerFactory.getLogger(StagingFolder.class)
+                    .warn("Could not remove the unfinished result in {}", folder, e);
+        }
+    }
+
+    private static void checkReplaceable(Path destination, ResultFormat format) {
+        if (!Files.exists(destination)) {
+            return;
+        }
+        if (format == ResultFormat.ZARR ? !isZarrStoreOrEmpty(destination) : !Files.isRegularFile(destination)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "'%s' exists and is not %s, so it will not be replaced. Move it, or choose another name.",
+                    destination,
+                    format == ResultFormat.ZARR ? "a Zarr store" : "a file");
+        }
+    }
+
+    private static boolean isZarrStoreOrEmpty(Path folder) {
+        String[] names = folder.toFile().list();
+        return names != null
+                && (names.length == 0
+                        || Stream.of(names).anyMatch(Set.of("zarr.json", ".zgroup", ".zarray")::contains));
+    }
+
+    private static void sync(Path file) {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.force(true);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static String randomSuffix() {
+        return Long.toUnsignedString(ThreadLocalRandom.current().nextLong(), Character.MAX_RADIX);
+    }
+}

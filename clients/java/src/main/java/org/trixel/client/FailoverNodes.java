@@ -1,0 +1,358 @@
+package org.trixel.client;
+
+import com.google.common.collect.Comparators;
+import io.grpc.MethodDescriptor;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.LocalHealth;
+import org.trixel.protocol.rpc.NodeConnection;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Committed;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.Pong;
+
+/** The nodes that a client knows. It stays with one while that answers, and moves on when it does not. Thread-safe. */
+final class FailoverNodes implements AutoCloseable {
+    /** How long one node may wait for the catalog or for copies, at first and at most: it may be the one cut off. */
+    private static final Duration FIRST_TRY = Duration.ofSeconds(4);
+
+    private static final Duration LONGEST_TRY = Duration.ofSeconds(10);
+    /** How long the first choice may take to answer a ping before the next is asked too. */
+    private static final Duration HEAD_START = Duration.ofMillis(600);
+
+    private static final Duration MAX_HEAD_START = Duration.ofMillis(2500);
+
+    private static final Duration PAUSE = Duration.ofMillis(200);
+
+    /** After this long elsewhere, the first nodes listed get another turn, since they are likely the nearest. */
+    private static final Duration LONGEST_AWAY = Duration.ofMinutes(1);
+
+    /**
+     * A node that is lost later than this into a call has wasted the request's time, in its queue or by freezing. Quicker
+     * failures count against the timeout, or they could go on for ever.
+     */
+    private static final Duration WASTED = Duration.ofSeconds(2);
+
+    private final List<URI> urls;
+    private final Dialer dialer;
+    private final Map<Integer, NodeConnection> connections = new ConcurrentHashMap<>();
+    private final ReentrantLock choosing = new ReentrantLock();
+    private final Stopwatch sinceChosen = new Stopwatch();
+    private final ParcelRoundRobin parcelRoundRobin;
+    private final AtomicLong seenVersion = new AtomicLong();
+    private volatile double currentStretch = 1;
+    private int current;
+    private String currentSite = "";
+    private String shunnedSite = "";
+    private boolean currentAnswers;
+    private boolean hasSearched;
+
+    FailoverNodes(List<String> urls, Dialer dialer) {
+        this.urls = urls.stream().map(FailoverNodes::parse).toList();
+        this.dialer = dialer;
+        this.parcelRoundRobin =
+                new ParcelRoundRobin(urls.size(), node -> connection(node).ping());
+    }
+
+    private static URI parse(String text) {
+        try {
+            URI url = new URI(text.contains("://") ? text : "https://" + text);
+            if (url.getScheme().equals("https")
+                    && url.getHost() != null
+                    && url.getPort() > 0
+                    && url.getPort() < 1 << 16) {
+                return url;
+            }
+        } catch (URISyntaxException _) {
+            // Reported below, like every other malformed address.
+        }
+        throw new TrixelException(
+                ErrorCode.BAD_ARGUMENT, "'%s' in TRIXEL_URL is not of the form https://HOST:PORT.", text);
+    }
+
+    /** @param request made anew for each try, from the milliseconds that the node may wait */
+    <Q, R> R call(MethodDescriptor<Q, R> method, LongFunction<Q> request, Duration timeout) {
+        IdleTimeout idleTimeout = new IdleTimeout(timeout);
+        List<R> replies = new ArrayList<>();
+        withFailover(idleTimeout, node -> node.stream(method, request.apply(millisForTry(idleTimeout)), replies::add));
+        return replies.getLast();
+    }
+
+    interface WriteRequest<Q> {
+        Q make(long timeoutMillis, long seenVersion);
+    }
+
+    /**
+     * As {@link #call}, for a write that the catalog refuses if it would undo one newer than its {@code seen_version}.
+     * Only this loop raises that version, so a request that outlives it can overwrite nothing that came later.
+     */
+    <Q> Committed write(MethodDescriptor<Q, Committed> method, WriteRequest<Q> request, Duration timeout) {
+        IdleTimeout idleTimeout = new IdleTimeout(timeout);
+        for (boolean isFirstTry = true; ; isFirstTry = false) {
+            try {
+                Committed reply = call(
+                        method,
+                        millis -> request.make(millis, seenVersion.get()),
+                        isFirstTry ? timeout : idleTimeout.left());
+                saw(reply.getVersion());
+                return reply;
+            } catch (TrixelException e) {
+                if (isFirstTry) {
+                    // A stale version is no sign of contention, and is worth a second try however long the first took.
+                    idleTimeout.progressed();
+                }
+                if (e.code() != ErrorCode.WRITE_CONFLICT || idleTimeout.isOver()) {
+                    throw e;
+                }
+                saw(call(ClientsGrpc.getPingMethod(), _ -> Empty.getDefaultInstance(), idleTimeout.left())
+                        .getVersion());
+            }
+        }
+    }
+
+    /** Notes a version that a node has told of. */
+    void saw(long version) {
+        seenVersion.accumulateAndGet(version, Math::max);
+    }
+
+    /** As {@link #call}, but the first try may go to one of the {@link ParcelRoundRobin}. */
+    <Q, R> R callInTurn(MethodDescriptor<Q, R> method, LongFunction<Q> request, Duration timeout) {
+        OptionalInt neighbour = nextNeighbour();
+        if (neighbour.isPresent()) {
+            try {
+                List<R> replies = new ArrayList<>();
+                connection(neighbour.getAsInt()).stream(
+                        method, request.apply(millisForTry(new IdleTimeout(timeout))), replies::add);
+                return replies.getLast();
+            } catch (TrixelException e) {
+                if (!mayDifferElsewhere(e.code())) {
+                    throw e;
+                }
+                parcelRoundRobin.failed(neighbour.getAsInt());
+            }
+        }
+        return call(method, request, timeout);
+    }
+
+    private OptionalInt nextNeighbour() {
+        choosing.lock();
+        try {
+            return currentAnswers ? parcelRoundRobin.next(current, currentSite) : OptionalInt.empty();
+        } finally {
+            choosing.unlock();
+        }
+    }
+
+    /** A starved node gets longer: it is slow rather than cut off, and the next one would only repeat its work. */
+    long millisForTry(IdleTimeout idleTimeout) {
+        double stretch = currentStretch;
+        long millis = Math.clamp(
+                idleTimeout.waited().toMillis(),
+                LocalHealth.stretch(FIRST_TRY, stretch).toMillis(),
+                LocalHealth.stretch(LONGEST_TRY, stretch).toMillis());
+        return Math.clamp(idleTimeout.left().toMillis(), 1, millis);
+    }
+
+    /** Repeats an attempt, at one node after another, for as long as its failures may be that node's own. */
+    void withFailover(IdleTimeout idleTimeout, Consumer<NodeConnection> attempt) {
+        TrixelException mostTelling = null;
+        while (true) {
+            int node = -1;
+            Stopwatch tried = new Stopwatch();
+            try {
+                node = choose();
+                if (mostTelling == null) {
+                    // A cold client may take seconds to find a node, which would leave the first try no time.
+                    idleTimeout.progressed();
+                }
+                tried.restart();
+                attempt.accept(connection(node));
+                return;
+            } catch (TrixelException e) {
+                if (!mayDifferElsewhere(e.code())) {
+                    throw e;
+                }
+                mostTelling = mostTelling == null || saysMore(e, mostTelling, tried.elapsed()) ? e : mostTelling;
+                if (node >= 0
+                        && e.code() == ErrorCode.NODE_UNREACHABLE
+                        && tried.elapsed().compareTo(WASTED) > 0) {
+                    idleTimeout.progressed();
+                }
+                if (idleTimeout.isOver()) {
+                    throw mostTelling;
+                }
+                leave(node, e.code());
+                InterruptibleWaits.sleep(PAUSE);
+            }
+        }
+    }
+
+    /** The last try may leave the catalog only a moment to answer in. That must not hide that the queues were full. */
+    private static boolean saysMore(TrixelException latest, TrixelException earlier, Duration tried) {
+        boolean wasHurried = latest.code() == ErrorCode.CATALOG_UNAVAILABLE && tried.compareTo(WASTED) < 0;
+        return latest.code() != ErrorCode.NODE_UNREACHABLE && !(wasHurried && earlier.code() == ErrorCode.OVERLOADED);
+    }
+
+    private static boolean mayDifferElsewhere(ErrorCode code) {
+        return code == ErrorCode.NODE_UNREACHABLE
+                || code == ErrorCode.CATALOG_UNAVAILABLE
+                || code == ErrorCode.OVERLOADED
+                || code == ErrorCode.TOO_FEW_COPIES
+                || code == ErrorCode.DISK_FULL;
+    }
+
+    /** Pings the nodes that are listed, all of them. */
+    List<CompletableFuture<Pong>> pingAll() {
+        return IntStream.range(0, urls.size())
+                .mapToObj(node -> connection(node).ping())
+                .toList();
+    }
+
+    private int choose() {
+        choosing.lock();
+        try {
+            if (current != 0 && sinceChosen.elapsed().compareTo(LONGEST_AWAY) > 0) {
+                current = 0;
+                currentAnswers = false;
+                shunnedSite = "";
+            }
+            if (!currentAnswers) {
+                Pinged chosen = hasSearched ? firstToAnswer() : firstSearch();
+                if (chosen.node() != current && currentSite.isEmpty()) {
+                    // A cold client's first handshake is slow by itself. That must not send its work to a far site.
+                    chosen = firstToAnswer();
+                }
+                current = chosen.node();
+                currentSite = chosen.pong().getSite();
+                currentStretch = chosen.pong().getTimeoutStretch();
+                saw(chosen.pong().getVersion());
+                sinceChosen.restart();
+                currentAnswers = true;
+            }
+            return current;
+        } finally {
+            choosing.unlock();
+        }
+    }
+
+    /** On a busy machine a cold JVM may spend the pings' deadlines on its own start. That says nothing of the nodes. */
+    private Pinged firstSearch() {
+        hasSearched = true;
+        Stopwatch searched = new Stopwatch();
+        try {
+            return firstToAnswer();
+        } catch (TrixelException e) {
+            if (e.code() != ErrorCode.NODE_UNREACHABLE || searched.elapsed().compareTo(WASTED) < 0) {
+                throw e;
+            }
+            return firstToAnswer();
+        }
+    }
+
+    private void leave(int node, ErrorCode reason) {
+        choosing.lock();
+        try {
+            if (node == current && currentAnswers) {
+                // A node that answers but cannot reach the others is likely cut off along with its whole site.
+                boolean isNodesOwn = reason == ErrorCode.NODE_UNREACHABLE || reason == ErrorCode.OVERLOADED;
+                shunnedSite = isNodesOwn ? shunnedSite : currentSite;
+                current = (current + 1) % urls.size();
+                currentAnswers = false;
+            }
+        } finally {
+            choosing.unlock();
+        }
+    }
+
+    private record Pinged(
+            int node, @Nullable Pong pong, @Nullable Throwable failure) {}
+
+    /** Asks in the order listed, ever more at once while they are silent. Prefers a node that has caught up. */
+    private Pinged firstToAnswer() {
+        BlockingQueue<Pinged> outcomes = new LinkedBlockingQueue<>();
+        List<Pinged> passedOver = new ArrayList<>();
+        int asked = 0;
+        int more = 1;
+        Duration headStart = headStart();
+        while (passedOver.size() < urls.size()) {
+            for (int last = Math.min(urls.size(), asked + more); asked < last; asked++) {
+                int node = (current + asked) % urls.size();
+                var _ = connection(node)
+                        .ping()
+                        .whenComplete((pong, failure) -> outcomes.add(new Pinged(node, pong, failure)));
+            }
+            Pinged outcome = InterruptibleWaits.poll(outcomes, headStart);
+            more = outcome == null ? 2 * asked : 1;
+            if (outcome != null
+                    && outcome.pong() != null
+                    && outcome.pong().getReady()
+                    && !outcome.pong().getSite().equals(shunnedSite)) {
+                return outcome;
+            } else if (outcome != null) {
+                passedOver.add(outcome);
+            }
+        }
+        return passedOver.stream()
+                .filter(outcome -> outcome.pong() != null)
+                .min(Comparator.comparing(outcome -> !outcome.pong().getReady()))
+                .orElseThrow(() -> noneAnswered(passedOver));
+    }
+
+    /**
+     * A cold JVM's first handshake takes about as long as loading TLS did. On a busy machine that is seconds, and asking
+     * more nodes meanwhile would only add handshakes.
+     */
+    private Duration headStart() {
+        Stopwatch loading = new Stopwatch();
+        var _ = connection(current);
+        return Comparators.min(
+                MAX_HEAD_START, Comparators.max(HEAD_START, loading.elapsed().multipliedBy(2)));
+    }
+
+    private TrixelException noneAnswered(List<Pinged> outcomes) {
+        for (Pinged outcome : outcomes) {
+            if (outcome.failure() instanceof TrixelException e && e.code().isRefusal()) {
+                return e;
+            }
+        }
+        return new TrixelException(
+                ErrorCode.NODE_UNREACHABLE,
+                "None of the %d nodes in TRIXEL_URL answers. %s Check that the federation is running, and can be reached from here.",
+                urls.size(),
+                outcomes.getFirst().failure().getMessage());
+    }
+
+    private NodeConnection connection(int node) {
+        URI url = urls.get(node);
+        return connections.computeIfAbsent(
+                node, _ -> new NodeConnection(url.getAuthority(), url.getHost(), url.getPort(), dialer, () -> {}));
+    }
+
+    @Override
+    public void close() {
+        connections.values().forEach(NodeConnection::close);
+        dialer.close();
+    }
+}

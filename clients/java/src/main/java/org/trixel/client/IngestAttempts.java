@@ -1,0 +1,84 @@
+package org.trixel.client;
+
+import java.util.concurrent.Future;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.DatasetList;
+
+/**
+ * The attempts at one ingest. The first goes by what the entry node knows of the dataset, since catching up with the
+ * catalog takes as long as a commit, and the commit refuses a dataset that was dropped or whose halo has grown. The
+ * catalog is asked meanwhile, and its answer says what a failure of that attempt means.
+ */
+record IngestAttempts(Describer describer, Attempt attempt) {
+    /** An ingest starts again if a halo was widened or a disk or its lease was lost, which seldom happens twice. */
+    private static final int MOST_ATTEMPTS = 5;
+
+    interface Describer {
+        DatasetList describe(boolean mayBeStale);
+    }
+
+    /** Sends the files and commits them: as a {@link StreamedIngest}, or as a {@link LoaderIngest}. */
+    interface Attempt {
+        /** @param checkpoint to be run now and then; it throws if the description has turned out to be stale */
+        IngestReport run(DatasetList description, Runnable checkpoint);
+    }
+
+    IngestReport run() {
+        DatasetList guess = describer.describe(/* mayBeStale= */ true);
+        String target;
+        try (TaskGroup taskGroup = new TaskGroup(1)) {
+            Future<Dataset> current = taskGroup.compute(() -> datasetOf(describer.describe(/* mayBeStale= */ false)));
+            try {
+                Dataset guessed = datasetOf(guess);
+                return attempt.run(guess, () -> checkGuess(guessed, current));
+            } catch (TrixelException e) {
+                if (e.code() != ErrorCode.STALE_INGEST && !e.code().isRefusal()) {
+                    throw e;
+                }
+                target = InterruptibleWaits.join(current).id();
+                if (e.code().isRefusal() && target.equals(datasetOf(guess).id())) {
+                    throw e;
+                }
+            }
+        }
+        return repeat(target);
+    }
+
+    /** Only saves a long ingest from sending everything in vain, so it does not wait. */
+    private static void checkGuess(Dataset guess, Future<Dataset> current) {
+        if (current.isDone()) {
+            Dataset dataset = InterruptibleWaits.join(current);
+            if (!dataset.id().equals(guess.id()) || !guess.ingestHalo().covers(dataset.ingestHalo())) {
+                throw new TrixelException(ErrorCode.STALE_INGEST, "Dataset '%s' has changed.", guess.name());
+            }
+        }
+    }
+
+    private IngestReport repeat(String target) {
+        for (int attempts = 2; ; attempts++) {
+            DatasetList description = describer.describe(/* mayBeStale= */ false);
+            if (!datasetOf(description).id().equals(target)) {
+                throw new TrixelException(
+                        ErrorCode.UNKNOWN_DATASET,
+                        "Dataset '%s' was dropped during the ingest.",
+                        Dataset.nameOf(target));
+            }
+            try {
+                return attempt.run(description, () -> {});
+            } catch (TrixelException e) {
+                if (e.code() != ErrorCode.STALE_INGEST || attempts == MOST_ATTEMPTS) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    static Dataset datasetOf(DatasetList description) {
+        return DatasetWire.decode(description.getDatasets(0).getDataset());
+    }
+}

@@ -1,0 +1,109 @@
+package org.trixel.client;
+
+import static org.trixel.client.DrainWatch.slotsOf;
+
+import java.time.Duration;
+import java.util.List;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.MemberList;
+import org.trixel.protocol.v1.MembersRequest;
+import org.trixel.protocol.v1.NodeStatus;
+
+/** The operator's requests. Each name is a node's, or a site's for all its nodes. Each changes all that it names, or none. */
+public final class MembersClient {
+    private static final long MIN_POLL_MILLIS = 500;
+    private static final long MAX_POLL_MILLIS = 3000;
+
+    private final FailoverNodes nodes;
+    private final Duration timeout;
+
+    MembersClient(FailoverNodes nodes, Duration timeout) {
+        this.nodes = nodes;
+        this.timeout = timeout;
+    }
+
+    /** Returns at once. Data follows in the background. */
+    public List<NodeStatus> weigh(List<String> names, double weight) {
+        return call(names, MembersRequest.newBuilder().setWeight(weight));
+    }
+
+    /** Returns at once. Refused if the other nodes could not keep the copy rule. */
+    public List<NodeStatus> beginDrain(List<String> names) {
+        return call(names, MembersRequest.newBuilder().setDraining(true));
+    }
+
+    /** Cancels a drain, finished or not. The nodes get their share again. */
+    public List<NodeStatus> resume(List<String> names) {
+        return call(names, MembersRequest.newBuilder().setDraining(false));
+    }
+
+    /** Returns when nothing depends on the nodes. If this fails or is interrupted, the drain goes on. */
+    public List<NodeStatus> drain(List<String> names, ProgressListener progress) {
+        MemberList now = ask(names, MembersRequest.newBuilder().setDraining(true));
+        DrainWatch watch = new DrainWatch(now);
+        long atFirst = Math.max(1, slotsOf(now));
+        IdleTimeout idleTimeout = new IdleTimeout(timeout);
+        Duration pause = Duration.ofMillis(MIN_POLL_MILLIS);
+        while (!now.getNodesList().stream().allMatch(MembersClient::holdsNothing)) {
+            InterruptibleWaits.sleep(pause);
+            Stopwatch asking = new Stopwatch();
+            now = ask(names, MembersRequest.newBuilder());
+            // Each question is a write to the catalog. A federation that is slow to answer gets fewer.
+            pause = Duration.ofMillis(Math.clamp(3 * asking.elapsed().toMillis(), MIN_POLL_MILLIS, MAX_POLL_MILLIS));
+            checkStillDraining(now.getNodesList());
+            progress.reached(Math.max(0, 1 - (double) slotsOf(now) / atFirst));
+            if (watch.hasAdvancedTo(now)) {
+                idleTimeout.progressed();
+            } else if (idleTimeout.isOver()) {
+                throw stalled(now);
+            }
+        }
+        return now.getNodesList();
+    }
+
+    /** For good. Refused unless they are drained; waits until all data is proven to have its copies without them. */
+    public List<NodeStatus> remove(List<String> names) {
+        return call(names, MembersRequest.newBuilder().setLeave(Empty.getDefaultInstance()));
+    }
+
+    /** A dead node cannot hand its loans back. They end when it is removed. */
+    public static boolean holdsNothing(NodeStatus node) {
+        return node.getSlots() == 0 && !node.getVoter() && !(node.getHasLoans() && node.getUp());
+    }
+
+    private static void checkStillDraining(List<NodeStatus> nodes) {
+        for (NodeStatus node : nodes) {
+            if (!node.getDraining()) {
+                throw new TrixelException(ErrorCode.CANCELLED, "The drain of %s was cancelled.", node.getName());
+            }
+        }
+    }
+
+    private static TrixelException stalled(MemberList draining) {
+        return new TrixelException(
+                ErrorCode.TOO_FEW_COPIES,
+                "The drain is stuck, with %d slots and %d seats left. Nodes that it needs may be down or full; see"
+                        + " 'trixel status'. It goes on: repeat this with a longer --timeout to wait for it, or cancel it"
+                        + " with 'trixel member resume'.",
+                slotsOf(draining),
+                draining.getNodesList().stream().filter(NodeStatus::getVoter).count());
+    }
+
+    private List<NodeStatus> call(List<String> names, MembersRequest.Builder request) {
+        return ask(names, request).getNodesList();
+    }
+
+    private MemberList ask(List<String> names, MembersRequest.Builder request) {
+        request.addAllNames(names);
+        return nodes.call(
+                ClientsGrpc.getChangeMembersMethod(),
+                millis -> request.setTimeoutMillis(millis).build(),
+                timeout);
+    }
+}

@@ -1,0 +1,66 @@
+package org.trixel.client;
+
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.trixel.protocol.v1.Pong;
+
+/**
+ * Other listed nodes at the site of a client's own, which take turns with it at the parcels of long ingests. The entry
+ * node checks each parcel and sends it four times, so one small node would set the pace. Thread-safe.
+ */
+final class ParcelRoundRobin {
+    /** A short ingest would not repay the handshakes. */
+    private static final int TURNS_ALONE = 4;
+
+    private static final int MOST = 5;
+
+    /** Lists usually go site by site, so only this many places before and after the client's own node are looked at. */
+    private static final int FARTHEST = 8;
+
+    private final int listed;
+    private final IntFunction<CompletableFuture<Pong>> ping;
+    private final Map<Integer, String> sitesOfReadyNodes = new TreeMap<>();
+    private long turns;
+    private long looks;
+
+    ParcelRoundRobin(int listed, IntFunction<CompletableFuture<Pong>> ping) {
+        this.listed = listed;
+        this.ping = ping;
+    }
+
+    /** Empty when it is the turn of the client's own node. Never waits, but may begin to look for one more. */
+    synchronized OptionalInt next(int own, String site) {
+        List<Integer> near = sitesOfReadyNodes.keySet().stream()
+                .filter(node -> node != own && sitesOfReadyNodes.get(node).equals(site))
+                .limit(MOST)
+                .toList();
+        if (++turns > TURNS_ALONE && near.size() < MOST) {
+            look(own);
+        }
+        int turn = (int) (turns % (near.size() + 1));
+        return turn == near.size() ? OptionalInt.empty() : OptionalInt.of(near.get(turn));
+    }
+
+    /** It is left out until it answers a later ping. */
+    synchronized void failed(int node) {
+        sitesOfReadyNodes.remove(node);
+    }
+
+    private void look(int own) {
+        int distance = 1 + (int) (looks / 2 % FARTHEST);
+        int node = Math.floorMod(looks++ % 2 == 0 ? own + distance : own - distance, listed);
+        if (node != own && !sitesOfReadyNodes.containsKey(node)) {
+            var _ = ping.apply(node).thenAccept(pong -> answered(node, pong));
+        }
+    }
+
+    private synchronized void answered(int node, Pong pong) {
+        if (pong.getReady()) {
+            sitesOfReadyNodes.put(node, pong.getSite());
+        }
+    }
+}

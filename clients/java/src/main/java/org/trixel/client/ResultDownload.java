@@ -1,0 +1,113 @@
+package org.trixel.client;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import org.trixel.model.result.ResultSink;
+import org.trixel.protocol.ResultWire;
+import org.trixel.protocol.UsageCounters;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.v1.ChunkDone;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.FetchRequest;
+import org.trixel.protocol.v1.LayoutProto;
+import org.trixel.protocol.v1.ResultFrame;
+import org.trixel.protocol.v1.SubmitRequest;
+import org.trixel.protocol.v1.Usage;
+
+/** Collects one result. After a failover it asks only for the chunks that it does not yet have whole. */
+final class ResultDownload {
+    private final String job;
+    private final ResultSink sink;
+    private final ProgressListener progress;
+    private final Duration timeout;
+    private final IdleTimeout idleTimeout;
+
+    private final Set<Integer> doneChunks = new HashSet<>();
+    private final Map<String, Long> unmatched = new TreeMap<>();
+    private long cellsScanned;
+    private Usage usage = Usage.getDefaultInstance();
+    private OptionalLong snapshot = OptionalLong.empty();
+    private double farthest;
+    private Optional<SubmitRequest> unconfirmed = Optional.empty();
+
+    ResultDownload(String job, ResultSink sink, ProgressListener progress, Duration timeout) {
+        this.job = job;
+        this.sink = sink;
+        this.progress = progress;
+        this.timeout = timeout;
+        this.idleTimeout = new IdleTimeout(timeout);
+    }
+
+    /** Submits the job with the same call, which saves a round trip and lets the node begin sooner. */
+    ResultDownload submitting(SubmitRequest submission) {
+        unconfirmed = Optional.of(submission);
+        return this;
+    }
+
+    JobReport from(FailoverNodes nodes) {
+        nodes.withFailover(
+                idleTimeout,
+                node -> node.stream(
+                        ClientsGrpc.getFetchMethod(), request(nodes.millisForTry(idleTimeout)), this::accept));
+        sink.finish();
+        return new JobReport(job, snapshot.orElseThrow(), cellsScanned, unmatched, usage);
+    }
+
+    private FetchRequest request(long millis) {
+        FetchRequest.Builder request = FetchRequest.newBuilder()
+                .setJob(job)
+                .addAllDoneChunks(doneChunks)
+                .setTimeoutMillis(timeout.toMillis())
+                .setCatalogTimeoutMillis(millis);
+        unconfirmed.ifPresent(
+                submission -> request.setSubmission(submission.toBuilder().setTimeoutMillis(millis)));
+        return request.build();
+    }
+
+    private void accept(ResultFrame frame) {
+        usage = UsageCounters.sum(usage, frame.getUsage());
+        switch (frame.getContentCase()) {
+            case LAYOUT -> begin(frame.getLayout());
+            case BLOCK -> sink.accept(ResultWire.decode(frame.getBlock()));
+            case DONE -> count(frame.getDone());
+            case PROGRESS -> advance(frame.getProgress().getFraction());
+            case CONTENT_NOT_SET -> {}
+        }
+    }
+
+    /** The node decides when a job has stalled. Our patience is for finding another node when that one fails. */
+    private void advance(double fraction) {
+        if (fraction > farthest) {
+            farthest = fraction;
+            idleTimeout.progressed();
+            progress.reached(fraction);
+        }
+    }
+
+    private void begin(LayoutProto layout) {
+        if (unconfirmed.isPresent()) {
+            unconfirmed = Optional.empty();
+            idleTimeout.progressed();
+        }
+        if (snapshot.isEmpty()) {
+            snapshot = OptionalLong.of(layout.getSnapshot());
+            sink.begin(ResultWire.decode(layout));
+        } else {
+            usage = usage.toBuilder()
+                    .setRetriedTasks(usage.getRetriedTasks() + 1)
+                    .build();
+        }
+    }
+
+    private void count(ChunkDone done) {
+        if (doneChunks.add(done.getChunk())) {
+            cellsScanned += done.getCellsScanned();
+            done.getUnmatchedMap().forEach((alias, cells) -> unmatched.merge(alias, cells, Long::sum));
+        }
+    }
+}

@@ -1,0 +1,172 @@
+package org.trixel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Confirmation;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.Pong;
+import org.trixel.protocol.v1.Receipts;
+import org.trixel.protocol.v1.ReplicateRequest;
+import org.trixel.protocol.v1.SubmitRequest;
+
+class FailoverNodesTest {
+    @Test
+    void aSlowFirstHandshakeDoesNotCostTheFirstNodeItsPlace() {
+        CompletableFuture<Boolean> farAnswered = new CompletableFuture<>();
+        Dialer dialer = (host, _) -> new ScriptedLine(request -> {
+            if (host.equals("far")) {
+                farAnswered.complete(true);
+            } else if (!farAnswered.isDone()) {
+                InterruptibleWaits.join(farAnswered);
+                InterruptibleWaits.sleep(Duration.ofMillis(50));
+            }
+            return request instanceof Empty
+                    ? Pong.newBuilder().setReady(true).setSite(host).build()
+                    : Confirmation.newBuilder().setJob(host).build();
+        });
+        try (FailoverNodes nodes = new FailoverNodes(List.of("near:1", "far:1"), dialer)) {
+            Confirmation reply = nodes.call(
+                    ClientsGrpc.getSubmitMethod(), _ -> SubmitRequest.getDefaultInstance(), Duration.ofMinutes(1));
+            assertThat(reply.getJob()).isEqualTo("near");
+        }
+    }
+
+    /** A cold client on a busy machine takes seconds to find a node, which then had 1 ms to hear from the catalog. */
+    @Test
+    void aSlowSearchForANodeLeavesTheFirstTryItsTime() {
+        Duration timeout = Duration.ofSeconds(2);
+        Dialer dialer = (_, _) -> {
+            InterruptibleWaits.sleep(timeout);
+            return new ScriptedLine(_ -> Pong.newBuilder().setReady(true).build());
+        };
+        IdleTimeout idleTimeout = new IdleTimeout(timeout);
+        try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
+            nodes.withFailover(
+                    idleTimeout,
+                    _ -> assertThat(nodes.millisForTry(idleTimeout)).isGreaterThan(1));
+        }
+    }
+
+    @Test
+    void aNodeThatSaysItIsStarvedGetsALongerTryButNotBeyondTheTimeout() {
+        Dialer dialer = (_, _) -> new ScriptedLine(
+                _ -> Pong.newBuilder().setReady(true).setTimeoutStretch(2).build());
+        try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
+            IdleTimeout idleTimeout = new IdleTimeout(Duration.ofMinutes(1));
+            nodes.withFailover(
+                    idleTimeout,
+                    _ -> assertThat(nodes.millisForTry(idleTimeout)).isGreaterThanOrEqualTo(8000));
+            assertThat(nodes.millisForTry(new IdleTimeout(Duration.ofSeconds(5))))
+                    .isLessThanOrEqualTo(5000);
+        }
+    }
+
+    @Test
+    void aColdClientWhoseFirstPingsAllRanOutSearchesOnceMore() {
+        AtomicInteger pings = new AtomicInteger();
+        Dialer dialer = (_, _) -> new ScriptedLine(_ -> {
+            if (pings.incrementAndGet() == 1) {
+                InterruptibleWaits.sleep(Duration.ofMillis(2100));
+                throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Deadline exceeded");
+            }
+            return Pong.newBuilder().setReady(true).build();
+        });
+        AtomicInteger tries = new AtomicInteger();
+        try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
+            nodes.withFailover(new IdleTimeout(Duration.ofSeconds(2)), _ -> tries.incrementAndGet());
+        }
+        assertThat(tries).hasValue(1);
+    }
+
+    @Test
+    void aLongIngestsParcelsGoToNeighboursButNeverFarAndAreNotLostWithOne() {
+        Set<String> dead = ConcurrentHashMap.newKeySet();
+        Dialer dialer = (host, _) -> new ScriptedLine(request -> {
+            if (dead.contains(host)) {
+                throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Connection reset");
+            }
+            return request instanceof Empty
+                    ? Pong.newBuilder()
+                            .setReady(true)
+                            .setSite(host.substring(0, 1))
+                            .build()
+                    : Receipts.newBuilder().addFullNodes(host).build();
+        });
+        try (FailoverNodes nodes = new FailoverNodes(List.of("a1:1", "a2:1", "b1:1", "b2:1", "a3:1"), dialer)) {
+            Supplier<String> entry = () -> nodes.callInTurn(
+                            ClientsGrpc.getReplicateMethod(),
+                            _ -> ReplicateRequest.getDefaultInstance(),
+                            Duration.ofMinutes(1))
+                    .getFullNodes(0);
+            Set<String> used = new HashSet<>();
+            for (IdleTimeout idleTimeout = new IdleTimeout(Duration.ofSeconds(30));
+                    used.size() < 3 && !idleTimeout.isOver(); ) {
+                used.add(entry.get());
+            }
+            assertThat(used).containsExactlyInAnyOrder("a1", "a2", "a3");
+            dead.add("a2");
+            assertThat(Stream.generate(entry).limit(100)).containsOnly("a1", "a3");
+        }
+    }
+
+    /** On a busy federation a large job waits minutes for its turn, and may outlive several entry nodes. */
+    @Test
+    void aRequestThatWasQueuedAtNodesWhichThenDiedGoesOnAtTheNext() {
+        AtomicInteger tries = new AtomicInteger();
+        Dialer dialer =
+                (_, _) -> new ScriptedLine(_ -> Pong.newBuilder().setReady(true).build());
+        try (FailoverNodes nodes = new FailoverNodes(List.of("a:1", "b:1", "c:1"), dialer)) {
+            nodes.withFailover(new IdleTimeout(Duration.ofSeconds(1)), _ -> {
+                if (tries.incrementAndGet() <= 2) {
+                    InterruptibleWaits.sleep(Duration.ofMillis(2100));
+                    throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Connection reset");
+                }
+            });
+        }
+        assertThat(tries).hasValue(3);
+    }
+
+    @Test
+    void overloadIsNotBlamedOnACatalogThatTheLastTryLeftNoTime() {
+        Dialer dialer =
+                (_, _) -> new ScriptedLine(_ -> Pong.newBuilder().setReady(true).build());
+        AtomicInteger tries = new AtomicInteger();
+        try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
+            assertThatThrownBy(() -> nodes.withFailover(new IdleTimeout(Duration.ofMillis(700)), _ -> {
+                        throw tries.getAndIncrement() == 0
+                                ? new TrixelException(ErrorCode.OVERLOADED, "Too busy")
+                                : new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "No answer");
+                    }))
+                    .hasMessage("Too busy");
+        }
+    }
+
+    @Test
+    void aRequestEndsThoughEveryNodeAnswersPingsAndDropsCalls() {
+        Dialer dialer =
+                (_, _) -> new ScriptedLine(_ -> Pong.newBuilder().setReady(true).build());
+        try (FailoverNodes nodes = new FailoverNodes(List.of("a:1", "b:1"), dialer)) {
+            assertThatThrownBy(() -> nodes.withFailover(new IdleTimeout(Duration.ofMillis(500)), _ -> {
+                        throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Connection reset");
+                    }))
+                    .hasMessage("Connection reset");
+        }
+    }
+}

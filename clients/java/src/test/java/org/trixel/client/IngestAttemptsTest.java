@@ -1,0 +1,152 @@
+package org.trixel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.trixel.model.cells.ArraySource;
+import org.trixel.model.cells.CellPositions;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
+import org.trixel.model.cells.Packing;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.Calendar;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.v1.CommitRequest;
+import org.trixel.protocol.v1.Committed;
+import org.trixel.protocol.v1.DatasetDescription;
+import org.trixel.protocol.v1.DatasetList;
+import org.trixel.protocol.v1.DescribeRequest;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.IngestManifest;
+import org.trixel.protocol.v1.LeaseRequest;
+import org.trixel.protocol.v1.Pong;
+import org.trixel.protocol.v1.Receipts;
+import org.trixel.protocol.v1.ReplicateRequest;
+
+/** The entry node's view of the dataset may be behind the catalog's. */
+@Timeout(60)
+class IngestAttemptsTest {
+    private static final Schema SCHEMA = schema("K");
+    private static final Dataset FIRST = new Dataset("track", SCHEMA, Halo.NONE, Map.of());
+
+    private final List<IngestManifest> committed = new ArrayList<>();
+    private Dataset known = FIRST;
+    private volatile Dataset current = FIRST;
+    private volatile Dataset atCommit = FIRST;
+    private volatile CountDownLatch catalogAnswers = new CountDownLatch(0);
+
+    @Test
+    void itDoesNotWaitForTheCatalogsDescription() {
+        catalogAnswers = new CountDownLatch(1);
+        assertThat(ingest().version()).isEqualTo(1);
+    }
+
+    @Test
+    void aHaloThatWasWidenedElsewhereIsUsed() {
+        Halo wider = new Halo(5_000_000, 0);
+        current = atCommit = new Dataset("track", SCHEMA, wider, Map.of());
+        ingest();
+        assertThat(committed).extracting(IngestManifest::getHalo).containsExactly(ModelWire.encode(wider));
+    }
+
+    @Test
+    void aDatasetThatWasMadeAnewElsewhereIsUsed() {
+        current = atCommit = madeAnew();
+        ingest();
+        assertThat(committed).extracting(IngestManifest::getDataset).containsExactly(current.id());
+    }
+
+    @Test
+    void aFileIsNotRefusedForTheSchemaOfADroppedDataset() {
+        known = new Dataset("track", schema("mm"), Halo.NONE, Map.of());
+        current = atCommit = madeAnew();
+        assertThat(ingest().version()).isEqualTo(1);
+    }
+
+    @Test
+    void aDatasetThatIsMadeAnewDuringTheIngestGetsNothing() {
+        atCommit = madeAnew();
+        assertThatThrownBy(this::ingest).hasMessageContaining("dropped");
+        assertThat(committed).isEmpty();
+    }
+
+    private static Schema schema(String units) {
+        return new Schema(
+                new Geometry.Swath(),
+                Schema.Timing.INSTANTS,
+                Calendar.STANDARD,
+                List.of(new Variable("v", units, List.of())));
+    }
+
+    private static Dataset madeAnew() {
+        return DatasetWire.decode(
+                DatasetWire.encode(FIRST).toBuilder().setGeneration(1).build());
+    }
+
+    private IngestReport ingest() {
+        CellSource file = ArraySource.ofPoints(
+                SCHEMA,
+                List.of(new IngestUnit.Granule("g")),
+                new CellPositions(new int[1], new int[1], new long[1]),
+                List.of(List.of(new LayerValues.Doubles(new double[1], Packing.NONE))));
+        Dialer dialer = (_, _) -> new ScriptedLine(this::answer);
+        try (TrixelClient client = new TrixelClient(List.of("node:1"), dialer, Duration.ofSeconds(30))) {
+            return client.ingest("track", List.of(_ -> file), ProgressListener.NONE);
+        }
+    }
+
+    private Object answer(Object request) {
+        return switch (request) {
+            case DescribeRequest describe when describe.getMayBeStale() -> describe(known);
+            case DescribeRequest _ -> describeCurrent();
+            case ReplicateRequest _ -> Receipts.getDefaultInstance();
+            case CommitRequest commit -> commit(commit.getManifest());
+            case LeaseRequest _ -> Empty.getDefaultInstance();
+            default -> Pong.newBuilder().setReady(true).build();
+        };
+    }
+
+    private DatasetList describeCurrent() {
+        try {
+            catalogAnswers.await();
+        } catch (InterruptedException _) {
+            throw TrixelException.interrupted();
+        }
+        return describe(current);
+    }
+
+    private static DatasetList describe(Dataset dataset) {
+        return DatasetList.newBuilder()
+                .addDatasets(DatasetDescription.newBuilder().setDataset(DatasetWire.encode(dataset)))
+                .setBucketMillis(Calendar.DAY_MILLIS)
+                .setRenewalMillis(Calendar.DAY_MILLIS)
+                .build();
+    }
+
+    private Committed commit(IngestManifest manifest) {
+        if (!manifest.getDataset().equals(atCommit.id())) {
+            throw new TrixelException(ErrorCode.UNKNOWN_DATASET, "It was dropped.");
+        }
+        if (!ModelWire.decode(manifest.getHalo()).covers(atCommit.ingestHalo())) {
+            throw new TrixelException(ErrorCode.STALE_INGEST, "The halo has grown.");
+        }
+        committed.add(manifest);
+        return Committed.newBuilder().setVersion(committed.size()).build();
+    }
+}

@@ -1,0 +1,64 @@
+package org.trixel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.v1.MemberList;
+import org.trixel.protocol.v1.MembersRequest;
+import org.trixel.protocol.v1.NodeStatus;
+import org.trixel.protocol.v1.Pong;
+
+class MembersClientTest {
+    @Test
+    void aDrainWaitsWhilePiecesArriveThoughNoSlotHasMoved() {
+        assertThat(drain(900, 800, 700)).allMatch(MembersClient::holdsNothing);
+    }
+
+    @Test
+    void piecesOfNewIngestsDoNotKeepAStuckDrainWaiting() {
+        assertThatThrownBy(() -> drain(5, 0, 5, 0)).hasMessageContaining("stuck");
+    }
+
+    @Test
+    void aCatalogThatStopsAnsweringIsNotCalledAStuckDrain() {
+        TrixelException silent = new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "No answer");
+        LongStream reports = LongStream.iterate(900, pieces -> pieces - 1).peek(pieces -> {
+            if (pieces < 900) {
+                throw silent;
+            }
+        });
+        assertThatThrownBy(() -> drain(reports)).hasMessage("No answer");
+    }
+
+    private static List<NodeStatus> drain(long... piecesAwaited) {
+        return drain(LongStream.of(piecesAwaited));
+    }
+
+    /** Its last slot moves after these reports. The timeout is shorter than one poll, so each must show progress. */
+    private static List<NodeStatus> drain(LongStream piecesAwaited) {
+        Iterator<Long> reports = piecesAwaited.iterator();
+        Dialer dialer = (_, _) -> new ScriptedLine(request -> request instanceof MembersRequest
+                ? report(reports)
+                : Pong.newBuilder().setReady(true).build());
+        try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
+            return new MembersClient(nodes, Duration.ofMillis(100)).drain(List.of("leaver"), _ -> {});
+        }
+    }
+
+    private static MemberList report(Iterator<Long> piecesAwaited) {
+        MemberList.Builder list = MemberList.newBuilder();
+        list.addNodesBuilder().setDraining(true).setSlots(piecesAwaited.hasNext() ? 1 : 0);
+        if (piecesAwaited.hasNext()) {
+            list.putPiecesAwaited("taker", piecesAwaited.next());
+        }
+        return list.build();
+    }
+}

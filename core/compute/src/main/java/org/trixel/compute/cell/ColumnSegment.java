@@ -1,0 +1,63 @@
+package org.trixel.compute.cell;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Neighbouring driving columns whose partner columns rise within one block, or are all outside the partner's grid.
+ *
+ * @param columns the driving columns
+ * @param blockColumn the partner's block in its first row of blocks, or {@link RowMap#OUTSIDE}
+ * @param used the partner columns that any of them maps to
+ * @param starts for each of those, the first driving column that maps to it
+ * @param ends and the one after the last
+ * @param moves another way to {@link #expand}, for vectors, unless partner columns are skipped. Once the first used
+ *     column is turned to the first driving one, the bits of {@code moves[k]} are taken from {@code 2^k} places lower, for
+ *     each {@code k} from the highest down.
+ */
+record ColumnSegment(long columns, int blockColumn, long used, long starts, long ends, long @Nullable [] moves) {
+    static final int MOVES = 6;
+
+    /** @param sources for each driving column, the partner's in its block */
+    static ColumnSegment of(int blockColumn, int[] sources, int first, int end) {
+        long columns = -1L >>> first - end << first;
+        long used = 0;
+        long starts = 0;
+        for (int column = first; column < end; column++) {
+            starts |= (~used >>> sources[column] & 1) << column;
+            used |= 1L << sources[column];
+        }
+        long ends = starts & starts - 1 | columns + Long.lowestOneBit(columns);
+        boolean skips = sources[end - 1] - sources[first] >= Long.bitCount(used);
+        return new ColumnSegment(columns, blockColumn, used, starts, ends, skips ? null : movesOf(sources, first, end));
+    }
+
+    /** Sources and distances both rise, so two bits that pass through one place on their way are the same bit. */
+    private static long[] movesOf(int[] sources, int first, int end) {
+        long[] moves = new long[MOVES];
+        for (int column = first; column < end; column++) {
+            int distance = column - first - (sources[column] - sources[first]);
+            for (int k = 0; k < MOVES; k++) {
+                moves[k] |= (long) (distance >> k & 1) << column - (distance & (1 << k) - 1);
+            }
+        }
+        return moves;
+    }
+
+    /** How far to turn a partner's row to the left before the {@link #moves}. */
+    int turn() {
+        return Long.numberOfTrailingZeros(columns) - Long.numberOfTrailingZeros(used) & Long.SIZE - 1;
+    }
+
+    /** Subtracting the start of a run from its end sets all of its bits. An end at 64 is lost, to the same effect. */
+    long expand(long partnerRow) {
+        long packed = Long.compress(partnerRow, used);
+        return Long.expand(packed, ends) - Long.expand(packed, starts);
+    }
+
+    /** The partner columns of some driving ones. Adding ones to a run carries any of its bits into its last. */
+    long contract(long drivingRow) {
+        long lasts = ends >>> 1 | Long.highestOneBit(columns);
+        long rest = columns & ~lasts;
+        return Long.expand(Long.compress((drivingRow & rest) + rest | drivingRow, lasts), used);
+    }
+}

@@ -1,0 +1,41 @@
+package org.trixel.compute.dense;
+
+import java.util.Optional;
+
+/**
+ * The 2^23 values {@code (first + m) * quantum}, where m is the value's <i>mantissa</i>. For each of them, {@code value *
+ * scale + addend} lies from 2^17 up to 2^18 and never rounds in float32. So its bits are 9 * 2^27 + m.
+ */
+record MantissaRange(double quantum, long first, float scale, float addend) {
+    static final MantissaRange NONE = new MantissaRange(Double.NaN, 0, 0, 0);
+
+    private static final int SIZE = 1 << 23;
+    private static final double LEAST_RESULT = 0x1p17;
+    private static final double RESULT_QUANTUM = LEAST_RESULT / SIZE;
+    private static final double FARTHEST_FIRST = 0x1p30;
+
+    /** One that holds some multiples of a power of two, with as much room again on either side, if there is any. */
+    static Optional<MantissaRange> around(double least, double greatest, double divisor) {
+        double spread = greatest - least;
+        // Smaller values may have a finer quantum.
+        double quantum = 6 * spread < SIZE * divisor ? divisor / 2 : divisor;
+        double first = 8 * Math.rint((least + greatest) / quantum / 16) - 0.5 * SIZE;
+        double addend = LEAST_RESULT - first * RESULT_QUANTUM;
+        boolean suits = 3 * spread < SIZE * quantum
+                && quantum >= Float.MIN_NORMAL
+                && Math.abs(first) < FARTHEST_FIRST
+                && addend == (float) addend;
+        return suits
+                ? Optional.of(
+                        new MantissaRange(quantum, (long) first, (float) (RESULT_QUANTUM / quantum), (float) addend))
+                : Optional.empty();
+    }
+
+    boolean holds(double least, double greatest, double divisor) {
+        return quantum <= divisor && least >= valueOf(0) && greatest < valueOf(SIZE);
+    }
+
+    double valueOf(int mantissa) {
+        return (double) (first + mantissa) * quantum;
+    }
+}

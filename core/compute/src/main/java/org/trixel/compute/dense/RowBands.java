@@ -1,0 +1,50 @@
+package org.trixel.compute.dense;
+
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import org.trixel.piece.GridPatch;
+
+/**
+ * A patch's rows, in <i>bands</i> within which the groups depend on the column alone. Totals are kept in a <i>bin</i> for
+ * each column of each band. A <i>run</i> is the bins of neighbouring columns that are in the same groups.
+ */
+public final class RowBands {
+    static final int MOST_BINS = GridPatch.MAX_CELLS;
+
+    /** By band, the row after its last. */
+    final int[] ends = new int[GridPatch.ROWS];
+    /** By row, the bin of its column 0. */
+    final int[] firstBins = new int[GridPatch.ROWS];
+    /** By run, the place of one of its cells. */
+    final int[] runPlaces = new int[MOST_BINS];
+
+    final short[] runStarts = new short[MOST_BINS];
+    final short[] runEnds = new short[MOST_BINS];
+    int count;
+    int tallest;
+    int runs;
+
+    /** Both functions take a band's first row. The second gives the columns at which runs start. */
+    public void set(IntUnaryOperator endOfBand, IntToLongFunction startsOfRuns) {
+        count = 0;
+        tallest = 0;
+        runs = 0;
+        for (int row = 0; row < GridPatch.ROWS; count++) {
+            int first = count * GridPatch.COLUMNS;
+            for (long starts = startsOfRuns.applyAsLong(row); starts != 0; starts &= starts - 1, runs++) {
+                runPlaces[runs] = row * GridPatch.COLUMNS + Long.numberOfTrailingZeros(starts);
+                runStarts[runs] = (short) (first + Long.numberOfTrailingZeros(starts));
+                runEnds[runs] = (short) (first + Long.numberOfTrailingZeros(starts & starts - 1));
+            }
+            ends[count] = endOfBand.applyAsInt(row);
+            tallest = Math.max(tallest, ends[count] - row);
+            for (; row < ends[count]; row++) {
+                firstBins[row] = first;
+            }
+        }
+    }
+
+    int bins() {
+        return count * GridPatch.COLUMNS;
+    }
+}

@@ -1,0 +1,39 @@
+package org.trixel.compute.eval;
+
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import org.trixel.job.expression.ComputeEntry;
+import org.trixel.job.expression.Expression;
+
+/** Does a job's arithmetic on aggregates. */
+public final class EntryEvaluator {
+    private EntryEvaluator() {}
+
+    /**
+     * Returns each entry's value for each of some slots. Zero is +0, and every missing value is the same NaN.
+     *
+     * @param aggregates for each of the job's aggregates, its value by slot
+     */
+    public static double[][] evaluate(List<ComputeEntry> entries, List<IntToDoubleFunction> aggregates, int[] slots) {
+        ExpressionProgram program = ExpressionProgram.of(
+                entries.stream().map(ComputeEntry::expression).toList());
+        double[][] values = new double[entries.size()][slots.length];
+        for (int first = 0; first < slots.length; first += ExpressionProgram.LENGTH) {
+            int count = Math.min(ExpressionProgram.LENGTH, slots.length - first);
+            for (ExpressionProgram.Input input : program.inputs()) {
+                IntToDoubleFunction aggregate = aggregates.get(((Expression.Aggregated) input.expression()).index());
+                for (int i = 0; i < count; i++) {
+                    input.values()[i] = aggregate.applyAsDouble(slots[first + i]);
+                }
+            }
+            program.run(count);
+            for (int entry = 0; entry < values.length; entry++) {
+                double[] output = program.output(entry);
+                for (int i = 0; i < count; i++) {
+                    values[entry][first + i] = Double.isNaN(output[i]) ? Double.NaN : output[i] + 0.0;
+                }
+            }
+        }
+        return values;
+    }
+}

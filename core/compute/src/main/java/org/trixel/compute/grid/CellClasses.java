@@ -1,0 +1,91 @@
+package org.trixel.compute.grid;
+
+import java.util.Arrays;
+import org.trixel.compute.eval.ExpressionInputs;
+import org.trixel.job.expression.Expression;
+import org.trixel.piece.GridPatch;
+
+/**
+ * Sorts the chunk's cells in a patch into <i>classes</i> whose cells are alike but for their stored values: they lie in
+ * the same groups, and an expression cannot tell them apart by position. A class is a run of columns in a <i>band</i> of
+ * rows. It may span cells outside the chunk, since none is ever counted.
+ */
+final class CellClasses {
+    /** How much of the position an expression sees. */
+    enum Grain {
+        GROUP,
+        ROW,
+        CELL;
+
+        static Grain of(ExpressionInputs expressionInputs) {
+            if (expressionInputs.inputs().contains(new Expression.Longitude())) {
+                return CELL;
+            }
+            return expressionInputs.inputs().contains(new Expression.Latitude()) ? ROW : GROUP;
+        }
+    }
+
+    /** A bit for the first row of each band. */
+    private final int bandStarts;
+    /** For the first row of each band, the first column of each class. */
+    private final long[] classStarts = new long[GridPatch.ROWS];
+
+    private final int[] firstPlaces = new int[GridPatch.ROWS];
+    private int tallestBand;
+
+    CellClasses(GridPlacement placement, Grain grain) {
+        bandStarts = grain == Grain.GROUP ? placement.bandStarts() : -1;
+        for (int row = 0, end; row < GridPatch.ROWS; row = end) {
+            end = endOfBand(row);
+            long columns = 0;
+            for (int other = row; other < end; other++) {
+                columns |= placement.inChunk()[other];
+            }
+            Arrays.fill(firstPlaces, row, end, row * GridPatch.COLUMNS);
+            tallestBand = Math.max(tallestBand, end - row);
+            long changes = grain == Grain.CELL ? -1 : changes(placement, row);
+            classStarts[row] = columns & (changes | ~(columns << 1));
+        }
+    }
+
+    /** The columns at which the groups change. */
+    private static long changes(GridPlacement placement, int row) {
+        if (placement.runStarts() != 0) {
+            return placement.runStarts();
+        }
+        long changes = 0;
+        int first = row * GridPatch.COLUMNS;
+        for (int[] sheet : placement.localGroups().sheets()) {
+            for (int column = 1; column < GridPatch.COLUMNS; column++) {
+                changes |= (long) (-(sheet[first + column] ^ sheet[first + column - 1]) >>> 31) << column;
+            }
+        }
+        return changes;
+    }
+
+    /** The row after the last of the band that starts at a row. */
+    int endOfBand(int row) {
+        return Math.min(GridPatch.ROWS, row + 1 + Integer.numberOfTrailingZeros(bandStarts >>> row >>> 1));
+    }
+
+    /** In rows. */
+    int tallestBand() {
+        return tallestBand;
+    }
+
+    /** For each row, the first place of its band. */
+    int[] firstPlaces() {
+        return firstPlaces;
+    }
+
+    /** The place after the last, in its band's first row, of the class that starts at a place. */
+    int endOfClass(int place) {
+        long later = classStarts[place / GridPatch.COLUMNS] & -2L << place;
+        return (place & -GridPatch.COLUMNS) + Long.numberOfTrailingZeros(later);
+    }
+
+    /** The first column of each class of the band that starts at a row. A class ends where the next starts. */
+    long startsIn(int row) {
+        return classStarts[row];
+    }
+}

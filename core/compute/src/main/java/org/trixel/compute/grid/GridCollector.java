@@ -1,0 +1,54 @@
+package org.trixel.compute.grid;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.trixel.compute.eval.ExpressionInputs;
+import org.trixel.compute.scan.GroupRouter;
+import org.trixel.compute.scan.ScanState;
+import org.trixel.job.expression.Expression;
+
+/** Adds the cells that a grid scan keeps to the states of some of the job's aggregates. */
+interface GridCollector {
+    /** About what one holds besides its programs. */
+    int SCRATCH_BYTES = 96 << 10;
+
+    /** Takes the cells of a row bitmap. It may hold some back until {@link #flush}. */
+    void add(GridStep at, long[] cells);
+
+    /** Called before the layout or the period changes. */
+    void flush(GridLayout layout);
+
+    /**
+     * One for each driver layer that is all that some arguments need besides the position, one for each product of a
+     * driver layer, and one for the rest.
+     */
+    static List<GridCollector> of(List<ScanState.Target> targets, GroupRouter router) {
+        Map<Expression.Value, List<ScanState.Target>> byLayer = new LinkedHashMap<>();
+        List<GridCollector> collectors = new ArrayList<>();
+        List<ScanState.Target> rest = new ArrayList<>();
+        for (ScanState.Target target : targets) {
+            Optional<Expression.Value> only = onlyDriverValue(target.argument());
+            if (only.isPresent()) {
+                byLayer.computeIfAbsent(only.get(), _ -> new ArrayList<>()).add(target);
+            } else {
+                ProductCollector.of(target, router).ifPresentOrElse(collectors::add, () -> rest.add(target));
+            }
+        }
+        byLayer.forEach((value, served) -> collectors.add(
+                DenseCollector.before(new SparseCollector(value, served, router), value, served, router)));
+        if (!rest.isEmpty()) {
+            collectors.add(DenseCollector.before(new CellCollector(rest, router), null, rest, router));
+        }
+        return collectors;
+    }
+
+    private static Optional<Expression.Value> onlyDriverValue(Expression argument) {
+        List<Expression.Value> values = ExpressionInputs.of(argument).values();
+        return values.size() == 1 && values.getFirst().join() == Expression.Value.DRIVER
+                ? Optional.of(values.getFirst())
+                : Optional.empty();
+    }
+}

@@ -1,0 +1,29 @@
+package org.trixel.compute.grid;
+
+import java.util.Arrays;
+import java.util.List;
+import org.trixel.compute.cell.PartnerGrid;
+import org.trixel.compute.scan.PeriodFinder;
+
+/**
+ * What the steps of a patch are matched with in one tile. Most patches of a piece have the same steps, and share this.
+ *
+ * @param periods by step
+ * @param partnerSteps by join and step; none for a step outside the chunk
+ */
+record StepMatches(int[] periods, int[][] partnerSteps) {
+
+    static StepMatches of(long[] times, PeriodFinder periods, List<PartnerGrid> partners) {
+        StepMatches stepMatches = new StepMatches(new int[times.length], new int[partners.size()][times.length]);
+        Arrays.setAll(stepMatches.periods, step -> periods.periodOf(times[step]));
+        for (int join = 0; join < partners.size(); join++) {
+            PartnerGrid partner = partners.get(join);
+            Arrays.setAll(
+                    stepMatches.partnerSteps[join],
+                    step -> stepMatches.periods[step] == PeriodFinder.OUTSIDE
+                            ? PartnerGrid.NO_STEP
+                            : partner.stepAt(times[step]));
+        }
+        return stepMatches;
+    }
+}

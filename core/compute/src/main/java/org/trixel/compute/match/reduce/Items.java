@@ -1,7 +1,0 @@
-package org.trixel.compute.match.reduce;
-
-/** A sequence of partners, or of totals of partners. */
-public interface Items {
-    /** Adds a run that is not empty, its end excluded, to one target. */
-    void addTo(Totals totals, int target, int from, int to);
-}

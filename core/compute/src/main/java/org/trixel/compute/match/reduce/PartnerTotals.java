@@ -1,0 +1,178 @@
+package org.trixel.compute.match.reduce;
+
+import java.util.Arrays;
+import org.trixel.compute.exact.ExactSums;
+import org.trixel.compute.wire.WireReader;
+import org.trixel.compute.wire.WireWriter;
+import org.trixel.job.join.Reduce;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.model.work.YieldPoint;
+
+/** The partners of some numbered targets, reduced so far, layer by layer. No order of adding changes them. */
+public final class PartnerTotals implements PartnerSequence {
+    private static final int BYTES_PER_SLOT = 24;
+    private static final int VALUES_PER_PAUSE = 1 << 16;
+
+    /** Totals are made from a few others, and all but those are held softly. */
+    private static final int ALIVE_AT_ONCE = 4;
+
+    private final Reduce reduce;
+    private final int layers;
+    private final boolean[] hasPartner;
+
+    /** Of the values that are not missing; these three arrays have an entry for each layer of each target. */
+    private final long[] counts;
+
+    private final ExactSums sums;
+
+    /** The greatest value, or under {@code min} the greatest negated value. */
+    private final double[] extremes;
+
+    private long valuesSincePause;
+
+    public PartnerTotals(Reduce reduce, int layers, int targets) {
+        this.reduce = reduce;
+        this.layers = layers;
+        charge((long) BYTES_PER_SLOT * layers * targets);
+        hasPartner = new boolean[targets];
+        counts = new long[Math.multiplyExact(layers, targets)];
+        sums = new ExactSums(isSumming() ? counts.length : 0, _ -> charge(bytes()));
+        extremes = new double[reduce == Reduce.MIN || reduce == Reduce.MAX ? counts.length : 0];
+        Arrays.fill(extremes, Double.NEGATIVE_INFINITY);
+    }
+
+    private static void charge(long bytes) {
+        MemoryAccount.current().raiseTo(MemoryUse.SEARCH, ALIVE_AT_ONCE * bytes);
+    }
+
+    /** Empty totals of the same kind. */
+    public PartnerTotals alike(int targets) {
+        return new PartnerTotals(reduce, layers, targets);
+    }
+
+    /** Adds a run of partners, given their values by layer. */
+    public void add(int target, double[][] values, int from, int to) {
+        pauseIfLong(to - from);
+        hasPartner[target] = true;
+        for (int layer = 0; layer < layers; layer++) {
+            for (int place = from; place < to; place++) {
+                add(target * layers + layer, values[layer][place]);
+            }
+        }
+    }
+
+    private void add(int slot, double value) {
+        if (Double.isNaN(value)) {
+            return;
+        }
+        counts[slot]++;
+        if (isSumming()) {
+            sums.add(slot, value);
+        } else if (reduce != Reduce.COUNT) {
+            extremes[slot] = Math.max(extremes[slot], reduce == Reduce.MIN ? -value : value);
+        }
+    }
+
+    @Override
+    public void addTo(PartnerTotals other, int target, int from, int to) {
+        other.pauseIfLong(to - from);
+        for (int source = from; source < to; source++) {
+            other.hasPartner[target] |= hasPartner[source];
+            for (int layer = 0; layer < layers; layer++) {
+                other.merge(target * layers + layer, this, source * layers + layer);
+            }
+        }
+    }
+
+    /** Adds other totals of the same targets. */
+    public void merge(PartnerTotals other) {
+        for (int target = 0; target < hasPartner.length; target++) {
+            other.addTo(this, target, target, target + 1);
+        }
+    }
+
+    private void merge(int slot, PartnerTotals other, int otherSlot) {
+        counts[slot] += other.counts[otherSlot];
+        if (isSumming()) {
+            sums.merge(slot, other.sums, otherSlot);
+        } else if (reduce != Reduce.COUNT) {
+            extremes[slot] = Math.max(extremes[slot], other.extremes[otherSlot]);
+        }
+    }
+
+    /** Writes a target's result to {@code values[layer][index]}, and returns whether it has a partner. */
+    public boolean finish(int target, double[][] values, int index) {
+        for (int layer = 0; layer < layers; layer++) {
+            values[layer][index] = result(target * layers + layer);
+        }
+        return hasPartner[target];
+    }
+
+    /** Writes each target's result at its own number, and returns how many have no partner. */
+    public int finish(double[][] values) {
+        int unmatched = 0;
+        for (int target = 0; target < hasPartner.length; target++) {
+            unmatched += finish(target, values, target) ? 0 : 1;
+        }
+        return unmatched;
+    }
+
+    private double result(int slot) {
+        if (counts[slot] == 0) {
+            return reduce == Reduce.COUNT ? 0 : Double.NaN;
+        }
+        double result = switch (reduce) {
+            case COUNT -> (double) counts[slot];
+            case SUM -> sums.round(slot);
+            case MEAN -> sums.round(slot) / (double) counts[slot];
+            case MIN -> -extremes[slot];
+            case MAX -> extremes[slot];
+        };
+        return Double.isFinite(result) ? result + 0.0 : Double.NaN;
+    }
+
+    /** Writes a target that has a partner. */
+    public void write(int target, WireWriter out) {
+        for (int slot = target * layers; slot < (target + 1) * layers; slot++) {
+            out.writeUnsigned(counts[slot]);
+            if (isSumming()) {
+                sums.write(slot, out);
+            } else if (reduce != Reduce.COUNT) {
+                out.writeDouble(extremes[slot]);
+            }
+        }
+    }
+
+    /** Adds a target that was written. */
+    public void merge(int target, WireReader in) {
+        hasPartner[target] = true;
+        for (int slot = target * layers; slot < (target + 1) * layers; slot++) {
+            long count = in.readUnsigned();
+            in.require(count >= 0);
+            counts[slot] += count;
+            if (isSumming()) {
+                sums.merge(slot, in);
+            } else if (reduce != Reduce.COUNT) {
+                extremes[slot] = Math.max(extremes[slot], in.readDouble());
+            }
+        }
+    }
+
+    public long bytes() {
+        return hasPartner.length + (long) Long.BYTES * (counts.length + extremes.length) + sums.bytesHeld();
+    }
+
+    /** With hundreds of layers, reducing the partners of one patch can take a minute. */
+    private void pauseIfLong(int items) {
+        valuesSincePause += (long) items * layers + 1;
+        if (valuesSincePause >= VALUES_PER_PAUSE) {
+            valuesSincePause = 0;
+            YieldPoint.offer();
+        }
+    }
+
+    private boolean isSumming() {
+        return reduce == Reduce.SUM || reduce == Reduce.MEAN;
+    }
+}

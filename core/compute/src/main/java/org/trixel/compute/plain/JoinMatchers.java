@@ -1,0 +1,84 @@
+package org.trixel.compute.plain;
+
+import java.util.List;
+import org.trixel.compute.cell.CellMatcher;
+import org.trixel.compute.match.JoinMatcher;
+import org.trixel.compute.match.grid.GridMatcher;
+import org.trixel.compute.match.reduce.TrixelSummary;
+import org.trixel.compute.match.swath.SwathNearest;
+import org.trixel.compute.match.swath.SwathRadius;
+import org.trixel.compute.match.swath.SwathReducer;
+import org.trixel.compute.task.TileInput;
+import org.trixel.job.Job;
+import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
+import org.trixel.job.join.TimeEligibility;
+import org.trixel.mesh.Box;
+import org.trixel.mesh.Distance;
+import org.trixel.mesh.TrixelCover;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.GridExtents;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.time.TimeRange;
+import org.trixel.piece.Patch;
+
+/** Picks the matcher for a join. None reads a partner's cell before a driving cell near it is asked for. */
+public final class JoinMatchers {
+    private JoinMatchers() {}
+
+    /** The matcher answers only for driving cells in the job's time and region. */
+    public static JoinMatcher of(Job job, Join join, TileInput input) {
+        if (join.match() instanceof Match.Cell) {
+            return new CellMatcher(job, join, input);
+        }
+        if (join.match() instanceof Match.InTrixel(int level, var _)
+                && level < input.tile().trixel().level()) {
+            return new TrixelSummary(join, input.summaries().get(join.alias()));
+        }
+        long reach = reachMillimetres(join);
+        List<Patch> partners = inReach(job, join, reach, input);
+        if (!(join.dataset().schema().geometry() instanceof Geometry.Swath)) {
+            return new GridMatcher(join, reach, partners);
+        }
+        return switch (join.match()) {
+            case Match.Nearest(long millimetres) -> new SwathNearest(join, millimetres, partners);
+            case Match.Radius radius ->
+                job.driver().schema().geometry() instanceof Geometry.Swath
+                        ? new SwathRadius(join, radius, partners)
+                        : SwathReducer.ofRadius(join, radius, partners);
+            case Match.InTrixel trixel -> SwathReducer.ofTrixel(join, trixel, reach, partners);
+            case Match.Cell _, Match.Window _, Match.Offset _ ->
+                throw new IllegalArgumentException("Join '" + join + "' needs a rectilinear grid");
+        };
+    }
+
+    /** Holds every partner of the driving cells in a box. */
+    public static Box reachAround(Box driving, Join join) {
+        long millimetres = reachMillimetres(join);
+        if (join.dataset().schema().geometry() instanceof RectilinearGrid grid) {
+            millimetres = Math.max(millimetres, GridExtents.of(grid).largestRadiusMillimetres());
+        }
+        return TrixelCover.around(driving, millimetres);
+    }
+
+    /** A trixel's longest edge is under 1.6 times its shortest, which is a quarter turn halved at each level. */
+    private static long reachMillimetres(Join join) {
+        return join.match() instanceof Match.InTrixel(int level, var _)
+                ? Distance.LONGEST >> level
+                : join.reach().millimetres();
+    }
+
+    /** A small job should not index a whole tile, nor a split tile all of the timeless one around it. */
+    private static List<Patch> inReach(Job job, Join join, long millimetres, TileInput input) {
+        Box region = TrixelCover.around(job.region(), millimetres);
+        TimeRange time = join.eligibility() instanceof TimeEligibility.Within within
+                ? job.time().widenedBy(within.millis())
+                : TimeRange.ALWAYS;
+        boolean isTimeless = join.dataset().schema().isTimeless();
+        return input.partners().get(join.alias()).stream()
+                .filter(patch -> patch.times().overlaps(time) && patch.extent().overlaps(region))
+                .filter(patch ->
+                        !isTimeless || TrixelCover.mayBeWithin(input.tile().trixel(), patch.extent(), millimetres))
+                .toList();
+    }
+}

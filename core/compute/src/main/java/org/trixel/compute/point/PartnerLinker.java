@@ -1,0 +1,50 @@
+package org.trixel.compute.point;
+
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.task.TileInput;
+import org.trixel.job.Job;
+import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.time.TimeRange;
+import org.trixel.piece.PointBuffer;
+import org.trixel.piece.PointPatch;
+
+/**
+ * A join that gives each driving cell at most one partner, prepared for one tile. It finds them for a whole patch, as
+ * <i>links</i>: the number of a {@link PartnerPage} times {@link PartnerPage#CELLS}, plus an offset there. Page 0 stands for no partner.
+ */
+interface PartnerLinker {
+    int MOST_PAGES = 128;
+    int NO_STEP = -1;
+    int VARIOUS_STEPS = -2;
+
+    /** @param mayLackPartners false only if no link is to page 0 */
+    record Linked(int pages, boolean mayLackPartners) {}
+
+    static PartnerLinker of(Job job, Join join, TileInput tile) {
+        return join.match() instanceof Match.Nearest(long millimetres)
+                ? new NearestLinker(job, join, millimetres, tile)
+                : new CellLinker(job, join, tile);
+    }
+
+    static boolean canLink(Job job, Join join) {
+        return join.match() instanceof Match.Cell
+                || (join.match() instanceof Match.Nearest
+                        && job.driver().schema().geometry() instanceof Geometry.Swath
+                        && join.dataset().schema().geometry() instanceof Geometry.Swath);
+    }
+
+    /** Writes a link for each cell. Null if the partners are too scattered for {@link #MOST_PAGES}. */
+    @Nullable
+    Linked link(PointPatch driver, PointBuffer points, int[] links);
+
+    /** The partner's step that a driving time is matched with, or {@link #NO_STEP}. */
+    int stepAt(long time);
+
+    /** That of all these times, or {@link #VARIOUS_STEPS} unless it is easily seen that there is one. */
+    int stepOfAll(TimeRange times);
+
+    /** One of those that the last patch was linked to, from 1 on. */
+    PartnerPage page(int number, int step);
+}

@@ -1,0 +1,86 @@
+package org.trixel.compute.quantile;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.wire.WireReader;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/**
+ * A merger's side of one quantile. After each pass it finds, for every open group, the bucket that holds the wanted
+ * rank. If that bucket has one value, it is the answer; otherwise it is the next pass's {@link KeyRange}.
+ */
+public final class QuantileSelection {
+    /** A group that needs another pass: the answer has this rank among the {@code count} values in the window. */
+    private record Search(KeyRange keyRange, long rank, long count) {}
+
+    private final double q;
+    private @Nullable KeyHistogram[] histograms = {};
+    private @Nullable Search[] searches = {};
+    private double[] answers = {};
+
+    public QuantileSelection(double q) {
+        this.q = q;
+    }
+
+    public void grow(int capacity) {
+        int known = answers.length;
+        histograms = Arrays.copyOf(histograms, capacity);
+        searches = Arrays.copyOf(searches, capacity);
+        answers = Arrays.copyOf(answers, capacity);
+        Arrays.fill(answers, known, capacity, Double.NaN);
+    }
+
+    /** Adds what {@link QuantileCandidates} wrote for a group. */
+    public void merge(int slot, WireReader in, int bucketLimit) {
+        int buckets = in.readLength();
+        if (buckets > 0) {
+            in.require(Double.isNaN(answers[slot]));
+            if (histograms[slot] == null) {
+                histograms[slot] = new KeyHistogram(bucketLimit, 0);
+            }
+            histograms[slot].merge(buckets, in);
+        }
+    }
+
+    /** Ends a pass, in which every tile must have been merged once. */
+    public void narrow() {
+        for (int slot = 0; slot < histograms.length; slot++) {
+            KeyHistogram histogram = histograms[slot];
+            Search search = searches[slot];
+            long count = histogram == null ? 0 : histogram.count();
+            if (search != null && search.count() != count) {
+                throw new TrixelException(
+                        ErrorCode.INTERNAL,
+                        "One pass of a quantile saw %d values where the last saw %d. Run the job again.",
+                        count,
+                        search.count());
+            }
+            if (count > 0) {
+                long rank = search != null ? search.rank() : Math.clamp((long) Math.ceil(q * count), 1, count);
+                narrow(slot, histogram.bucketOfRank(rank), rank);
+            }
+        }
+        Arrays.fill(histograms, null);
+    }
+
+    private void narrow(int slot, KeyHistogram.Bucket bucket, long rank) {
+        if (bucket.isOneKey()) {
+            answers[slot] = KeyRange.valueOf(bucket.floor());
+            searches[slot] = null;
+        } else {
+            searches[slot] =
+                    new Search(new KeyRange(bucket.floor(), bucket.shift()), rank - bucket.below(), bucket.count());
+        }
+    }
+
+    /** Where the next pass must look, or null if the group needs none. */
+    public @Nullable KeyRange window(int slot) {
+        return searches[slot] == null ? null : searches[slot].keyRange();
+    }
+
+    /** NaN for a group without values. Only once the group has no window. */
+    public double answer(int slot) {
+        return answers[slot];
+    }
+}

@@ -1,0 +1,295 @@
+package org.trixel.ingest;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Experiment;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.piece.cut.Batch;
+import org.trixel.piece.cut.CutterLimits;
+import org.trixel.piece.cut.PieceCutter;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.BatchManifest;
+import org.trixel.protocol.v1.Committed;
+import org.trixel.protocol.v1.CutProto;
+import org.trixel.protocol.v1.IngestManifest;
+import org.trixel.protocol.v1.Parcel;
+import org.trixel.protocol.v1.Receipt;
+import org.trixel.protocol.v1.Receipts;
+import org.trixel.protocol.v1.ReplicateRequest;
+import org.trixel.protocol.v1.TileSetProto;
+
+/**
+ * One attempt at an ingest, under an id of its own: cuts sources into batches, has their pieces replicated meanwhile,
+ * and commits. Closing it before it has committed aborts it. For one thread at a time.
+ */
+public final class IngestPipeline implements AutoCloseable {
+    /** A parcel is sent once it holds this much. */
+    public static final int PARCEL_BYTES = 4 << 20;
+
+    /** What a unit is taken to add to the manifest, beside its name. */
+    private static final int UNIT_BYTES = 32;
+
+    private final IngestCalls calls;
+    private final Dataset dataset;
+    private final Duration timeout;
+    private final UUID id = UUID.randomUUID();
+    private final TaskGroup senders;
+
+    /** Hands one batch's parcels to the senders while the next is cut. The senders are its own until it has ended. */
+    private final TaskGroup dispatcher = new TaskGroup(1);
+
+    private final List<SentBatch> batches = new ArrayList<>();
+
+    /** For each of the cutter's units. */
+    private final List<Experiment> experiments = new ArrayList<>();
+
+    private final IngestLease lease;
+    private final PieceCutter cutter;
+    private final Listener listener;
+    private final long maxManifestBytes;
+    private final AtomicLong manifestBytes = new AtomicLong();
+
+    /**
+     * @param batchBytes the {@link PieceCutter}'s budget. An upload holds up to three times as much, and one band as it is read.
+     * @param maxManifestBytes an ingest whose units and receipts come to more is refused, as soon as they do
+     * @param renewalPeriod how often the ingest's lease is renewed
+     * @param timeout how long a call may wait without progress
+     */
+    public record Settings(
+            long batchBytes,
+            CutterLimits cutterLimits,
+            long maxManifestBytes,
+            int parcelsInFlight,
+            Duration renewalPeriod,
+            Duration timeout) {}
+
+    public interface Listener {
+        /** Called on the thread that cuts, before each batch is sent. It may throw, to end the upload. */
+        default void beforeBatch() {}
+
+        /** About this many more cells have all their copies. Called on any thread. */
+        void stored(double cells);
+    }
+
+    public IngestPipeline(IngestCalls calls, Dataset dataset, Tiling tiling, Settings settings, Listener listener) {
+        this.calls = calls;
+        this.dataset = dataset;
+        this.timeout = settings.timeout();
+        this.listener = listener;
+        this.maxManifestBytes = settings.maxManifestBytes();
+        this.cutter = new PieceCutter(dataset, tiling, settings.batchBytes(), settings.cutterLimits(), this::send);
+        this.senders = new TaskGroup(settings.parcelsInFlight());
+        this.lease = new IngestLease(calls, id, settings.renewalPeriod());
+    }
+
+    public UUID id() {
+        return id;
+    }
+
+    /** Reads all of a source, which may be closed afterwards. */
+    public void add(CellSource source) {
+        for (IngestUnit unit : source.units()) {
+            countInManifest(UNIT_BYTES
+                    + (unit instanceof IngestUnit.Granule granule
+                            ? granule.name().length()
+                            : 0)
+                    + source.experiment().name().length());
+            experiments.add(source.experiment());
+        }
+        cutter.add(source);
+    }
+
+    /** Returns when every piece has its copies. No source may be added afterwards. */
+    public void finish() {
+        cutter.finish();
+        dispatcher.awaitAll();
+        senders.awaitAll();
+    }
+
+    /** Call {@link #finish} first. After a {@code WRITE_CONFLICT} the attempt is still open, and this may be called again. */
+    public Committed commit() {
+        Committed outcome = commitOrBar(manifest(cutter.units()));
+        lease.committed();
+        return outcome;
+    }
+
+    /** Those that were given a place, each counted once at each step. */
+    public long cells() {
+        return cutter.cells();
+    }
+
+    /** The cells without a usable position or time. */
+    public long dropped() {
+        return cutter.dropped();
+    }
+
+    /**
+     * A refusal is not final: an earlier try, held up at another node, may yet commit with renewed receipts. Were the
+     * ingest started again before this attempt is barred, it could take effect twice, and undo a later one.
+     */
+    private Committed commitOrBar(IngestManifest manifest) {
+        try {
+            return calls.commit(manifest);
+        } catch (TrixelException refusal) {
+            if (refusal.code() != ErrorCode.STALE_INGEST) {
+                throw refusal;
+            }
+            lease.abandon(timeout);
+            try {
+                return calls.commit(manifest);
+            } catch (TrixelException e) {
+                throw e.code() == ErrorCode.STALE_INGEST ? refusal : e;
+            }
+        }
+    }
+
+    private void send(Batch batch) {
+        listener.beforeBatch();
+        checkState(batch.number() == batches.size(), "Batches must come in order");
+        lease.beforeSending();
+        SentBatch sent = new SentBatch(batch);
+        batches.add(sent);
+        Queue<Parcel> parcels = parcelsOf(batch);
+        AtomicInteger parcelsLeft = new AtomicInteger(parcels.size());
+        double cellsPerByte = (double) batch.cells() / sent.description.getBytes();
+        dispatcher.start(() -> {
+            while (!parcels.isEmpty()) {
+                Parcel parcel = parcels.remove();
+                senders.start(() -> {
+                    sent.add(replicate(parcel));
+                    listener.stored(cellsPerByte * bytesOf(parcel));
+                    if (parcelsLeft.decrementAndGet() == 0) {
+                        countInManifest(sent.manifest().getSerializedSize());
+                    }
+                });
+            }
+        });
+    }
+
+    private void countInManifest(long bytes) {
+        if (manifestBytes.addAndGet(bytes) > maxManifestBytes) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The ingest has too many steps, granules or pieces for one commit. Nothing was ingested. Ingest fewer"
+                            + " files at a time.");
+        }
+    }
+
+    private Queue<Parcel> parcelsOf(Batch batch) {
+        Queue<Parcel> parcels = new ArrayDeque<>();
+        Parcel.Builder parcel = Parcel.newBuilder().setBatch(ModelWire.encode(new BatchId(id, batch.number())));
+        long bytes = 0;
+        for (Map.Entry<Tile, List<byte[]>> piece : batch.parts().entrySet()) {
+            ByteString joined =
+                    ByteString.copyFrom(Lists.transform(piece.getValue(), UnsafeByteOperations::unsafeWrap));
+            parcel.addPiecesBuilder().setTile(ModelWire.encode(piece.getKey())).setPiece(joined);
+            bytes += joined.size();
+            if (bytes >= PARCEL_BYTES || piece.getKey().equals(batch.parts().lastKey())) {
+                parcels.add(parcel.build());
+                parcel.clearPieces();
+                bytes = 0;
+            }
+        }
+        return parcels;
+    }
+
+    private Receipts replicate(Parcel parcel) {
+        return calls.replicate(ReplicateRequest.newBuilder()
+                .setParcel(parcel)
+                .setCut(CutProto.newBuilder().setDataset(dataset.id()).setHalo(ModelWire.encode(dataset.ingestHalo())))
+                .setTimeoutMillis(timeout.toMillis())
+                .build());
+    }
+
+    private static long bytesOf(Parcel parcel) {
+        return parcel.getPiecesList().stream()
+                .mapToLong(piece -> piece.getPiece().size())
+                .sum();
+    }
+
+    private IngestManifest manifest(List<IngestUnit> units) {
+        IngestManifest.Builder manifest = IngestManifest.newBuilder()
+                .setIngest(id.toString())
+                .setDataset(dataset.id())
+                .setHalo(ModelWire.encode(dataset.ingestHalo()));
+        for (IngestUnit unit : units) {
+            switch (unit) {
+                case IngestUnit.Step step -> manifest.addSteps(step.time());
+                case IngestUnit.Granule granule -> manifest.addGranules(granule.name());
+            }
+        }
+        if (experiments.stream().anyMatch(Experiment::isKnown)) {
+            experiments.forEach(experiment -> manifest.addExperiments(experiment.name()));
+        }
+        batches.forEach(batch -> manifest.addBatches(batch.manifest()));
+        return manifest.build();
+    }
+
+    @Override
+    public void close() {
+        dispatcher.close();
+        senders.close();
+        lease.close();
+    }
+
+    /** What the commit needs to know of a batch, without its bytes. */
+    private static final class SentBatch {
+        private final BatchManifest description;
+        /** One receipt for each node and disk, keyed by itself without tiles. */
+        private final Map<Receipt, TileSetProto> receipts = new LinkedHashMap<>();
+
+        SentBatch(Batch batch) {
+            LongSummaryStatistics sizes = batch.parts().values().stream()
+                    .mapToLong(parts ->
+                            parts.stream().mapToLong(part -> part.length).sum())
+                    .summaryStatistics();
+            description = BatchManifest.newBuilder()
+                    .setFootprint(TileSetWire.encode(batch.parts().keySet()))
+                    .addAllUnits(Ints.asList(batch.units()))
+                    .setTimes(ModelWire.encode(batch.times()))
+                    .addAllOwnedTimes(
+                            batch.ownedTimes().stream().map(ModelWire::encode).toList())
+                    .setCells(batch.cells())
+                    .setLargestPiece(sizes.getMax())
+                    .setBytes(sizes.getSum())
+                    .build();
+        }
+
+        synchronized void add(Receipts more) {
+            for (Receipt receipt : more.getReceiptsList()) {
+                receipts.merge(receipt.toBuilder().clearTiles().build(), receipt.getTiles(), TileSetWire::union);
+            }
+        }
+
+        synchronized BatchManifest manifest() {
+            BatchManifest.Builder manifest = description.toBuilder();
+            receipts.forEach(
+                    (receipt, tiles) -> manifest.addReceipts(receipt.toBuilder().setTiles(tiles)));
+            return manifest.build();
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package org.trixel.job;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.trixel.job.expression.FormulaReader;
+import org.trixel.job.expression.JobFormulas;
+import org.trixel.job.expression.NameResolver;
+import org.trixel.job.group.GroupReader;
+import org.trixel.job.group.Grouping;
+import org.trixel.job.join.Join;
+import org.trixel.job.join.JoinReader;
+import org.trixel.job.text.JobField;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/** Resolves a job's names against datasets, and has each section of its text read and checked. */
+final class JobBinder {
+    private static final Pattern ALIAS = Pattern.compile("[A-Za-z_]\\w*");
+    private static final int MOST_JOINS = 64;
+
+    private final JobSpec spec;
+    private final Function<String, Optional<Dataset>> datasets;
+
+    JobBinder(JobSpec spec, Function<String, Optional<Dataset>> datasets) {
+        this.spec = spec;
+        this.datasets = datasets;
+    }
+
+    Job bind(String regionsGeoJson) {
+        Dataset driver = dataset(spec.get("from").text());
+        Map<String, Dataset> aliases = aliases(driver);
+        JobFormulas formulas = FormulaReader.read(
+                spec.get("where"), spec.get("compute"), new NameResolver(aliases, spec.get("select")));
+
+        List<Join> joins = new ArrayList<>();
+        spec.get("join")
+                .members()
+                .forEach((alias, field) -> joins.add(new JoinReader(field, driver, aliases.get(alias))
+                        .read(alias, formulas.layersOf(joins.size()))));
+
+        GroupReader groups = new GroupReader(spec.get("group"), driver);
+        Grouping grouping = groups.read(spec.get("time"), spec.get("region"), regionsGeoJson, formulas);
+        for (String dimension : groups.dimensions()) {
+            if (spec.get("compute").members().containsKey(dimension)) {
+                throw spec.get("compute")
+                        .get(dimension)
+                        .refusal("the result has a dimension of that name. Rename the entry.");
+            }
+        }
+        return new Job(spec.text(), driver, joins, exchangingAliases(), formulas, grouping);
+    }
+
+    /** {@code halo: exchange} may stand in one join, or at the top for all. */
+    private Set<String> exchangingAliases() {
+        boolean all = saysExchange(spec.get("halo"));
+        return spec.get("join").members().entrySet().stream()
+                .filter(join -> saysExchange(join.getValue().get("halo")) || all)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean saysExchange(JobField halo) {
+        return halo.optional().map(field -> field.oneOf("exchange")).isPresent();
+    }
+
+    /** The driver first, then the joins in order. */
+    private Map<String, Dataset> aliases(Dataset driver) {
+        Map<String, JobField> joins = spec.get("join").members();
+        if (joins.size() > MOST_JOINS) {
+            throw spec.get("join")
+                    .refusal("there are %d joins, and the limit is %d. Split the job.", joins.size(), MOST_JOINS);
+        }
+        Map<String, Dataset> aliases = new LinkedHashMap<>();
+        aliases.put(driver.name(), driver);
+        joins.forEach((alias, join) -> {
+            if (!ALIAS.matcher(alias).matches()) {
+                throw join.refusal(
+                        "this cannot be an alias. Use letters, digits and _, and do not start with a digit.");
+            }
+            if (alias.equals(driver.name())) {
+                throw join.refusal(
+                        "this already names the driving dataset. A self-join needs an alias of its own, as in "
+                                + "'other: {dataset: %s, match: ...}'.",
+                        alias);
+            }
+            aliases.put(
+                    alias,
+                    dataset(join.get("dataset").optional().map(JobField::text).orElse(alias)));
+        });
+        return aliases;
+    }
+
+    private Dataset dataset(String name) {
+        return datasets.apply(name)
+                .orElseThrow(() -> new TrixelException(
+                        ErrorCode.UNKNOWN_DATASET,
+                        "There is no dataset '%s'. See what exists with 'trixel dataset list', or make it with "
+                                + "'trixel dataset create'.",
+                        name));
+    }
+}

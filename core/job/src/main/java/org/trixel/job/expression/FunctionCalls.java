@@ -1,0 +1,110 @@
+package org.trixel.job.expression;
+
+import java.util.List;
+import java.util.Locale;
+import org.trixel.job.text.JobField;
+
+/** The functions and aggregates that a formula may call. */
+final class FunctionCalls {
+    private static final List<String> AGGREGATES =
+            List.of("count", "min", "max", "sum", "mean", "var", "std", "quantile");
+
+    private static final List<String> FUNCTIONS = List.of(
+            "abs",
+            "sqrt",
+            "floor",
+            "least",
+            "greatest",
+            "if",
+            "missing",
+            "bits",
+            "radians",
+            "exp",
+            "log",
+            "pow",
+            "sin",
+            "cos");
+
+    private FunctionCalls() {}
+
+    static void checkExists(String name, JobField place) {
+        if (!FUNCTIONS.contains(name) && !isAggregate(name)) {
+            throw place.refusal(
+                    "the function '%s' is unknown. There are %s, and the aggregates %s.",
+                    name, String.join(", ", FUNCTIONS), aggregateNames());
+        }
+    }
+
+    static boolean isAggregate(String name) {
+        return AGGREGATES.contains(name);
+    }
+
+    static String aggregateNames() {
+        return String.join(", ", AGGREGATES);
+    }
+
+    static Expression function(String name, List<Expression> arguments, JobField place) {
+        return switch (name) {
+            case "abs", "sqrt", "floor", "missing", "radians", "exp", "log", "sin", "cos" -> {
+                checkArguments(name, arguments, place, "x");
+                yield new Expression.Unary(UnaryOperator.valueOf(name.toUpperCase(Locale.ROOT)), arguments.getFirst());
+            }
+            case "least", "greatest", "pow" -> {
+                checkArguments(name, arguments, place, "x", "y");
+                yield new Expression.Binary(
+                        BinaryOperator.valueOf(name.toUpperCase(Locale.ROOT)), arguments.get(0), arguments.get(1));
+            }
+            case "if" -> {
+                checkArguments(name, arguments, place, "condition", "then", "otherwise");
+                yield new Expression.If(arguments.get(0), arguments.get(1), arguments.get(2));
+            }
+            case "bits" -> {
+                checkArguments(name, arguments, place, "x", "first", "count");
+                yield new Expression.Bits(arguments.get(0), arguments.get(1), arguments.get(2));
+            }
+            default -> throw new IllegalArgumentException("Not a function: " + name);
+        };
+    }
+
+    static Aggregate aggregate(String name, List<Expression> arguments, JobField place) {
+        if (name.equals("quantile")) {
+            checkArguments(name, arguments, place, "x", "q");
+            return new Aggregate.Quantile(arguments.getFirst(), fraction(arguments.getLast(), place));
+        }
+        if (name.equals("mean") && arguments.size() > 1) {
+            checkArguments(name, arguments, place, "x", "weight");
+            return new Aggregate.WeightedMean(arguments.getFirst(), arguments.getLast());
+        }
+        checkArguments(name, arguments, place, "x");
+        Expression x = arguments.getFirst();
+        return switch (name) {
+            case "count" -> new Aggregate.Count(x);
+            case "min" -> new Aggregate.Min(x);
+            case "max" -> new Aggregate.Max(x);
+            case "sum" -> new Aggregate.Sum(x);
+            case "mean" -> new Aggregate.Mean(x);
+            case "var" -> new Aggregate.Variance(x);
+            case "std" -> new Aggregate.StandardDeviation(x);
+            default -> throw new IllegalArgumentException("Not an aggregate: " + name);
+        };
+    }
+
+    private static double fraction(Expression q, JobField place) {
+        String problem = "a quantile's q must be a constant from 0 to 1, as in quantile(x, 0.95).";
+        double value = q.evaluate(_ -> {
+            throw place.refusal("%s", problem);
+        });
+        if (!(value >= 0 && value <= 1)) {
+            throw place.refusal("%s", problem);
+        }
+        return value + 0.0;
+    }
+
+    private static void checkArguments(String name, List<Expression> arguments, JobField place, String... parameters) {
+        if (arguments.size() != parameters.length) {
+            throw place.refusal(
+                    "%s() cannot take %d argument(s). Write %s(%s).",
+                    name, arguments.size(), name, String.join(", ", parameters));
+        }
+    }
+}

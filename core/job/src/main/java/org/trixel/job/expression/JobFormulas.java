@@ -1,0 +1,52 @@
+package org.trixel.job.expression;
+
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** All that a job evaluates: {@code where} and the aggregates' arguments for each cell, the entries for each group. */
+public record JobFormulas(Optional<Expression> where, List<Aggregate> aggregates, List<ComputeEntry> entries) {
+    /** The layers that are read from one join, or from {@link Expression.Value#DRIVER}, ascending. */
+    public int[] layersOf(int join) {
+        BitSet layers = new BitSet();
+        where.ifPresent(condition -> collectLayers(condition, join, layers));
+        for (Aggregate aggregate : aggregates) {
+            collectLayers(aggregate.argument(), join, layers);
+            if (aggregate instanceof Aggregate.WeightedMean mean) {
+                collectLayers(mean.weight(), join, layers);
+            }
+        }
+        return layers.stream().toArray();
+    }
+
+    /** How many different numbers, variables and operations all the formulas have between them. */
+    public int distinctSteps() {
+        Set<Expression> steps = new HashSet<>();
+        where.ifPresent(condition -> collectSteps(condition, steps));
+        entries.forEach(entry -> collectSteps(entry.expression(), steps));
+        for (Aggregate aggregate : aggregates) {
+            collectSteps(aggregate.argument(), steps);
+            if (aggregate instanceof Aggregate.WeightedMean mean) {
+                collectSteps(mean.weight(), steps);
+            }
+        }
+        return steps.size();
+    }
+
+    private static void collectSteps(Expression expression, Set<Expression> steps) {
+        if (steps.add(expression)) {
+            expression.operands().forEach(operand -> collectSteps(operand, steps));
+        }
+    }
+
+    private static void collectLayers(Expression expression, int join, BitSet layers) {
+        if (expression instanceof Expression.Value value && value.join() == join) {
+            layers.set(value.layer());
+        }
+        for (Expression operand : expression.operands()) {
+            collectLayers(operand, join, layers);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package org.trixel.job.text;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
+import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
+import com.google.common.base.Ascii;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.model.work.YieldPoint;
+
+/** Reads YAML or JSON into {@link JobField}s, in bounded time and memory whatever the text. */
+public final class JobTextParser {
+    private static final int LONGEST_TEXT = 256 * 1024;
+    private static final int DEEPEST_NESTING = 8;
+    private static final int BYTES_PER_FIELD = 200;
+    private static final JsonFactory JSON = new JsonFactory();
+    private static final YAMLFactory YAML = new YAMLFactory();
+
+    private JobTextParser() {}
+
+    public static JobField read(String text) {
+        if (text.length() > LONGEST_TEXT) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The job has %,d characters, and the limit is %,d. Split it into several jobs.",
+                    text.length(),
+                    LONGEST_TEXT);
+        }
+        try {
+            return readEither(text.startsWith("\uFEFF") ? text.substring(1) : text);
+        } catch (IOException | IllegalArgumentException e) {
+            String reason = e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage();
+            throw new TrixelException(ErrorCode.BAD_JOB, "The job is not valid YAML or JSON: %s", reason).causedBy(e);
+        }
+    }
+
+    /** JSON is nearly YAML, but may be indented with tabs. */
+    private static JobField readEither(String text) throws IOException {
+        if (text.stripLeading().startsWith("{")) {
+            try {
+                return readDocument(JSON, text);
+            } catch (JsonProcessingException _) {
+                // YAML may start with a brace too.
+            }
+        }
+        return readDocument(YAML, text);
+    }
+
+    private static JobField readDocument(JsonFactory format, String text) throws IOException {
+        try (JsonParser parser = format.createParser(text)) {
+            parser.nextToken();
+            JobField root = readValue(parser, "", 0);
+            if (parser.nextToken() != null) {
+                throw root.refusal("a second document follows the first. Give each job a file of its own.");
+            }
+            return root;
+        }
+    }
+
+    private static JobField readValue(JsonParser parser, String path, int depth) throws IOException {
+        MemoryAccount.current().add(MemoryUse.TEXT, BYTES_PER_FIELD + 2L * path.length());
+        YieldPoint.offer();
+        JobField absent = new JobField(path, null);
+        if (depth > DEEPEST_NESTING) {
+            throw absent.refusal("this is nested more deeply than any part of a job. Check the indentation.");
+        }
+        if (parser instanceof YAMLParser yaml && yaml.isCurrentAlias()) {
+            throw absent.refusal("YAML aliases (*%s) are not accepted. Write the value out.", parser.getText());
+        }
+        return switch (parser.currentToken()) {
+            case null -> absent;
+            case VALUE_NULL -> absent;
+            case START_OBJECT -> new JobField(path, readMembers(parser, path, depth));
+            case START_ARRAY -> new JobField(path, readItems(parser, path, depth));
+            default -> new JobField(path, parser.getText());
+        };
+    }
+
+    private static Map<String, JobField> readMembers(JsonParser parser, String path, int depth) throws IOException {
+        Map<String, JobField> members = new LinkedHashMap<>();
+        while (parser.nextToken() == JsonToken.FIELD_NAME) {
+            String key = parser.currentName();
+            parser.nextToken();
+            JobField member = readValue(parser, JobField.pathTo(path, shortened(key)), depth + 1);
+            if (members.put(key, member) != null) {
+                throw member.refusal("this key is given twice. Remove or rename one.");
+            }
+        }
+        return Collections.unmodifiableMap(members);
+    }
+
+    private static List<JobField> readItems(JsonParser parser, String path, int depth) throws IOException {
+        List<JobField> items = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY && parser.hasCurrentToken()) {
+            items.add(readValue(parser, path, depth + 1));
+        }
+        return List.copyOf(items);
+    }
+
+    /** Every field below a key repeats it in its path. */
+    private static String shortened(String key) {
+        return Ascii.truncate(key, 64, "...");
+    }
+}

@@ -1,0 +1,34 @@
+package org.trixel.model.cells;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+
+/** A few arrays that a source has been given back. The processor's cache holds them, as it would no new one. */
+public final class FloatArrayPool {
+    private static final int MOST_KEPT = 8;
+    private static final int LONGEST_KEPT = 1 << 20;
+
+    private final Deque<float[]> spares = new ArrayDeque<>();
+
+    public void take(LayerValues values) {
+        if (values instanceof LayerValues.Floats floats && floats.length() <= LONGEST_KEPT) {
+            spares.addFirst(floats.stored());
+            if (spares.size() > MOST_KEPT) {
+                spares.removeLast();
+            }
+        }
+    }
+
+    /** An array with any content: the last that was taken of this length, or else a new one. */
+    public float[] give(int length) {
+        for (Iterator<float[]> all = spares.iterator(); all.hasNext(); ) {
+            float[] spare = all.next();
+            if (spare.length == length) {
+                all.remove();
+                return spare;
+            }
+        }
+        return new float[length];
+    }
+}

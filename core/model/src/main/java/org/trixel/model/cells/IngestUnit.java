@@ -1,0 +1,35 @@
+package org.trixel.model.cells;
+
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.time.TimeRange;
+
+/** What an ingest adds or replaces as a whole. */
+public sealed interface IngestUnit {
+
+    /** A grid's time step. Its bounds are empty unless the dataset is {@link Schema.Timing#BOUNDED}. */
+    record Step(long time, TimeRange bounds) implements IngestUnit {
+        /** The one unit of a timeless dataset. */
+        public static final Step TIMELESS = at(0);
+
+        /** Bounds that reach further than this are not worth a copy in every bucket. */
+        public static final int MOST_BUCKETS_SPANNED = 3;
+
+        public static Step at(long time) {
+            return new Step(time, new TimeRange(time, time));
+        }
+
+        /** Holds its time and its bounds. */
+        public TimeRange span() {
+            TimeRange instant = new TimeRange(time, time + 1);
+            return bounds.length() == 0 ? instant : instant.span(bounds);
+        }
+
+        /** A long step is found by its bounds in a second copy, which lies in timeless tiles, and not in buckets. */
+        public boolean isLong(long bucketMillis) {
+            return span().length() > MOST_BUCKETS_SPANNED * bucketMillis;
+        }
+    }
+
+    /** One file of a swath, known by its base name. */
+    record Granule(String name) implements IngestUnit {}
+}

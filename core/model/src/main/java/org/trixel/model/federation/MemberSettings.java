@@ -1,0 +1,27 @@
+package org.trixel.model.federation;
+
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/**
+ * What the operator wants of a member.
+ *
+ * @param weight its capacity, relative to the others'. Data is shared out in proportion to it.
+ * @param draining whether it is to give up all that it holds
+ */
+public record MemberSettings(double weight, boolean draining) {
+    public static final MemberSettings DEFAULT = new MemberSettings(1, false);
+    private static final double LEAST_WEIGHT = 0.01;
+    private static final double MOST_WEIGHT = 100;
+
+    public MemberSettings {
+        if (!(weight >= LEAST_WEIGHT && weight <= MOST_WEIGHT)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "A weight lies between %s and %.0f, where 1 is an ordinary node; %s does not. To empty a node, drain it.",
+                    LEAST_WEIGHT,
+                    MOST_WEIGHT,
+                    weight);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package org.trixel.model.work;
+
+import java.util.function.Supplier;
+import org.trixel.model.error.TrixelException;
+
+/** Lets whoever runs a long computation hold it still, so that more urgent work can have its core, or cancel it. */
+public final class YieldPoint {
+    private static final Runnable NEVER = () -> {};
+    private static final ScopedValue<Runnable> OFFERS = ScopedValue.newInstance();
+
+    private YieldPoint() {}
+
+    /** Does the work on this thread. Each offer that it makes runs {@code onOffer}, which may block or throw. */
+    public static void during(Runnable work, Runnable onOffer) {
+        ScopedValue.where(OFFERS, onOffer).run(work);
+    }
+
+    /** As {@link #during}, but each offer first goes to whoever would have had it otherwise. */
+    public static <T> T alsoDuring(Supplier<T> work, Runnable onOffer) {
+        Runnable outer = OFFERS.orElse(NEVER);
+        Runnable both = () -> {
+            outer.run();
+            onOffer.run();
+        };
+        return ScopedValue.where(OFFERS, both).call(work::get);
+    }
+
+    /**
+     * Cheap. Call it about every millisecond, and while holding nothing that other scans wait for. Throws if the thread
+     * has been interrupted.
+     */
+    public static void offer() {
+        OFFERS.orElse(NEVER).run();
+        if (Thread.currentThread().isInterrupted()) {
+            throw TrixelException.interrupted();
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package org.trixel.piece;
+
+import com.google.common.hash.Hashing;
+import org.trixel.mesh.Box;
+import org.trixel.model.time.TimeRange;
+import org.trixel.piece.codec.LittleEndian;
+
+/** Half of a SHA-256 of a patch's positions, times and indexes, as they are stored. */
+public record PatchDigest(long first, long second) {
+    /** The block's numbers count from the extent's corner and the first time. */
+    static PatchDigest of(int cellCount, Box extent, TimeRange times, byte[] block) {
+        byte[] hash = Hashing.sha256()
+                .newHasher()
+                .putInt(cellCount)
+                .putInt(extent.south())
+                .putInt(extent.west())
+                .putLong(times.start())
+                .putBytes(block)
+                .hash()
+                .asBytes();
+        return new PatchDigest(LittleEndian.longAt(hash, 0), LittleEndian.longAt(hash, Long.BYTES));
+    }
+}

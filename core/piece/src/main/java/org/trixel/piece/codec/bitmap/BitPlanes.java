@@ -1,0 +1,82 @@
+package org.trixel.piece.codec.bitmap;
+
+import java.util.Arrays;
+import org.trixel.piece.codec.BlockBuffer;
+import org.trixel.piece.codec.ByteReader;
+import org.trixel.piece.codec.Corruption;
+import org.trixel.piece.codec.LittleEndian;
+import org.trixel.piece.codec.value.PackedCodes;
+
+/**
+ * A frame of <i>classes</i>, the whole numbers from 0 to 15 that masks and flags have, as a bitmap for each bit of their
+ * Gray codes. Neighbouring classes differ in one such bit, so the bitmaps have few edges and need no compressing. Any
+ * condition on them is a few operations on whole words. Not thread-safe.
+ */
+public final class BitPlanes {
+    public static final int MOST = 4;
+    public static final int CLASSES = 1 << MOST;
+
+    private static final long[] UNUSED = new long[BitStreams.WORDS];
+    private static final long LOWEST_BITS = 0x1111111111111111L;
+    private static final int CODES_IN_A_WORD = Long.SIZE / MOST;
+
+    private final long[][] planes = {UNUSED, UNUSED, UNUSED, UNUSED};
+    private int count;
+    private byte[] codes = {};
+
+    public static int grayCode(int number) {
+        return number ^ number >> 1;
+    }
+
+    void read(ByteReader in, int planeCount, CellMask cells) {
+        Corruption.check(planeCount <= MOST, "a frame has too many planes");
+        int forms = in.readByte();
+        for (int bit = 0; bit < planeCount; bit++, forms >>= BitmapCodec.FORM_BITS) {
+            if (planes[bit] == UNUSED) {
+                planes[bit] = new long[BitStreams.WORDS];
+            }
+            BitmapCodec.read(in, forms & BitmapCodec.FORM_MASK, cells, planes[bit]);
+        }
+        for (int bit = planeCount; bit < MOST && planes[bit] != UNUSED; bit++) {
+            Arrays.fill(planes[bit], 0);
+        }
+        count = planeCount;
+        in.expectEnd();
+    }
+
+    void findNonZeros(long[] nonZero) {
+        for (int word = 0; word < BitStreams.WORDS; word++) {
+            nonZero[word] = planes[0][word] | planes[1][word] | planes[2][word] | planes[3][word];
+        }
+    }
+
+    /** Clears the cells whose class is not in a set. Missing ones are kept if {@code whenMissing} is all ones. */
+    public void retain(int classes, long[] missing, long whenMissing, long[] cells) {
+        int grayCodes = 0;
+        for (int left = classes & (1 << (1 << count)) - 1; left != 0; left &= left - 1) {
+            grayCodes |= 1 << grayCode(Integer.numberOfTrailingZeros(left));
+        }
+        BitmapLoops.KERNELS.best().retain(planes, count, grayCodes, missing, whenMissing, cells);
+    }
+
+    /** The non-zero classes, as any other frame has its values. They are good until this is called again. */
+    public PackedCodes toCodes(long[] nonZero, int nonZeros) {
+        if (codes.length == 0) {
+            codes = new byte[CellMask.MOST * MOST / Byte.SIZE + BlockBuffer.SPARE_BYTES];
+        }
+        Arrays.fill(codes, (byte) 0);
+        long[] binary = new long[BitStreams.WORDS];
+        long[] byRank = new long[BitStreams.WORDS + 1];
+        for (int bit = count - 1; bit >= 0; bit--) {
+            for (int word = 0; word < BitStreams.WORDS; word++) {
+                binary[word] ^= planes[bit][word];
+            }
+            BitStreams.extract(binary, nonZero, byRank);
+            for (int rank = 0, at = 0; rank < nonZeros; rank += CODES_IN_A_WORD, at += Long.BYTES) {
+                long spread = Long.expand(byRank[rank >> 6] >>> rank, LOWEST_BITS << bit);
+                LittleEndian.putLong(codes, at, LittleEndian.longAt(codes, at) | spread);
+            }
+        }
+        return new PackedCodes(codes, 0, 0, 0, MOST, (1 << count) - 1);
+    }
+}

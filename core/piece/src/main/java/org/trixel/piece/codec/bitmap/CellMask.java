@@ -1,0 +1,69 @@
+package org.trixel.piece.codec.bitmap;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Which bits of a frame's bitmaps are cells. They are numbered word by word, from the lowest bit up. */
+public final class CellMask {
+    public static final int MOST = BitStreams.WORDS * Long.SIZE;
+
+    private static final CellMask ALL = new CellMask(lowest(MOST));
+
+    /** By count. */
+    private static final @Nullable CellMask[] FIRST = new CellMask[MOST + 1];
+
+    private final long[] words;
+    private final int count;
+    private final int wordsInUse;
+
+    private CellMask(long[] words) {
+        int cells = 0;
+        int inUse = 0;
+        for (int word = 0; word < BitStreams.WORDS; word++) {
+            cells += Long.bitCount(words[word]);
+            inUse |= (words[word] == 0 ? 0 : 1) << word;
+        }
+        this.words = words;
+        this.count = cells;
+        this.wordsInUse = inUse;
+    }
+
+    /** Takes a bitmap over. */
+    public static CellMask of(long[] words) {
+        return Arrays.equals(words, ALL.words) ? ALL : new CellMask(words);
+    }
+
+    /** With no gaps, so that a cell's number is that of its bit. */
+    public static CellMask first(int count) {
+        // A race only makes one twice: its fields are final.
+        CellMask cells = FIRST[count];
+        if (cells == null) {
+            cells = count == MOST ? ALL : new CellMask(lowest(count));
+            FIRST[count] = cells;
+        }
+        return cells;
+    }
+
+    private static long[] lowest(int count) {
+        long[] words = new long[BitStreams.WORDS];
+        Arrays.fill(words, 0, count / Long.SIZE, -1);
+        if (count % Long.SIZE != 0) {
+            words[count / Long.SIZE] = (1L << count) - 1;
+        }
+        return words;
+    }
+
+    /** Their bitmap, which the caller must not change. */
+    public long[] words() {
+        return words;
+    }
+
+    public int count() {
+        return count;
+    }
+
+    /** A bit for each word that has any. */
+    int wordsInUse() {
+        return wordsInUse;
+    }
+}

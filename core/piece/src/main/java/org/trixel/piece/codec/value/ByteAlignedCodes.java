@@ -1,0 +1,76 @@
+package org.trixel.piece.codec.value;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.trixel.piece.codec.BlockParts;
+import org.trixel.piece.codec.ByteWriter;
+import org.trixel.piece.codec.ChecksummedBlock;
+import org.trixel.piece.codec.bitmap.CellMask;
+
+/**
+ * Zstandard cannot see that codes repeat if they straddle bytes. So a block that it shrinks even so, as it does those with
+ * few distinct values, is tried again with every offset widened to whole bytes. Readers need not know.
+ */
+public final class ByteAlignedCodes {
+    /** More bytes have to be decompressed at every scan, so a good part of the stored ones must be saved. */
+    private static final double WORTHWHILE_SHARE = 0.85;
+
+    private static final int WIDEST = Integer.SIZE;
+
+    private ByteAlignedCodes() {}
+
+    /** As {@link FrameEncoder#sealInParts}, in whichever way is better. */
+    public static BlockParts seal(List<byte[]> frames, CellMask cells) {
+        BlockParts block = FrameEncoder.sealInParts(frames);
+        if (!ChecksummedBlock.isCompressed(block)) {
+            return block;
+        }
+        FrameReader stored = new FrameReader(block.join(), frames.size(), cells);
+        int saved = -block.length();
+        int others = 0;
+        for (int frame = 0; frame < frames.size(); frame++) {
+            int length = frames.get(frame).length;
+            saved += length;
+            others += straddles(stored.at(frame)) ? stored.lengthBeforeCodes() : length;
+        }
+        // Unless more was saved than bitmaps and headers could give, the codes may well be noise.
+        if (saved <= others / 2) {
+            return block;
+        }
+        List<byte[]> widened = new ArrayList<>();
+        for (int frame = 0; frame < frames.size(); frame++) {
+            widened.add(straddles(stored.at(frame)) ? widen(stored, frames.get(frame)) : frames.get(frame));
+        }
+        BlockParts other = widened.equals(frames) ? block : FrameEncoder.sealInParts(widened);
+        return other.length() < WORTHWHILE_SHARE * block.length() ? other : block;
+    }
+
+    /** A stored frame as its encoder made it, for a block that will choose anew. */
+    public static byte[] narrowed(FrameReader frame) {
+        byte[] bytes = frame.toBytes();
+        int width = frame.hasPlanes() ? 0 : frame.codes().width();
+        if (width == 0 || width > WIDEST || frame.codes().largest() >>> width - 1 != 0) {
+            return bytes;
+        }
+        long[] codes = new long[frame.nonZeroCount()];
+        Arrays.setAll(codes, frame.codes()::get);
+        ByteWriter out = new ByteWriter(bytes.length);
+        out.write(Arrays.copyOf(bytes, frame.lengthBeforeCodes()));
+        PackedCodes.write(codes, codes.length, out);
+        return out.toByteArray();
+    }
+
+    /** Narrower codes stay as they are, since conditions are tested on whole words of them. */
+    private static boolean straddles(FrameReader frame) {
+        int width = frame.hasPlanes() ? 0 : frame.codes().width();
+        return width > PackedCodes.WIDEST_MATCHED && width < WIDEST && width % Byte.SIZE != 0;
+    }
+
+    private static byte[] widen(FrameReader frame, byte[] bytes) {
+        ByteWriter out = new ByteWriter(2 * bytes.length);
+        out.write(Arrays.copyOf(bytes, frame.lengthBeforeCodes()));
+        frame.codes().writeInWholeBytes(frame.nonZeroCount(), out);
+        return out.toByteArray();
+    }
+}

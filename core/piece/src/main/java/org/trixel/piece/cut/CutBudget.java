@@ -1,0 +1,90 @@
+package org.trixel.piece.cut;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.piece.GridPatch;
+import org.trixel.piece.Patch;
+import org.trixel.piece.codec.ChecksummedBlock;
+import org.trixel.piece.codec.value.FrameEncoder;
+
+/**
+ * How much is read, held and packed at once, given the memory for a batch and the layers of a cell.
+ *
+ * @param copies how often the halo has a cell encoded, rounded down
+ */
+record CutBudget(long batchBytes, int layers, int copies, CutterLimits cutterLimits) {
+    /** So that any patch fits in a piece with room to spare. */
+    static final int MAX_PATCH_BYTES = Batch.MAX_PIECE_BYTES / 2;
+
+    /** About what the JVM spends on an array and a reference to it. */
+    static final int ARRAY_OVERHEAD_BYTES = 24;
+
+    /** A whole step of a global 0.1-degree grid, since files are often compressed a step at a time. */
+    private static final int MAX_GRID_BAND_CELLS = 8 << 20;
+
+    private static final int MAX_POINT_BAND_CELLS = 2 << 20;
+
+    /** Positions and times as read, and the indexes that sort them. */
+    private static final int BYTES_PER_POINT = 32;
+
+    CutBudget {
+        checkArgument(batchBytes > 0, "A budget must be positive");
+        if (patchCells(layers) < GridPatch.COLUMNS) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "A cell of this dataset has %d values, which is too many. Create it with fewer --variables.",
+                    layers);
+        }
+    }
+
+    int patchCells() {
+        return patchCells(layers);
+    }
+
+    /** Leaves room for headers, so that what was held together goes into one batch. */
+    long stageBytes() {
+        return batchBytes - batchBytes / 8;
+    }
+
+    /** A multiple of a patch's rows, or else a power of two, so that no band splits a patch needlessly. */
+    int gridBandRows(int columns) {
+        int rows = rowsWithin(MAX_GRID_BAND_CELLS, 0, columns);
+        if (patchCells() < Patch.MAX_CELLS) {
+            rows = Math.min(rows, patchCells() / GridPatch.COLUMNS);
+        }
+        return rows < GridPatch.ROWS ? Integer.highestOneBit(rows) : rows - rows % GridPatch.ROWS;
+    }
+
+    int pointBandRows(int columns) {
+        return rowsWithin(MAX_POINT_BAND_CELLS, BYTES_PER_POINT, columns);
+    }
+
+    static TrixelException rowTooLarge() {
+        return new TrixelException(
+                ErrorCode.LIMIT_EXCEEDED,
+                "One row of cells, with its levels and halo, takes more memory than a node gives an ingest. Nothing was"
+                        + " ingested. Use a dataset with fewer --variables or a narrower halo, or ask the operator for"
+                        + " a TRIXEL_LOADER_TOKEN, with which this machine does the work.");
+    }
+
+    /** The batch's budget goes by float32, which is usual. A confinement must hold for float64 too. */
+    private int rowsWithin(int maxCells, int positionBytes, int columns) {
+        long usualCells = batchBytes / Math.max(1, (long) Float.BYTES * layers + positionBytes) / copies;
+        long confinedCells = cutterLimits.bandBytes() / Math.max(1, (long) Double.BYTES * layers + positionBytes);
+        if (confinedCells < columns) {
+            throw rowTooLarge();
+        }
+        // Half leaves room for ordinary halos, so that few bands need to be cut twice.
+        long cells = Math.min(maxCells, Math.min(usualCells, confinedCells / 2));
+        return (int) Math.max(1, cells / Math.max(1, columns));
+    }
+
+    private static int patchCells(int layers) {
+        int frameBytes = MAX_PATCH_BYTES / Math.max(1, layers)
+                - FrameEncoder.MAX_OVERHEAD_BYTES
+                - ChecksummedBlock.TRAILER_BYTES;
+        return (int) Math.min(Patch.MAX_CELLS, frameBytes / FrameEncoder.MAX_BYTES_PER_CELL);
+    }
+}

@@ -1,0 +1,25 @@
+package org.trixel.piece.cut;
+
+import java.util.function.Supplier;
+
+/** Limits on a {@link PieceCutter} that shares its process with other work, as on a node. */
+public interface CutterLimits {
+    /** For a cutter that has its process to itself. */
+    CutterLimits NONE = new CutterLimits() {
+        @Override
+        public long bandBytes() {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
+        public <T> T compute(Supplier<T> work) {
+            return work.get();
+        }
+    };
+
+    /** The most memory that one band may take as it is read, and again once it is encoded, halo copies included. */
+    long bandBytes();
+
+    /** Runs work that keeps a core busy. That work never waits for a source's {@code fetch} or for the sink. */
+    <T> T compute(Supplier<T> work);
+}

@@ -1,0 +1,89 @@
+package org.trixel.piece.cut;
+
+import java.util.List;
+import org.trixel.mesh.Trixel;
+import org.trixel.piece.EncodedPatch;
+import org.trixel.piece.GridPatch;
+import org.trixel.piece.GridShape;
+import org.trixel.piece.PatchShape;
+import org.trixel.piece.PatchSteps;
+import org.trixel.piece.PointWriter;
+import org.trixel.piece.codec.BlockParts;
+
+/** The cells of a band that form one patch in one trixel. */
+sealed interface PatchSelection {
+    Trixel trixel();
+
+    /** Whether the trixel holds their centres. If not, they are in its halo. */
+    boolean isInside();
+
+    PatchShape shape();
+
+    /** Returns each cell's index in the values from {@code topRow} on, in the given scratch array or in another. */
+    int[] indexes(int topRow, int[] scratch);
+
+    /** Copies the values that lie at the {@link #indexes}. */
+    void gather(float[] values, int topRow, float[] cells);
+
+    /** Puts the blocks of the layers together with whatever else the patch needs. */
+    EncodedPatch toPatch(boolean isOwned, PatchSteps steps, List<BlockParts> layers);
+
+    /** Roughly the memory that it takes. */
+    int weight();
+
+    /** Cells of a rectilinear grid that has so many columns. */
+    record OfGrid(Trixel trixel, boolean isInside, GridShape shape, int columns) implements PatchSelection {
+        @Override
+        public int[] indexes(int topRow, int[] scratch) {
+            shape.indexes(topRow, columns, scratch);
+            return scratch;
+        }
+
+        @Override
+        public void gather(float[] values, int topRow, float[] cells) {
+            shape.gather(values, topRow, columns, cells);
+        }
+
+        @Override
+        public EncodedPatch toPatch(boolean isOwned, PatchSteps steps, List<BlockParts> layers) {
+            return new EncodedPatch(isOwned, shape, steps, layers);
+        }
+
+        @Override
+        public int weight() {
+            return 3 * CutBudget.ARRAY_OVERHEAD_BYTES + (shape.isFull() ? 0 : GridPatch.ROWS * Long.BYTES);
+        }
+    }
+
+    /** Their band must be read whole, since {@code cells} counts from its top. */
+    record OfPoints(Trixel trixel, boolean isInside, int[] cells, PointWriter.Encoded points)
+            implements PatchSelection {
+        @Override
+        public PatchShape shape() {
+            return points.shape();
+        }
+
+        @Override
+        public int[] indexes(int topRow, int[] scratch) {
+            return cells;
+        }
+
+        @Override
+        public void gather(float[] values, int topRow, float[] gathered) {
+            for (int cell = 0; cell < cells.length; cell++) {
+                gathered[cell] = values[cells[cell]];
+            }
+        }
+
+        @Override
+        public EncodedPatch toPatch(boolean isOwned, PatchSteps steps, List<BlockParts> layers) {
+            return points.toPatch(
+                    isOwned, steps, layers.stream().map(BlockParts::join).toList());
+        }
+
+        @Override
+        public int weight() {
+            return 8 * CutBudget.ARRAY_OVERHEAD_BYTES + cells.length * Integer.BYTES + points.block().length;
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package org.trixel.piece.cut;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.piece.DerivedPiece;
+import org.trixel.piece.Piece;
+
+/**
+ * Cuts the piece of a tile down to smaller tiles within it. Each gets the cells that the {@link PieceCutter} would have given
+ * it, so it does not matter whether a tile is split before an ingest or after, at once or in stages.
+ *
+ * <p>Units keep their indexes, hidden ones too. Only the blocks that a target needs are read, and damage in them is
+ * {@link ErrorCode#CORRUPT_DATA}. A target without cells gets an empty piece. One whose piece would be too long for a
+ * {@link DerivedPiece} is {@link ErrorCode#LIMIT_EXCEEDED}.
+ */
+public final class PieceSplitter {
+    /** Room for the largest piece of an ingest, with half as much again of new halos. */
+    private static final long MAX_BYTES_AT_ONCE = 24 << 20;
+
+    private PieceSplitter() {}
+
+    /**
+     * @param source the piece of a tile that contains the target
+     * @param halo the one that the source was cut with
+     */
+    public static byte[] to(Tile target, Piece source, Dataset dataset, Halo halo, Tiling tiling) {
+        return toFirstThatFit(List.of(target), source, dataset, halo, tiling).get(target);
+    }
+
+    /**
+     * As {@link #to}, but reads each block once for several targets: the first, and as many after it as fit in a fixed
+     * allowance of memory. The map keeps their order.
+     */
+    public static Map<Tile, byte[]> toFirstThatFit(
+            List<Tile> targets, Piece source, Dataset dataset, Halo halo, Tiling tiling) {
+        List<DerivedPiece> cuts = new ArrayList<>();
+        targets.forEach(_ -> cuts.add(new DerivedPiece()));
+        PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
+        PatchCutter.forEachPatch(source, dataset, patch -> addToThoseThatFit(cutter.partsOf(patch), targets, cuts));
+        Map<Tile, byte[]> pieces = new LinkedHashMap<>();
+        while (!cuts.isEmpty()) {
+            pieces.put(targets.get(pieces.size()), cuts.removeFirst().toBytes());
+        }
+        return pieces;
+    }
+
+    /** Gives up the last cuts whenever all together outgrow the allowance. */
+    private static void addToThoseThatFit(
+            Function<Tile, List<PatchCutter.Part>> parts, List<Tile> targets, List<DerivedPiece> cuts) {
+        long held = cuts.stream().mapToLong(DerivedPiece::heapBytes).sum();
+        for (int index = 0; index < cuts.size(); index++) {
+            DerivedPiece cut = cuts.get(index);
+            long before = cut.heapBytes();
+            parts.apply(targets.get(index)).forEach(part -> part.addTo(cut));
+            held += cut.heapBytes() - before;
+            while (held > MAX_BYTES_AT_ONCE && cuts.size() > 1) {
+                held -= cuts.getLast().heapBytes();
+                cuts.removeLast().discard();
+            }
+        }
+    }
+}

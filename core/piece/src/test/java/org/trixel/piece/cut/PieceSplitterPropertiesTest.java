@@ -1,0 +1,217 @@
+package org.trixel.piece.cut;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.model.time.Calendar.HOUR_MILLIS;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import net.jqwik.api.Assume;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.PropertyDefaults;
+import net.jqwik.api.ShrinkingMode;
+import org.trixel.mesh.Htm;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.TimeRange;
+import org.trixel.piece.Patch;
+import org.trixel.piece.Piece;
+import org.trixel.piece.PieceBytes;
+
+/** A piece that is cut down is compared with what the {@link PieceCutter} gives at the finer tiling. */
+@PropertyDefaults(tries = 60, shrinking = ShrinkingMode.OFF)
+class PieceSplitterPropertiesTest {
+    private static final Predicate<Patch> OWNED = Patch::isOwned;
+    private static final Predicate<Patch> HALO = OWNED.negate();
+
+    @Property(tries = 25)
+    void cuttingDownGivesTheCellsOfAFinerCut(@ForAll long seed) {
+        Random random = new Random(seed);
+        Scenario coarse = Scenario.random(seed);
+        // Shorter buckets would make other steps long, so bounded ones are divided in time by another test.
+        int parts = coarse.dataset().schema().timing() == Schema.Timing.BOUNDED ? 1 : Scenario.pick(random, 1, 2, 6);
+        Tiling tiling = new Tiling(
+                Math.min(4, coarse.tiling().level() + random.nextInt(3)),
+                coarse.tiling().bucketMillis() / parts);
+        Scenario fine = new Scenario(coarse.dataset(), tiling, coarse.budgetBytes(), coarse.sources());
+        List<Batch> expected = fine.cut();
+        List<Batch> batches = coarse.cut();
+        for (Tile base : someTiles(batches, random)) {
+            List<Tile> targets = children(base, tiling.level(), base.isTimeless() ? 1 : parts);
+            Map<Tile, List<byte[]>> found = recut(coarse, piecesOf(batches, base), targets);
+            for (Tile target : targets) {
+                assertSamePieces(coarse, found.get(target), piecesOf(expected, target));
+            }
+        }
+    }
+
+    @Property
+    void aStepIsLongByItsBucketHoweverShortThePeriod(@ForAll long seed) {
+        Scenario scenario = LongStream.iterate(seed, next -> next + 1)
+                .mapToObj(Scenario::random)
+                .filter(found -> found.dataset().schema().timing() == Schema.Timing.BOUNDED)
+                .findFirst()
+                .orElseThrow();
+        List<Batch> batches = scenario.cut();
+        for (Tile base : someTiles(batches, new Random(seed))) {
+            List<byte[]> pieces = piecesOf(batches, base);
+            List<Tile> targets = children(base, base.trixel().level(), base.isTimeless() ? 1 : 6);
+            recut(scenario, pieces, targets).forEach((target, found) -> {
+                TimeRange reach =
+                        target.period().widenedBy(scenario.dataset().halo().millis());
+                List<Cell> expected = cellsOf(scenario, pieces, _ -> true).stream()
+                        .filter(cell -> reach.contains(cell.time())
+                                || (((IngestUnit.Step) cell.unit()).bounds().overlaps(target.period())
+                                        && !scenario.isLong(cell)))
+                        .toList();
+                CutterPropertiesTest.assertSameCells(cellsOf(scenario, found, _ -> true), expected);
+            });
+        }
+    }
+
+    @Property
+    void cuttingInStagesToAnyDepthGivesTheSameCells(@ForAll long seed) {
+        Random random = new Random(seed);
+        Scenario scenario = Scenario.random(seed);
+        List<Cell> cells = scenario.cells();
+        Assume.that(!cells.isEmpty());
+        Cell cell = cells.get(random.nextInt(cells.size()));
+        Tile base = scenario.tileOf(cell.latitude(), cell.longitude(), cell.time());
+        Trixel deep = Htm.trixelOf(cell.latitude(), cell.longitude(), 7 + random.nextInt(8));
+        TimeRange hour = base.isTimeless() ? base.period() : new Tiling(0, HOUR_MILLIS).bucketOf(cell.time());
+        Tile middle = new Tile(deep.ancestor(5), base.period());
+        Tile target = new Tile(deep, hour);
+
+        List<byte[]> pieces = piecesOf(scenario.cut(), base);
+        List<byte[]> direct = recut(scenario, pieces, List.of(target)).get(target);
+        List<byte[]> halfway = recut(scenario, pieces, List.of(middle)).get(middle);
+        assertSamePieces(scenario, recut(scenario, halfway, List.of(target)).get(target), direct);
+        CutterPropertiesTest.assertSameCells(
+                cellsOf(scenario, direct, OWNED),
+                cells.stream()
+                        .filter(other -> hour.contains(other.time())
+                                && Htm.idOf(other.latitude(), other.longitude(), deep.level()) == deep.id())
+                        .toList());
+    }
+
+    @Property
+    void aRimFromATileAroundItsTargetLeavesOutWhatTheTargetOwns(@ForAll long seed) {
+        Scenario wide = Scenario.random(seed);
+        List<Batch> narrow = wide.withHalo(Halo.NONE).cut();
+        for (Tile base : someTiles(narrow, new Random(seed))) {
+            List<byte[]> pieces = piecesOf(narrow, base);
+            Set<Cell> ownedByBase = new HashSet<>(cellsOf(wide, pieces, OWNED));
+            List<Tile> targets = children(base, base.trixel().level() + 1, base.isTimeless() ? 1 : 2);
+            recut(wide, pieces, targets).forEach((target, found) -> {
+                List<byte[]> rims = pieces.stream()
+                        .flatMap(
+                                piece -> HaloSupplements.extract(
+                                        open(piece),
+                                        wide.dataset(),
+                                        target,
+                                        wide.dataset().halo(),
+                                        wide.tiling())
+                                        .stream())
+                        .toList();
+                CutterPropertiesTest.assertSameCells(
+                        cellsOf(wide, rims, _ -> true),
+                        cellsOf(wide, found, HALO).stream()
+                                .filter(ownedByBase::contains)
+                                .toList());
+            });
+        }
+    }
+
+    @Property(tries = 20)
+    void aPieceCutToItsOwnTileIsUnchangedAndItsDamageIsNoticed(@ForAll long seed) {
+        Scenario scenario = Scenario.random(seed);
+        List<Batch> batches = scenario.cut();
+        for (Tile tile : someTiles(batches, new Random(seed))) {
+            byte[] piece = piecesOf(batches, tile).getFirst();
+            assertThat(recut(scenario, List.of(piece), List.of(tile)).get(tile)).containsExactly(piece);
+
+            byte[] damaged = Arrays.copyOf(piece, piece.length);
+            damaged[damaged.length - 1] ^= 1;
+            assertThatThrownBy(() -> recut(scenario, List.of(damaged), List.of(tile)))
+                    .isInstanceOfSatisfying(
+                            TrixelException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.CORRUPT_DATA));
+        }
+    }
+
+    private static Map<Tile, List<byte[]>> recut(Scenario scenario, List<byte[]> pieces, List<Tile> targets) {
+        Map<Tile, List<byte[]>> found = new HashMap<>();
+        for (byte[] piece : pieces) {
+            PieceSplitter.toFirstThatFit(
+                            targets,
+                            open(piece),
+                            scenario.dataset(),
+                            scenario.dataset().halo(),
+                            scenario.tiling())
+                    .forEach((target, bytes) -> {
+                        Piece.verify(bytes);
+                        found.computeIfAbsent(target, _ -> new ArrayList<>()).add(bytes);
+                    });
+        }
+        return found;
+    }
+
+    private static void assertSamePieces(Scenario scenario, List<byte[]> actual, List<byte[]> expected) {
+        for (Predicate<Patch> kind : List.of(OWNED, HALO)) {
+            CutterPropertiesTest.assertSameCells(cellsOf(scenario, actual, kind), cellsOf(scenario, expected, kind));
+        }
+    }
+
+    private static List<Cell> cellsOf(Scenario scenario, List<byte[]> pieces, Predicate<Patch> wanted) {
+        return pieces.stream()
+                .flatMap(piece -> Cell.of(piece, scenario.dataset(), wanted).stream())
+                .toList();
+    }
+
+    private static List<Tile> someTiles(List<Batch> batches, Random random) {
+        Set<Tile> all = new TreeSet<>();
+        batches.forEach(batch -> all.addAll(batch.pieces().keySet()));
+        List<Tile> tiles = new ArrayList<>(all);
+        Collections.shuffle(tiles, random);
+        return tiles.subList(0, Math.min(3, tiles.size()));
+    }
+
+    private static List<byte[]> piecesOf(List<Batch> batches, Tile tile) {
+        return batches.stream()
+                .filter(batch -> batch.pieces().containsKey(tile))
+                .map(batch -> batch.pieces().get(tile))
+                .toList();
+    }
+
+    private static List<Tile> children(Tile tile, int level, int parts) {
+        int shift = 2 * (level - tile.trixel().level());
+        long length = tile.period().length() / parts;
+        List<Tile> children = new ArrayList<>();
+        for (long id = tile.trixel().id() << shift; id < tile.trixel().id() + 1 << shift; id++) {
+            for (long start = tile.period().start(); start < tile.period().end(); start += length) {
+                children.add(new Tile(new Trixel(id), new TimeRange(start, start + length)));
+            }
+        }
+        return children;
+    }
+
+    private static Piece open(byte[] piece) {
+        return Piece.open(PieceBytes.of(piece));
+    }
+}

@@ -1,0 +1,31 @@
+package org.trixel.protocol.rpc;
+
+import java.time.Duration;
+
+/** How long a request may wait without progress. Thread-safe. */
+public final class IdleTimeout {
+    private final Duration timeout;
+    private final Stopwatch sinceProgress = new Stopwatch();
+
+    public IdleTimeout(Duration timeout) {
+        this.timeout = timeout;
+    }
+
+    public void progressed() {
+        sinceProgress.restart();
+    }
+
+    public Duration waited() {
+        return sinceProgress.elapsed();
+    }
+
+    /** Never negative. */
+    public Duration left() {
+        Duration left = timeout.minus(waited());
+        return left.isNegative() ? Duration.ZERO : left;
+    }
+
+    public boolean isOver() {
+        return left().isZero();
+    }
+}

@@ -1,0 +1,217 @@
+package org.trixel.protocol.rpc;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.Pong;
+
+/**
+ * Blocking calls to one node. Calls have no deadline, since work may take any time. Instead a quiet call pings the
+ * node, and fails if that goes unanswered: a frozen node is noticed in seconds, and an idle connection sends nothing.
+ * A ping's deadline is stretched by {@link LocalHealth}.
+ */
+public final class NodeConnection implements AutoCloseable {
+    public static final int LARGEST_MESSAGE_BYTES = 64 << 20;
+    public static final int LARGEST_HEADERS_BYTES = 64 << 10;
+
+    /** How many replies of a call are in the caller's heap at most, unless it asks for fewer. */
+    public static final int REPLIES_AHEAD = 4;
+
+    static final Duration QUIET = Duration.ofMillis(500);
+    private static final Duration PING_DEADLINE = Duration.ofMillis(2500);
+
+    private final String node;
+    private final Dialer.Line calls;
+    /** Pings have their own socket, so that they do not queue behind megabytes on a slow link. */
+    private final Dialer.Line pings;
+
+    private final Runnable onDoubt;
+    private final PingBackoff pace = new PingBackoff();
+    private final LocalHealth health;
+
+    private volatile long lastHeardNanos = System.nanoTime() - PING_DEADLINE.toNanos();
+    private @Nullable CompletableFuture<Pong> ping;
+
+    /** @param onDoubt told when the node is slow to answer a ping, before it is given up on */
+    public NodeConnection(String node, String host, int port, Dialer dialer, Runnable onDoubt) {
+        this(node, host, port, dialer, onDoubt, dialer.health());
+    }
+
+    NodeConnection(String node, String host, int port, Dialer dialer, Runnable onDoubt, LocalHealth health) {
+        this.node = node;
+        this.health = health;
+        this.onDoubt = onDoubt;
+        calls = dialer.dial(host, port);
+        pings = dialer.dial(host, port);
+    }
+
+    /** For services that bring their own deadlines. */
+    public Channel channel() {
+        return calls;
+    }
+
+    /**
+     * Hands each reply to {@code replies} on this thread, which sets the sender's pace. If this throws, or the thread
+     * is interrupted, the call is cancelled at the other end too.
+     */
+    public <Q, R> void stream(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        stream(calls, method, request, REPLIES_AHEAD, replies);
+    }
+
+    /** Likewise, over any channel to the same node, and with at most so many replies in the heap. */
+    public <Q, R> void stream(
+            Channel channel, MethodDescriptor<Q, R> method, Q request, int repliesAhead, Consumer<R> replies) {
+        // Starting a call serialises its request, which a cancelled loop must not do for node after node.
+        TrixelException.throwIfInterrupted();
+        exchange(new Exchange<>(channel, method, request, repliesAhead), replies, new Watch());
+    }
+
+    private <Q, R> void exchange(Exchange<Q, R> exchange, Consumer<R> replies, Runnable whenQuiet) {
+        try {
+            exchange.drain(replies, whenQuiet);
+        } finally {
+            exchange.cancel();
+        }
+    }
+
+    /** Begins a call that streams both ways. */
+    public <Q, R> DuplexCall<Q, R> open(MethodDescriptor<Q, R> method) {
+        return new DuplexCall<>(node, calls.newCall(method, CallOptions.DEFAULT), new Watch());
+    }
+
+    /** Shares a ping that is under way. Fails with a {@link TrixelException} within a few seconds. */
+    public synchronized CompletableFuture<Pong> ping() {
+        if (ping == null || ping.isDone()) {
+            ping = pingAnew();
+        }
+        return ping;
+    }
+
+    /** Shares none, so its answer takes a whole round trip. */
+    public CompletableFuture<Pong> pingAnew() {
+        CompletableFuture<Pong> answer = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> sendPing(answer));
+        return answer;
+    }
+
+    private void sendPing(CompletableFuture<Pong> answer) {
+        Stopwatch roundTrip = new Stopwatch();
+        try {
+            Exchange<Empty, Pong> call =
+                    new Exchange<>(pings, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), REPLIES_AHEAD);
+            exchange(call, answer::complete, () -> {
+                giveUpIfOverdue(roundTrip.elapsed());
+                onDoubt.run();
+            });
+            pace.answeredIn(roundTrip.elapsed());
+        } catch (RuntimeException e) {
+            answer.completeExceptionally(e);
+        }
+    }
+
+    /** Judged anew as the ping waits: a burst of handshakes may starve this process only after it was sent. */
+    private void giveUpIfOverdue(Duration waited) {
+        if (waited.compareTo(health.stretch(PING_DEADLINE)) >= 0) {
+            throw RpcFailures.unreachable(node, "a ping has waited for %d ms".formatted(waited.toMillis()));
+        }
+    }
+
+    @Override
+    public void close() {
+        calls.close();
+        pings.close();
+    }
+
+    /** Runs each time a call has been quiet for a while. */
+    private final class Watch implements Runnable {
+        private @Nullable CompletableFuture<Pong> asked;
+
+        @Override
+        public void run() {
+            long silentNanos = System.nanoTime() - lastHeardNanos;
+            if (silentNanos < pace.toleratedSilence().toNanos()) {
+                return;
+            }
+            if (asked != null && asked.isCompletedExceptionally() && silentNanos > PING_DEADLINE.toNanos()) {
+                throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s has stopped answering.", node);
+            }
+            asked = ping();
+        }
+    }
+
+    /** One call, whose events are passed from gRPC's threads to the caller's. */
+    private final class Exchange<Q, R> extends ClientCall.Listener<R> {
+        private sealed interface Event<R> {}
+
+        private record Reply<R>(R message) implements Event<R> {}
+
+        private record Closed<R>(Status status, Metadata trailers) implements Event<R> {}
+
+        private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
+        private final ClientCall<Q, R> call;
+
+        /** Cancelling or asking for more would then only wake the socket's thread. */
+        private volatile boolean hasEnded;
+
+        Exchange(Channel channel, MethodDescriptor<Q, R> method, Q request, int repliesAhead) {
+            // Replies are only queued, which needs no thread in between.
+            call = channel.newCall(method, CallOptions.DEFAULT.withExecutor(MoreExecutors.directExecutor()));
+            call.start(this, new Metadata());
+            call.request(repliesAhead);
+            call.sendMessage(request);
+            call.halfClose();
+        }
+
+        @Override
+        public void onMessage(R message) {
+            lastHeardNanos = System.nanoTime();
+            events.add(new Reply<>(message));
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            hasEnded = true;
+            events.add(new Closed<>(status, trailers));
+        }
+
+        void cancel() {
+            if (!hasEnded) {
+                call.cancel("The caller is done", null);
+            }
+        }
+
+        void drain(Consumer<R> replies, Runnable whenQuiet) {
+            while (true) {
+                switch (InterruptibleWaits.poll(events, QUIET)) {
+                    case null -> whenQuiet.run();
+                    case Reply<R>(R message) -> {
+                        replies.accept(message);
+                        if (!hasEnded) {
+                            call.request(1);
+                        }
+                    }
+                    case Closed<R>(Status status, Metadata trailers) -> {
+                        if (status.isOk()) {
+                            return;
+                        }
+                        throw RpcFailures.decode(node, status, trailers);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package org.trixel.protocol.rpc;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Enums;
+import com.google.common.base.Throwables;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.security.PinnedTrust;
+
+/** Carries a {@link TrixelException} across a call, code and message intact. */
+public final class RpcFailures {
+    private static final Metadata.Key<String> CODE = Metadata.Key.of("trixel-error", Metadata.ASCII_STRING_MARSHALLER);
+    /** The message travels in a header, escaped, and headers are limited in size. */
+    private static final int LONGEST_MESSAGE = 4000;
+
+    private RpcFailures() {}
+
+    public static StatusRuntimeException encode(TrixelException failure) {
+        Metadata trailers = new Metadata();
+        trailers.put(CODE, failure.code().name());
+        Status status = switch (failure.code().exitStatus()) {
+            case 2 -> failure.code() == ErrorCode.BAD_TOKEN ? Status.UNAUTHENTICATED : Status.INVALID_ARGUMENT;
+            case 3 -> Status.UNAVAILABLE;
+            default -> Status.INTERNAL;
+        };
+        return status.withDescription(Ascii.truncate(String.valueOf(failure.getMessage()), LONGEST_MESSAGE, "..."))
+                .asRuntimeException(trailers);
+    }
+
+    /** Ends an incoming call. */
+    public static void close(ServerCall<?, ?> call, TrixelException failure) {
+        StatusRuntimeException encoded = encode(failure);
+        call.close(encoded.getStatus(), encoded.getTrailers());
+    }
+
+    static TrixelException decode(String node, Status status, @Nullable Metadata trailers) {
+        String code = trailers == null ? null : trailers.get(CODE);
+        // A node cancels its work only when it stops, which is no reason for its caller to give up.
+        if (code != null && !code.equals(ErrorCode.CANCELLED.name())) {
+            return new TrixelException(
+                    Enums.getIfPresent(ErrorCode.class, code).or(ErrorCode.INTERNAL), "%s", status.getDescription());
+        }
+        List<Throwable> causes = status.getCause() == null ? List.of() : Throwables.getCausalChain(status.getCause());
+        if (causes.stream().anyMatch(PinnedTrust.ForeignAuthority.class::isInstance)) {
+            return new TrixelException(
+                    ErrorCode.BAD_TOKEN,
+                    "The node at %s belongs to another federation than the token. Check TRIXEL_URL and TRIXEL_TOKEN.",
+                    node);
+        }
+        if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+            return new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "A message to or from %s is too large: %s",
+                    node,
+                    status.getDescription());
+        }
+        String reason =
+                causes.isEmpty() ? status.getDescription() : causes.getLast().getMessage();
+        return unreachable(node, reason);
+    }
+
+    static TrixelException unreachable(String node, @Nullable String reason) {
+        return new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s does not answer (%s).", node, reason);
+    }
+}

@@ -1,0 +1,63 @@
+package org.trixel.protocol.security;
+
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/**
+ * A client's key to a federation, written {@code <authority>.<secret>}. It lets each side check the other, so a client
+ * needs no certificate file.
+ *
+ * @param authority the SHA-256 of the certificate that signed the nodes' certificates
+ */
+public record AccessToken(String authority, String secret) {
+    private static final Pattern FORM = Pattern.compile("([0-9a-f]{64})\\.([0-9a-f]{64})");
+
+    public static AccessToken parse(String text) {
+        Matcher parts = FORM.matcher(text.strip());
+        if (!parts.matches()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_TOKEN,
+                    "TRIXEL_TOKEN does not hold a Trixel token. Set it to the one that your federation's operator gave"
+                            + " you; for a local cluster, run: eval \"$(./trixel cluster env --dir DIR)\"");
+        }
+        return new AccessToken(parts.group(1), parts.group(2));
+    }
+
+    static AccessToken random(String authority) {
+        byte[] secret = new byte[32];
+        new SecureRandom().nextBytes(secret);
+        return new AccessToken(authority, HexFormat.of().formatHex(secret));
+    }
+
+    /** Whether a client's text is the token with this {@link #sha256}. Takes the same time either way. */
+    public static boolean matches(String text, String sha256) {
+        return MessageDigest.isEqual(
+                sha256(text).getBytes(StandardCharsets.UTF_8), sha256.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public String text() {
+        return authority + "." + secret;
+    }
+
+    /** What nodes keep, so that their configuration gives no access. */
+    public String sha256() {
+        return sha256(text());
+    }
+
+    private static String sha256(String text) {
+        return Hashing.sha256().hashString(text, StandardCharsets.UTF_8).toString();
+    }
+
+    /** Leaves out the secret, so that it cannot reach a log. */
+    @Override
+    public String toString() {
+        return "a token of federation " + authority;
+    }
+}

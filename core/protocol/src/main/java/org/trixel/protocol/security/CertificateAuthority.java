@@ -1,0 +1,191 @@
+package org.trixel.protocol.security;
+
+import com.google.common.hash.Hashing;
+import com.google.common.net.InetAddresses;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.interfaces.RSAPrivateKey;
+import java.security.spec.AlgorithmParameterSpec;
+import java.security.spec.ECGenParameterSpec;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.spec.RSAKeyGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Date;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemReader;
+import org.bouncycastle.util.io.pem.PemWriter;
+
+/** A federation's own certificate authority. Its key stays with the operator, who admits nodes with it: they never see it. */
+public final class CertificateAuthority {
+    private static final X500Name NAME = commonName("Trixel federation");
+    private static final String KEY_FILE = "authority.key";
+    private static final Duration VALIDITY = Duration.ofDays(3650);
+    /** Certificates start this far back, so that a node whose clock is behind accepts them. */
+    private static final Duration CLOCK_SLACK = Duration.ofDays(365);
+
+    /**
+     * Every command checks a signature of this key in a cold JVM, which takes a tenth as long for RSA as for an elliptic
+     * curve. Nodes' own keys sign handshakes, in native code, and there the curve is the quicker.
+     */
+    private static final AlgorithmParameterSpec AUTHORITY_KEYS =
+            new RSAKeyGenParameterSpec(3072, RSAKeyGenParameterSpec.F4);
+
+    private static final AlgorithmParameterSpec NODE_KEYS = new ECGenParameterSpec("secp256r1");
+
+    private final PrivateKey key;
+    private final byte[] certificate;
+
+    public CertificateAuthority() {
+        KeyPair keys = newKeys("RSA", AUTHORITY_KEYS);
+        key = keys.getPrivate();
+        certificate = sign(
+                NAME,
+                keys.getPublic(),
+                builder -> builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
+    }
+
+    private CertificateAuthority(PrivateKey key, byte[] certificate) {
+        this.key = key;
+        this.certificate = certificate;
+    }
+
+    /** Reads what {@link #saveTo} wrote. */
+    public static CertificateAuthority loadFrom(Path folder) throws IOException {
+        try (PemReader reader = new PemReader(Files.newBufferedReader(folder.resolve(KEY_FILE)))) {
+            PemObject key = reader.readPemObject();
+            PemObject certificate = reader.readPemObject();
+            if (key == null || certificate == null) {
+                throw new IOException(KEY_FILE + " must hold a key and a certificate");
+            }
+            return new CertificateAuthority(
+                    KeyFactory.getInstance("RSA").generatePrivate(new PKCS8EncodedKeySpec(key.getContent())),
+                    certificate.getContent());
+        } catch (GeneralSecurityException e) {
+            throw new IOException(KEY_FILE + " holds no usable key", e);
+        }
+    }
+
+    public void saveTo(Path folder) throws IOException {
+        writePrivately(
+                folder.resolve(KEY_FILE), pem("PRIVATE KEY", key.getEncoded()) + pem("CERTIFICATE", certificate));
+    }
+
+    public AccessToken newToken() {
+        return AccessToken.random(PinnedTrust.fingerprint(certificate));
+    }
+
+    /**
+     * Writes a node's credentials into a folder.
+     *
+     * @param hosts every name or address by which clients and peers reach the node
+     */
+    public NodeCredentials issue(String node, Collection<String> hosts, Path folder) throws IOException {
+        GeneralName[] names = hosts.stream()
+                .distinct()
+                .map(host -> new GeneralName(
+                        InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+                .toArray(GeneralName[]::new);
+        KeyPair nodeKeys = newKeys("EC", NODE_KEYS);
+        byte[] nodeCertificate = sign(
+                commonName(node),
+                nodeKeys.getPublic(),
+                builder -> builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                        .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names)));
+
+        NodeCredentials files = new NodeCredentials(
+                folder.resolve("authority.pem"),
+                folder.resolve(node + ".pem"),
+                folder.resolve(node + ".key"),
+                folder.resolve("seal.key"));
+        Files.createDirectories(folder);
+        Files.writeString(files.authority(), pem("CERTIFICATE", certificate));
+        Files.writeString(files.certificate(), pem("CERTIFICATE", nodeCertificate) + pem("CERTIFICATE", certificate));
+        writePrivately(files.key(), pem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()));
+        writePrivately(files.sealKey(), sealKey() + "\n");
+        return files;
+    }
+
+    /** Derived from the authority's key, so that nodes which join later get the same, and there is no more to keep. */
+    private String sealKey() {
+        return Hashing.hmacSha256(((RSAPrivateKey) key).getPrivateExponent().toByteArray())
+                .hashString("Trixel seal key", StandardCharsets.UTF_8)
+                .toString();
+    }
+
+    private static void writePrivately(Path file, String text) throws IOException {
+        Files.deleteIfExists(file);
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(file, text);
+    }
+
+    private interface Extensions {
+        void addTo(X509v3CertificateBuilder builder) throws IOException;
+    }
+
+    private byte[] sign(X500Name subject, PublicKey subjectKey, Extensions extensions) {
+        Instant now = Instant.now();
+        X509v3CertificateBuilder builder = new JcaX509v3CertificateBuilder(
+                NAME,
+                new BigInteger(127, new SecureRandom()),
+                Date.from(now.minus(CLOCK_SLACK)),
+                Date.from(now.plus(VALIDITY)),
+                subject,
+                subjectKey);
+        try {
+            extensions.addTo(builder);
+            return builder.build(new JcaContentSignerBuilder("SHA256withRSA").build(key))
+                    .getEncoded();
+        } catch (IOException | OperatorCreationException e) {
+            throw new IllegalStateException("Cannot sign a certificate for " + subject, e);
+        }
+    }
+
+    private static KeyPair newKeys(String algorithm, AlgorithmParameterSpec parameters) {
+        try {
+            KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+            generator.initialize(parameters);
+            return generator.generateKeyPair();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("This JDK cannot make " + algorithm + " keys", e);
+        }
+    }
+
+    private static X500Name commonName(String name) {
+        return new X500NameBuilder().addRDN(BCStyle.CN, name).build();
+    }
+
+    private static String pem(String type, byte[] content) throws IOException {
+        StringWriter text = new StringWriter();
+        try (PemWriter writer = new PemWriter(text)) {
+            writer.writeObject(new PemObject(type, content));
+        }
+        return text.toString();
+    }
+}

@@ -1,0 +1,61 @@
+package org.trixel.protocol.security;
+
+import io.grpc.CallCredentials;
+import io.grpc.ChannelCredentials;
+import io.grpc.CompositeChannelCredentials;
+import io.grpc.Metadata;
+import io.grpc.ServerCredentials;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.TlsServerCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+
+/** How each party proves who it is. There is no plain-text mode. */
+public final class TlsContexts {
+    public static final Metadata.Key<String> AUTHORIZATION =
+            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+    public static final Metadata.Key<String> LOADER_TOKEN =
+            Metadata.Key.of("trixel-loader-token", Metadata.ASCII_STRING_MARSHALLER);
+    public static final String BEARER = "Bearer ";
+
+    private TlsContexts() {}
+
+    /** Clients and peers share a port, so a certificate is optional here and demanded for each peer's call. */
+    public static ServerCredentials forServer(NodeCredentials node) throws IOException {
+        return TlsServerCredentials.newBuilder()
+                .keyManager(node.certificate().toFile(), node.key().toFile())
+                .trustManager(node.authority().toFile())
+                .clientAuth(TlsServerCredentials.ClientAuth.OPTIONAL)
+                .build();
+    }
+
+    /** One context for all channels. gRPC would make one for each, and derive a key from a password twice every time. */
+    public static ChannelCredentials forPeer(NodeCredentials node) throws IOException {
+        return NettySslContextChannelCredentials.create(GrpcSslContexts.forClient()
+                .keyManager(node.certificate().toFile(), node.key().toFile())
+                .trustManager(node.authority().toFile())
+                .build());
+    }
+
+    public static ChannelCredentials forClient(AccessToken token) {
+        return forClient(ClientTokens.of(token));
+    }
+
+    public static ChannelCredentials forClient(ClientTokens tokens) {
+        AccessToken token = tokens.token();
+        ChannelCredentials tls = TlsChannelCredentials.newBuilder()
+                .trustManager(new PinnedTrust(token.authority()))
+                .build();
+        return CompositeChannelCredentials.create(tls, new CallCredentials() {
+            @Override
+            public void applyRequestMetadata(RequestInfo request, Executor executor, MetadataApplier applier) {
+                Metadata headers = new Metadata();
+                headers.put(AUTHORIZATION, BEARER + token.text());
+                tokens.loaderToken().ifPresent(loader -> headers.put(LOADER_TOKEN, loader.text()));
+                applier.apply(headers);
+            }
+        });
+    }
+}

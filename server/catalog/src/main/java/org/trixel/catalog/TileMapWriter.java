@@ -1,0 +1,46 @@
+package org.trixel.catalog;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.placement.TileSplit;
+import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.catalog.state.tables.StoredMap;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.ProofSet;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.ModelWire;
+
+/** The writes that change the tile map. They behave as those of {@link Catalog} do. Thread-safe. */
+public record TileMapWriter(IngestRegistry.Log log) {
+    /**
+     * Makes moves and splits pending. Refuses with {@code STALE_MAP} unless the map is still the one given.
+     *
+     * @param moves each slot's next holders
+     */
+    public void begin(TileMap map, Map<Integer, List<Member>> moves, List<TileSplit> splits, Duration timeout) {
+        Command.Begin.Builder begin = Command.Begin.newBuilder().setMapIndex(map.index());
+        moves.forEach((slot, holders) -> begin.addMoves(StoredMap.encode(slot, holders)));
+        splits.forEach(split -> begin.addSplits(StoredMap.encode(split)));
+        log.write(Command.newBuilder().setBegin(begin).build(), timeout);
+    }
+
+    /** Puts into effect those of these pending changes that the proofs allow, and leaves the others pending. */
+    public void switchOver(List<Integer> slots, List<TileSplit> splits, ProofSet proofs, Duration timeout) {
+        Command.Switch.Builder command =
+                Command.Switch.newBuilder().setChanges(pending(slots, splits)).setProofs(proofs);
+        log.write(Command.newBuilder().setSwitchOver(command).build(), timeout);
+    }
+
+    /** Does nothing to those that are no longer pending. */
+    public void cancel(List<Integer> slots, List<TileSplit> splits, Duration timeout) {
+        log.write(Command.newBuilder().setCancel(pending(slots, splits)).build(), timeout);
+    }
+
+    private static Command.Pending.Builder pending(List<Integer> slots, List<TileSplit> splits) {
+        Command.Pending.Builder pending = Command.Pending.newBuilder().addAllSlots(slots);
+        splits.forEach(split -> pending.addTiles(ModelWire.encode(split.tile())));
+        return pending;
+    }
+}

@@ -1,0 +1,43 @@
+package org.trixel.catalog.membership;
+
+import com.google.common.collect.EvictingQueue;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import org.trixel.catalog.v1.Head;
+
+/**
+ * The leader's task of naming the seats whose logs lag: those that lack what was committed some seconds ago. A distant
+ * voter in a busy federation is always some entries behind, but never for so long.
+ */
+final class LaggingVoterMonitor {
+    /** Five seconds or more. */
+    private static final int CHECKS_OF_GRACE = 10;
+
+    /** How far the log was committed at each of the latest checks. */
+    private final Queue<Long> marks = EvictingQueue.create(CHECKS_OF_GRACE);
+
+    private long term = -1;
+
+    /**
+     * To be called about twice a second, by one thread.
+     *
+     * @param acknowledged by seat, how far its log is known to reach
+     * @return the seats that lag, if they are not those that the head names
+     */
+    Optional<List<String>> check(Head head, Map<String, Long> acknowledged) {
+        if (head.getTerm() != term) {
+            term = head.getTerm();
+            marks.clear();
+        }
+        marks.add(head.getIndex());
+        // A new leader has yet to hear from the seats. Until their grace is over it only clears names.
+        List<String> suspects = marks.size() < CHECKS_OF_GRACE ? head.getLaggingList() : head.getSeatsList();
+        List<String> lagging = suspects.stream()
+                .filter(seat -> acknowledged.getOrDefault(seat, -1L) < marks.element())
+                .sorted()
+                .toList();
+        return Optional.of(lagging).filter(seats -> !seats.equals(head.getLaggingList()));
+    }
+}

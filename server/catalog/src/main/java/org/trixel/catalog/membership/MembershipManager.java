@@ -1,0 +1,214 @@
+package org.trixel.catalog.membership;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.peer.CatalogNodeContext;
+import org.trixel.catalog.peer.CatalogPeerClient;
+import org.trixel.catalog.peer.CommandWriter;
+import org.trixel.catalog.raft.RaftSettings;
+import org.trixel.catalog.raft.RaftVoter;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Description;
+import org.trixel.catalog.v1.Registration;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.LocalHealth;
+
+/**
+ * Takes a node from whatever its disk holds to its place in the catalog, and keeps it there: it finds the founding,
+ * enrols a new node, starts Ratis if the node votes and may, and registers the disk.
+ */
+public final class MembershipManager implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MembershipManager.class);
+    private static final Duration JOINING_PAUSE = Duration.ofMillis(200);
+    private static final Duration SETTLED_PAUSE = Duration.ofMillis(500);
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(3);
+
+    private final CatalogNodeContext node;
+    private final CatalogPeerClient peers;
+    private final CommandWriter writer;
+    private final LocalHealth health;
+    private final CatalogBootstrap catalogBootstrap;
+    private final VoterSupervisor keeper;
+    private final VoterAssignment voterAssignment;
+    private final StuckLogWatchdog watchdog;
+    private final LaggingVoterMonitor laggingVoterMonitor = new LaggingVoterMonitor();
+    private volatile boolean ready;
+
+    /** @throws TrixelException if the node's disk belongs to a federation other than its configuration's */
+    public MembershipManager(
+            CatalogNodeContext node,
+            CatalogPeerClient peers,
+            CommandWriter writer,
+            RaftSettings settings,
+            BootstrapPermit permit,
+            Path logFolder,
+            Runnable makeRoom) {
+        this.node = node;
+        this.peers = peers;
+        this.writer = writer;
+        this.health = settings.health();
+        this.catalogBootstrap = new CatalogBootstrap(node, permit);
+        this.keeper = new VoterSupervisor(node, settings, logFolder, makeRoom);
+        this.voterAssignment = new VoterAssignment(node, peers, settings.longestSilence(), health);
+        this.watchdog = new StuckLogWatchdog(node.replica()::index, health);
+        node.identity().founding().ifPresent(founding -> {
+            catalogBootstrap.checkFederation(founding);
+            permit.withdraw();
+        });
+    }
+
+    /**
+     * Whether the replica has applied this start's registration, and so all that was acknowledged before the start. Not
+     * while its disk has no room for the log, so that clients go to another node.
+     */
+    public boolean isReady() {
+        return ready && !keeper.isOutOfRoom();
+    }
+
+    /**
+     * Does what is due, and pauses. To be called in a loop, by one thread.
+     *
+     * @throws TrixelException if the node must stop
+     */
+    public void step() throws InterruptedException, IOException {
+        if (node.federation().hasLeft(node.self())) {
+            throw node.farewell();
+        }
+        node.replica().checkSound();
+        Optional<RaftVoter> voter = node.voter();
+        if (voter.isPresent()) {
+            tend(voter.get());
+        }
+        ready = ready && node.replica().isRegistered(node.identity().registration());
+        if (!ready || (hasClaim() && node.voter().isEmpty())) {
+            join();
+        }
+        Thread.sleep(ready ? SETTLED_PAUSE : JOINING_PAUSE);
+    }
+
+    @Override
+    public void close() {
+        ready = false;
+        keeper.close();
+    }
+
+    private boolean hasClaim() {
+        return node.voters().contains(node.self()) || node.offer().stands();
+    }
+
+    private void tend(RaftVoter voter) throws InterruptedException, IOException {
+        // The log stays, with all that it promised: the same seat may be offered again.
+        if (!hasClaim() && catalogWorks() && !hasClaim()) {
+            LOG.info("{} has no seat, and follows the log without voting.", node.self());
+            keeper.close();
+            return;
+        }
+        if (keeper.isOutOfRoom()) {
+            LOG.warn("The disk of {} is full. It will not vote until there is room.", node.self());
+            keeper.close();
+            return;
+        }
+        if (!voter.isAlive() || watchdog.findsStuck(voter.progress(), voter.expectsEntries())) {
+            LOG.warn("Ratis has stopped, or takes no more entries, on {}. Starting it again.", node.self());
+            keeper.close();
+            return;
+        }
+        voter.renewSilentConnections();
+        if (voter.leads()) {
+            nameStragglers(voter);
+            voterAssignment.tend(voter);
+        }
+        if (ready
+                && node.replica()
+                        .head()
+                        .getSeatsList()
+                        .contains(node.identity().seat().id())) {
+            node.offer().forget();
+            keeper.removeOldLogs();
+        }
+    }
+
+    private void nameStragglers(RaftVoter leader) {
+        laggingVoterMonitor.check(node.replica().head(), leader.acknowledged()).ifPresent(seats -> {
+            LOG.info("The seats whose logs lag are now {}.", seats);
+            write(Command.newBuilder().setLagging(Command.Lagging.newBuilder().addAllSeats(seats)));
+        });
+    }
+
+    private void join() throws InterruptedException, IOException {
+        if (catalogBootstrap.awaitsFounder() && !peers.sampleHasNews(catalogBootstrap::hasNews)) {
+            return;
+        }
+        Map<Member, Description> answers = peers.survey(catalogBootstrap.whomToAsk(peers));
+        if (!catalogBootstrap.settle(answers)) {
+            return;
+        }
+        VoterSupervisor.Verdict verdict =
+                hasClaim() && node.voter().isEmpty() ? keeper.start(answers) : VoterSupervisor.Verdict.SOUND;
+        switch (verdict) {
+            case UNDECIDED -> {}
+            case SOUND -> register();
+            case UNFIT -> {
+                if (catalogWorks()) {
+                    renewDisk();
+                }
+            }
+        }
+    }
+
+    /** A seat is given up only once the catalog is seen to work, which also brings the replica up to date. */
+    private boolean catalogWorks() {
+        return write(Command.newBuilder().setConfirm(Command.Confirm.getDefaultInstance()));
+    }
+
+    private void register() {
+        Registration start = node.identity().registration();
+        if (enrol() && write(Command.newBuilder().setRegister(start))) {
+            ready = node.replica().isRegistered(start);
+            if (!ready) {
+                LOG.warn("The disk of {} was rolled back. It counts as a new one from now on.", node.self());
+                renewDisk();
+            }
+        }
+    }
+
+    /** A new node enrols itself: its certificate is its warrant, and a node that never starts is never waited for. */
+    private boolean enrol() {
+        return node.federation().members().contains(node.self())
+                || attempt(() -> node.replica()
+                        .enrolment(writer::write)
+                        .join(node.self(), node.seedMembers().weight(), writeTimeout()));
+    }
+
+    private void renewDisk() {
+        ready = false;
+        keeper.startAfresh();
+        node.identity().renewDisk();
+    }
+
+    private boolean write(Command.Builder command) {
+        return attempt(() -> writer.write(command.build(), writeTimeout()));
+    }
+
+    private Duration writeTimeout() {
+        return health.stretch(WRITE_TIMEOUT);
+    }
+
+    private static boolean attempt(Runnable write) {
+        try {
+            write.run();
+            return true;
+        } catch (TrixelException e) {
+            if (e.code().isRefusal()) {
+                throw e;
+            }
+            return false;
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package org.trixel.catalog.membership;
+
+import java.util.function.LongSupplier;
+import org.trixel.catalog.raft.RaftVoter;
+import org.trixel.protocol.rpc.LocalHealth;
+
+/**
+ * Notices a Ratis that hears its leader and yet takes no entries, whatever the cause. The replica shows that there are
+ * some to take: when Raft brings it nothing, it fetches the committed log by itself.
+ */
+final class StuckLogWatchdog {
+    /** Ten seconds or more. Checks are counted rather than timed, so that a pause of the process is not held against it. */
+    private static final int MOST_CHECKS = 20;
+
+    private final LongSupplier replicaIndex;
+    private final LocalHealth health;
+    private RaftVoter.Progress last = new RaftVoter.Progress(-1, -1);
+    private int checks;
+
+    /** @param health gives a starved voter longer: its first append is the whole log, and a restart would only lose that */
+    StuckLogWatchdog(LongSupplier replicaIndex, LocalHealth health) {
+        this.replicaIndex = replicaIndex;
+        this.health = health;
+    }
+
+    /** To be called about twice a second, by one thread. */
+    boolean findsStuck(RaftVoter.Progress now, boolean expectsEntries) {
+        if (!now.equals(last) || now.committed() >= replicaIndex.getAsLong()) {
+            last = now;
+            checks = 0;
+        } else if (expectsEntries && ++checks >= MOST_CHECKS * health.factor()) {
+            checks = 0;
+            return true;
+        }
+        return false;
+    }
+}

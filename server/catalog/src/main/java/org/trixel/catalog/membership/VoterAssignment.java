@@ -1,0 +1,233 @@
+package org.trixel.catalog.membership;
+
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.peer.CatalogNodeContext;
+import org.trixel.catalog.peer.CatalogPeerClient;
+import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.RaftVoter;
+import org.trixel.catalog.v1.Description;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.LocalHealth;
+
+/**
+ * The leader's task of keeping the seats filled. A seat goes to its node's new disk, or, after a long silence, to a
+ * spare node of its site. It also follows the {@link SeatPlan}, and takes the seats of draining nodes. A seat that votes is given up only for
+ * one that has caught up, or if the plan has fewer. Nor is a seat ever handed back for its own sake.
+ */
+final class VoterAssignment {
+    private static final Logger LOG = LoggerFactory.getLogger(VoterAssignment.class);
+    /** How long a spare may fail to take a seat before the next is tried. */
+    private static final Duration TURN = Duration.ofSeconds(30);
+
+    /** Two minutes in all. A newcomer that needs longer loses nothing that it has copied, and is tried again. */
+    private static final int MAX_SILENCES_TO_CATCH_UP = 4;
+
+    static final int MAX_ENTRIES_BEHIND = 1000;
+
+    private final CatalogNodeContext node;
+    private final CatalogPeerClient peers;
+    private final Duration longestSilence;
+    private final LocalHealth health;
+    private PendingReconfiguration change =
+            PendingReconfiguration.withoutNewcomers(CompletableFuture.completedFuture(null));
+
+    VoterAssignment(CatalogNodeContext node, CatalogPeerClient peers, Duration longestSilence, LocalHealth health) {
+        this.health = health;
+        this.node = node;
+        this.peers = peers;
+        this.longestSilence = longestSilence;
+    }
+
+    void tend(RaftVoter leader) throws InterruptedException, IOException {
+        if (!change.isDone()) {
+            change.abortIfStalled(leader.silences(), leader.acknowledged(), stalled -> abortChange(leader, stalled));
+        } else if (!passLeadIfSeatsAreDropped(leader) && !refill(leader)) {
+            followPlan(leader);
+        }
+    }
+
+    private void changeSeats(RaftVoter leader, List<VoterSeat> next) throws IOException {
+        List<VoterSeat> seats = leader.seats();
+        long committed = leader.progress().committed();
+        change = new PendingReconfiguration(
+                leader.changeSeats(next),
+                next.stream().filter(seat -> !seats.contains(seat)).toList(),
+                committed,
+                longestSilence.multipliedBy(MAX_SILENCES_TO_CATCH_UP),
+                health);
+    }
+
+    /** Only stepping down ends Ratis's wait. The newcomers are told first, or the next leader would choose them again. */
+    private void abortChange(RaftVoter leader, List<VoterSeat> stalled) throws InterruptedException, IOException {
+        LOG.warn("Stepping down, since {} did not catch up.", stalled);
+        peers.withdrawSeats(stalled.stream().map(this::holder).toList());
+        leader.stepDown();
+    }
+
+    /**
+     * Ratis takes a voter for a newcomer once the thread that serves it has failed, and drops all newcomers when a change
+     * of seats fails. It then sends that voter nothing, nor reports its silence, for as long as it leads.
+     */
+    private boolean passLeadIfSeatsAreDropped(RaftVoter leader) throws IOException {
+        List<VoterSeat> followers = new ArrayList<>(leader.seats());
+        followers.remove(node.identity().seat());
+        Map<VoterSeat, Duration> silences = leader.silences();
+        Optional<VoterSeat> successor =
+                followers.stream().filter(silences::containsKey).min(Comparator.comparing(silences::get));
+        if (silences.keySet().containsAll(followers) || successor.isEmpty()) {
+            return false;
+        }
+        LOG.warn(
+                "Passing the lead to {}, since Ratis has stopped serving a voter.",
+                successor.get().id());
+        change = PendingReconfiguration.withoutNewcomers(leader.passLead(successor.get()));
+        return true;
+    }
+
+    /** Returns whether it began a change. */
+    private boolean refill(RaftVoter leader) throws InterruptedException, IOException {
+        List<VoterSeat> seats = leader.seats();
+        Map<VoterSeat, Member> heirs = chooseHeirs(seats, leader.silences());
+        Map<Member, VoterSeat> accepted = offerSeats(List.copyOf(heirs.values()));
+        Map<VoterSeat, VoterSeat> successors = heirs.entrySet().stream()
+                .filter(heir -> accepted.containsKey(heir.getValue()))
+                .map(heir -> Map.entry(heir.getKey(), accepted.get(heir.getValue())))
+                // The voters that stay must be a majority by themselves.
+                .limit((seats.size() - 1) / 2)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        if (!successors.isEmpty()) {
+            successors.forEach((seat, next) -> LOG.info("Giving the seat of {} to {}.", seat.id(), next.id()));
+            changeSeats(
+                    leader,
+                    seats.stream()
+                            .map(seat -> successors.getOrDefault(seat, seat))
+                            .toList());
+        }
+        return !successors.isEmpty();
+    }
+
+    private void followPlan(RaftVoter leader) throws InterruptedException, IOException {
+        List<VoterSeat> seats = leader.seats();
+        Federation federation = node.federation();
+        ReconfigurationPlanner reconfigurationPlanner = new ReconfigurationPlanner(
+                federation, node.replica().view().seatPlan().next(federation), seats, leader.silences());
+        if (reconfigurationPlanner.isDone()) {
+            return;
+        }
+        Optional<VoterSeat> nextLeader =
+                reconfigurationPlanner.successorOf(node.identity().seat());
+        if (nextLeader.isPresent()) {
+            LOG.info(
+                    "Passing the lead to {}, before this seat is given up.",
+                    nextLeader.get().id());
+            change = PendingReconfiguration.withoutNewcomers(leader.passLead(nextLeader.get()));
+            return;
+        }
+        List<Member> heirs = new ArrayList<>();
+        for (Map.Entry<String, Integer> vacant :
+                reconfigurationPlanner.vacancies().entrySet()) {
+            liveSpares(vacant.getKey(), seats.stream().map(this::holder).toList(), 0).stream()
+                    .limit(vacant.getValue())
+                    .forEach(heirs::add);
+        }
+        List<VoterSeat> next = reconfigurationPlanner.step(
+                List.copyOf(offerSeats(heirs).values()), node.identity().seat());
+        if (!next.equals(seats)) {
+            LOG.info(
+                    "Changing the seats to {}.",
+                    next.stream().map(VoterSeat::node).toList());
+            changeSeats(leader, next);
+        }
+    }
+
+    /** Returns the seats of those that run Ratis by now. */
+    private Map<Member, VoterSeat> offerSeats(List<Member> heirs) throws InterruptedException {
+        Map<Member, VoterSeat> accepted = new LinkedHashMap<>();
+        peers.offerSeats(heirs).forEach((heir, answer) -> {
+            VoterSeat seat = new VoterSeat(heir.name(), answer.getDisk());
+            if (answer.getRunsRaft() && isRegistered(seat)) {
+                accepted.put(heir, seat);
+            }
+        });
+        return accepted;
+    }
+
+    private Map<VoterSeat, Member> chooseHeirs(List<VoterSeat> seats, Map<VoterSeat, Duration> silences)
+            throws InterruptedException {
+        List<Member> voters = seats.stream().map(this::holder).toList();
+        Map<VoterSeat, Member> heirs = new HashMap<>();
+        Map<String, List<Member>> sparesBySite = new HashMap<>();
+        Set<Member> back = candidatesAmong(seats.stream()
+                        .filter(this::hasNewDisk)
+                        .map(this::holder)
+                        .toList())
+                .keySet();
+        for (VoterSeat seat : seats) {
+            Duration overdue = silences.getOrDefault(seat, Duration.ZERO).minus(longestSilence);
+            if (back.contains(holder(seat))) {
+                heirs.put(seat, holder(seat));
+            } else if (overdue.isPositive()) {
+                String site = holder(seat).site();
+                if (!sparesBySite.containsKey(site)) {
+                    sparesBySite.put(site, liveSpares(site, voters, overdue.dividedBy(TURN)));
+                }
+                List<Member> spares = sparesBySite.getOrDefault(site, List.of());
+                if (!spares.isEmpty()) {
+                    heirs.put(seat, spares.removeFirst());
+                }
+            }
+        }
+        return heirs;
+    }
+
+    /** The site's active nodes without a seat that answer and have caught up, beginning with the one whose turn it is. */
+    private List<Member> liveSpares(String site, List<Member> voters, long turn) throws InterruptedException {
+        List<Member> spares = new ArrayList<>(node.federation().membersAt(site));
+        spares.removeIf(spare -> voters.contains(spare) || !node.federation().isActive(spare));
+        long leastIndex = node.replica().index() - MAX_ENTRIES_BEHIND;
+        Map<Member, Description> answers = candidatesAmong(spares);
+        spares.removeIf(spare -> Optional.ofNullable(answers.get(spare))
+                .filter(answer -> answer.getRegistered() && answer.getIndex() >= leastIndex)
+                .filter(answer -> isRegistered(new VoterSeat(spare.name(), answer.getDisk())))
+                .isEmpty());
+        Collections.rotate(spares, (int) -turn);
+        return spares;
+    }
+
+    /** The answers of those that would take a seat. */
+    private Map<Member, Description> candidatesAmong(List<Member> members) throws InterruptedException {
+        return Maps.filterValues(peers.survey(members), answer -> !answer.getDeclinesSeat());
+    }
+
+    private boolean hasNewDisk(VoterSeat seat) {
+        return !registeredDisk(seat).orElse(seat.disk()).equals(seat.disk());
+    }
+
+    private boolean isRegistered(VoterSeat seat) {
+        return registeredDisk(seat).equals(Optional.of(seat.disk()));
+    }
+
+    private Optional<String> registeredDisk(VoterSeat seat) {
+        return node.replica().view().diskOf(holder(seat));
+    }
+
+    private Member holder(VoterSeat seat) {
+        return node.federation().member(seat.node());
+    }
+}

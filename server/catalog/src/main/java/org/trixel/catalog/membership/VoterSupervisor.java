@@ -1,0 +1,193 @@
+package org.trixel.catalog.membership;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.peer.CatalogNodeContext;
+import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.LogReplay;
+import org.trixel.catalog.raft.RaftSettings;
+import org.trixel.catalog.raft.RaftVoter;
+import org.trixel.catalog.v1.Description;
+import org.trixel.catalog.v1.Founding;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+
+/** Runs Ratis on a node that has a claim to a seat, but only while its disk can be trusted with a vote. */
+final class VoterSupervisor implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(VoterSupervisor.class);
+    /** A port may be held for a moment by the process that this one replaces. */
+    private static final int MOST_TRIES_TO_BIND = 40;
+
+    /** Ratis sets aside a megabyte for its log at each start. */
+    private static final long FREE_BYTES_TO_START = 2 << 20;
+
+    private static final long FREE_BYTES_TO_GO_ON = 256 << 10;
+
+    enum Verdict {
+        /** Too few peers have said what they remember, or the disk is full. */
+        UNDECIDED,
+        SOUND,
+        /** It has forgotten something that it promised, or cannot read it. It needs a new seat. */
+        UNFIT
+    }
+
+    private final CatalogNodeContext node;
+    private final RaftSettings settings;
+    private final Path folder;
+    private final Runnable makeRoom;
+    private int triesToBind;
+    private boolean unfit;
+    /** A seat that has just been drawn has no log that could be at fault if Ratis fails to start. */
+    private boolean seatIsUnused;
+
+    VoterSupervisor(CatalogNodeContext node, RaftSettings settings, Path folder, Runnable makeRoom) {
+        this.node = node;
+        this.settings = settings;
+        this.folder = folder;
+        this.makeRoom = makeRoom;
+    }
+
+    /** Starts Ratis if these answers allow it. */
+    Verdict start(Map<Member, Description> answers) throws InterruptedException {
+        Map<Member, Description> ours = Maps.filterValues(
+                answers, answer -> answer.getFoundingId().equals(node.identity().foundingId()));
+        Collection<Description> witnesses = ours.values();
+        if (unfit || witnesses.stream().anyMatch(Description::getAskerIsRolledBack)) {
+            return distrust("Its peers remember a later start than it does");
+        }
+        // Waiting for these costs nothing: a vote is of no use until a majority is up.
+        List<Member> voters = node.voters();
+        if (voters.stream().filter(ours::containsKey).count() < voters.size() / 2) {
+            return Verdict.UNDECIDED;
+        }
+        VoterSeat seat = node.identity().seat();
+        Path seatFolder = folder.resolve(seat.disk());
+        long acknowledged = witnesses.stream()
+                .mapToLong(Description::getAskerAcknowledged)
+                .reduce(node.replica().head().getAcknowledgedOrDefault(seat.id(), -1), Math::max);
+        Founding founding = node.identity().founding().orElseThrow();
+        if (lacks(FREE_BYTES_TO_START) || !reachCheckpoint(founding, seatFolder) || !canBind()) {
+            return Verdict.UNDECIDED;
+        }
+        try {
+            node.setVoter(RaftVoter.start(settings, founding, seat, seatFolder, node.replica(), acknowledged));
+            seatIsUnused = false;
+            return Verdict.SOUND;
+        } catch (IOException e) {
+            if (freeBytes() < FREE_BYTES_TO_START) {
+                return Verdict.UNDECIDED;
+            }
+            String reason = Throwables.getRootCause(e).getMessage();
+            if (seatIsUnused) {
+                throw new TrixelException(
+                                ErrorCode.IO_FAILURE,
+                                "Node %s cannot start Ratis in %s: %s",
+                                node.self(),
+                                seatFolder,
+                                reason)
+                        .causedBy(e);
+            }
+            return distrust(reason);
+        }
+    }
+
+    /** Ratis must not run on a full disk: asked for a vote, it would replace the file of its term with an empty one. */
+    boolean isOutOfRoom() {
+        return lacks(FREE_BYTES_TO_GO_ON);
+    }
+
+    /** Forgets the verdict, since the node has a new disk incarnation. */
+    void startAfresh() {
+        close();
+        unfit = false;
+        seatIsUnused = true;
+    }
+
+    /** The logs of earlier seats are kept until the new one is held: till then they might be the last copy. */
+    void removeOldLogs() throws IOException {
+        for (Path log : MoreFiles.listFiles(folder)) {
+            if (!log.endsWith(node.identity().seat().disk())) {
+                MoreFiles.deleteRecursively(log);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        Optional<RaftVoter> running = node.voter();
+        node.setVoter(null);
+        running.ifPresent(RaftVoter::close);
+    }
+
+    private boolean reachCheckpoint(Founding founding, Path seatFolder) {
+        if (LogReplay.reachCheckpoint(founding, seatFolder, node.replica())) {
+            return true;
+        }
+        stopIfAlone("Its state has lost entries that its log no longer has");
+        return false;
+    }
+
+    /** Any other node waits for its peers to mend it. */
+    private void stopIfAlone(String reason) {
+        if (node.known().equals(List.of(node.self()))) {
+            throw node.beyondRepair(reason);
+        }
+    }
+
+    private Verdict distrust(String reason) {
+        stopIfAlone(reason);
+        if (!unfit) {
+            LOG.warn("{} will not vote with this disk, and will ask for a new seat. {}.", node.self(), reason);
+        }
+        unfit = true;
+        return Verdict.UNFIT;
+    }
+
+    private boolean lacks(long bytes) {
+        if (hasRoom(bytes)) {
+            return false;
+        }
+        makeRoom.run();
+        return !hasRoom(bytes);
+    }
+
+    /** A node that cannot apply entries would serve nobody, and might even lead. */
+    private boolean hasRoom(long bytes) {
+        return freeBytes() >= bytes && !node.replica().isStalled();
+    }
+
+    private long freeBytes() {
+        return folder.resolveSibling(".").toFile().getUsableSpace();
+    }
+
+    private boolean canBind() {
+        try (ServerSocket trial = new ServerSocket()) {
+            trial.bind(new InetSocketAddress(settings.bindAddress(), node.self().raftPort()));
+            triesToBind = 0;
+            return true;
+        } catch (IOException e) {
+            if (++triesToBind < MOST_TRIES_TO_BIND) {
+                return false;
+            }
+            throw new TrixelException(
+                    ErrorCode.IO_FAILURE,
+                    "Node %s cannot listen on %s, port %d: %s. Stop the program that uses the port.",
+                    node.self(),
+                    settings.bindAddress(),
+                    node.self().raftPort(),
+                    e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package org.trixel.catalog.peer;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.raft.RaftVoter;
+import org.trixel.catalog.raft.SeedMembers;
+import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.v1.Proposal;
+import org.trixel.catalog.v1.ProposeReply;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tiling;
+
+/** What the parts of one node's catalog share. Thread-safe. */
+public final class CatalogNodeContext {
+    private final SeedMembers seedMembers;
+    private final Member self;
+    private final NodeIdentity identity;
+    private final CatalogReplica replica;
+    private final SeatOffer offer;
+    private final ProposalLanes proposals;
+    private volatile @Nullable RaftVoter voter;
+
+    public CatalogNodeContext(
+            SeedMembers seedMembers,
+            Member self,
+            NodeIdentity identity,
+            CatalogReplica replica,
+            SeatOffer offer,
+            Executor threads) {
+        this.seedMembers = seedMembers;
+        this.self = self;
+        this.identity = identity;
+        this.replica = replica;
+        this.offer = offer;
+        this.proposals = new ProposalLanes(this::append, replica::lastApplyTime, threads);
+    }
+
+    public SeedMembers seedMembers() {
+        return seedMembers;
+    }
+
+    /** As far as the replica knows. A new node is not in it until it has caught up. */
+    public Federation federation() {
+        return replica.view().federation();
+    }
+
+    /** The nodes that the replica or the configuration knows of, unless they are known to have left. */
+    public List<Member> known() {
+        Federation federation = federation();
+        return Stream.concat(federation.members().stream(), seedMembers.joined().stream())
+                .distinct()
+                .filter(member -> !federation.hasLeft(member))
+                .toList();
+    }
+
+    /** Why a node that has left stops. */
+    public TrixelException farewell() {
+        return new TrixelException(
+                ErrorCode.BAD_ARGUMENT,
+                "Node %s has left the federation, which no longer needs its data. Its machine can join again, as a new node.",
+                self);
+    }
+
+    /** Why a node stops that has a damaged catalog, and nobody to copy from. */
+    public TrixelException beyondRepair(String reason) {
+        return new TrixelException(
+                ErrorCode.IO_FAILURE,
+                "The catalog on node %s is damaged, and no node that it knows has another. %s. If nodes have joined since"
+                        + " its configuration was written, give it the current one. If not, restore its data folder from a"
+                        + " backup.",
+                self,
+                reason);
+    }
+
+    public Member self() {
+        return self;
+    }
+
+    public NodeIdentity identity() {
+        return identity;
+    }
+
+    public CatalogReplica replica() {
+        return replica;
+    }
+
+    /** The voters as far as the replica knows, which may be out of date. */
+    public List<Member> voters() {
+        return replica.view().voters();
+    }
+
+    public SeatOffer offer() {
+        return offer;
+    }
+
+    /** Present while this node runs Ratis. */
+    public Optional<RaftVoter> voter() {
+        return Optional.ofNullable(voter);
+    }
+
+    public void setVoter(@Nullable RaftVoter voter) {
+        this.voter = voter;
+    }
+
+    /** The leader's name if Raft itself tells this node of it, and else empty. Hearsay is never passed on. */
+    public String leader() {
+        return voter().flatMap(RaftVoter::leader).orElse("");
+    }
+
+    public List<String> federationText() {
+        return textOf(seedMembers.founders());
+    }
+
+    /** A federation as a founding records it. */
+    public static List<String> textOf(Federation founders) {
+        Tiling tiling = founders.tiling();
+        return Stream.concat(
+                        Stream.of("tiles of level %d and %d ms".formatted(tiling.level(), tiling.bucketMillis())),
+                        founders.members().stream()
+                                .map(member -> "node %s of site %s at %s, ports %d and %d"
+                                        .formatted(
+                                                member.name(),
+                                                member.site(),
+                                                member.host(),
+                                                member.port(),
+                                                member.raftPort())))
+                .toList();
+    }
+
+    /** See {@link ProposalQueue#submit}. */
+    CompletableFuture<ProposeReply> propose(Proposal proposal) {
+        return proposals.submit(proposal);
+    }
+
+    /** May block while Raft's queue is full. */
+    private CompletableFuture<ProposeReply> append(Proposal proposal) {
+        Optional<RaftVoter> leading = voter().filter(RaftVoter::leads);
+        try {
+            CompletableFuture<OptionalLong> index = leading.isPresent()
+                    ? leading.get().append(proposal)
+                    : CompletableFuture.completedFuture(OptionalLong.empty());
+            return index.thenApply(committed -> {
+                ProposeReply.Builder reply = ProposeReply.newBuilder().setLeader(leader());
+                committed.ifPresent(reply::setIndex);
+                return reply.build();
+            });
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package org.trixel.catalog.peer;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import io.grpc.Channel;
+import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.ClientResponseObserver;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.trixel.catalog.v1.CatalogPeerGrpc;
+import org.trixel.catalog.v1.DescribeRequest;
+import org.trixel.catalog.v1.Description;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.LocalHealth;
+
+/** Calls to other nodes' catalogs. Every one has a deadline, since a frozen node neither answers nor hangs up. */
+public final class CatalogPeerClient {
+    private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(1);
+    private static final int OTHERS_ASKED = 5;
+    private static final int SAMPLE_SIZE = 3;
+
+    private final CatalogNodeContext node;
+    private final Function<Member, Channel> channels;
+    private final LocalHealth health;
+
+    public CatalogPeerClient(CatalogNodeContext node, Function<Member, Channel> channels, LocalHealth health) {
+        this.health = health;
+        this.node = node;
+        this.channels = channels;
+    }
+
+    /**
+     * The other voters that the replica knows of, and a few nodes at random: all those voters may be gone for good, and
+     * their seats elsewhere.
+     */
+    public List<Member> contacts() {
+        List<Member> voters = node.voters();
+        List<Member> others = new ArrayList<>(node.known());
+        others.removeAll(voters);
+        Collections.shuffle(others);
+        return Stream.concat(voters.stream(), others.stream().limit(OTHERS_ASKED))
+                .filter(member -> !member.equals(node.self()))
+                .toList();
+    }
+
+    /**
+     * Whether any of a few contacts has news: the first voter, and others at random. A node that waits polls by this, as
+     * in gossip, and surveys all only then. If all waiting nodes kept asking all others, the calls would grow with the
+     * square of their number, and starve the founding or the election that they wait for.
+     */
+    public boolean sampleHasNews(Predicate<Description> isNews) throws InterruptedException {
+        List<Member> contacts = new ArrayList<>(contacts());
+        if (contacts.size() <= SAMPLE_SIZE) {
+            // A survey of all costs no more.
+            return true;
+        }
+        Collections.shuffle(contacts.subList(1, contacts.size()));
+        return survey(contacts.subList(0, SAMPLE_SIZE), (_, answer) -> isNews.test(answer)).values().stream()
+                .anyMatch(isNews);
+    }
+
+    /** Asks them all at once, and returns the answers that come within a second, or a few on a starved machine. */
+    public Map<Member, Description> survey(List<Member> members) throws InterruptedException {
+        return survey(members, (_, _) -> false);
+    }
+
+    /** Returns early once an answer is {@code enough}. */
+    Map<Member, Description> survey(List<Member> members, BiPredicate<Member, Description> enough)
+            throws InterruptedException {
+        return ask(members, question().build(), enough);
+    }
+
+    /** For the leader. A survey that also asks these nodes to run Ratis. */
+    public Map<Member, Description> offerSeats(List<Member> members) throws InterruptedException {
+        return ask(members, question().setOffersSeat(true).build(), (_, _) -> false);
+    }
+
+    /** For the leader. Tells these nodes that they have stalled a change of seats. One may not hear of it. */
+    public void withdrawSeats(List<Member> members) throws InterruptedException {
+        ask(members, question().setWithdrawsSeat(true).build(), (_, _) -> false);
+    }
+
+    private DescribeRequest.Builder question() {
+        return DescribeRequest.newBuilder()
+                .setAsker(node.identity().registration())
+                .setWantsFounding(node.identity().founding().isEmpty());
+    }
+
+    private Map<Member, Description> ask(
+            List<Member> members, DescribeRequest request, BiPredicate<Member, Description> enough)
+            throws InterruptedException {
+        BlockingQueue<Optional<Map.Entry<Member, Description>>> arrivals = new LinkedBlockingQueue<>();
+        for (Member member : members) {
+            this.<Description>call(member, SURVEY_TIMEOUT, (stub, reply) -> stub.describe(request, reply))
+                    .whenComplete((answer, _) ->
+                            arrivals.add(Optional.ofNullable(answer).map(_ -> Map.entry(member, answer))));
+        }
+        Map<Member, Description> answers = new LinkedHashMap<>();
+        for (int left = members.size(); left > 0; left--) {
+            Optional<Map.Entry<Member, Description>> arrival = arrivals.take();
+            if (arrival.filter(answer -> saysThisNodeHasLeft(answer.getValue())).isPresent()) {
+                throw node.farewell();
+            }
+            arrival.ifPresent(answer -> answers.put(answer.getKey(), answer.getValue()));
+            if (arrival.filter(answer -> enough.test(answer.getKey(), answer.getValue()))
+                    .isPresent()) {
+                break;
+            }
+        }
+        return answers;
+    }
+
+    /** It cannot read that in the log, which is closed to it from then on. */
+    private boolean saysThisNodeHasLeft(Description answer) {
+        String founding = node.identity().foundingId();
+        return answer.getAskerHasLeft() && (founding.isEmpty() || founding.equals(answer.getFoundingId()));
+    }
+
+    /** The timeout is stretched on a starved machine. The result completes on a socket's thread; cancelling it cancels the call. */
+    <R> CompletableFuture<R> call(
+            Member member, Duration timeout, BiConsumer<CatalogPeerGrpc.CatalogPeerStub, StreamObserver<R>> method) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        CatalogPeerGrpc.CatalogPeerStub stub = CatalogPeerGrpc.newStub(channel(member))
+                .withExecutor(MoreExecutors.directExecutor())
+                .withDeadlineAfter(health.stretch(timeout));
+        method.accept(stub, new ClientResponseObserver<Object, R>() {
+            @Override
+            public void beforeStart(ClientCallStreamObserver<Object> call) {
+                var _ = result.whenComplete((_, _) -> {
+                    if (result.isCancelled()) {
+                        call.cancel("The caller has given up", null);
+                    }
+                });
+            }
+
+            @Override
+            public void onNext(R reply) {
+                result.complete(reply);
+            }
+
+            @Override
+            public void onError(Throwable failure) {
+                result.completeExceptionally(failure);
+            }
+
+            @Override
+            public void onCompleted() {}
+        });
+        return result;
+    }
+
+    Channel channel(Member member) {
+        return channels.apply(member);
+    }
+}

@@ -1,0 +1,135 @@
+package org.trixel.catalog.peer;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.state.tables.CostClasses;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Proposal;
+import org.trixel.catalog.v1.ProposeReply;
+import org.trixel.catalog.v1.ProposeRequest;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.IdleTimeout;
+
+/**
+ * Gets a command into the log. A write is done when this node's own replica has applied it, which also gives its
+ * outcome: so a lost reply costs nothing, and a node that is cut off can never believe in a write. A command may enter
+ * the log more than once, which every command is made to bear. But it is sent again only once the leader has changed or
+ * has failed it: a copy would not hurry a slow leader.
+ */
+public final class CommandWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(CommandWriter.class);
+    /** How often a waiting write looks whether the leader has changed. */
+    private static final long LOOK_MILLIS = 50;
+
+    private final CatalogNodeContext node;
+    private final CatalogPeerClient peers;
+    private final LogLearner logLearner;
+    private final ExecutorService threads;
+
+    public CommandWriter(
+            CatalogNodeContext node, CatalogPeerClient peers, LogLearner logLearner, ExecutorService threads) {
+        this.node = node;
+        this.peers = peers;
+        this.logLearner = logLearner;
+        this.threads = threads;
+    }
+
+    /** Returns the command's value, or throws its refusal. */
+    public long write(Command command, Duration timeout) {
+        node.replica().checkRoom(command);
+        Proposal proposal = CostClasses.firstTry(command);
+        IdleTimeout idleTimeout = new IdleTimeout(timeout);
+        while (true) {
+            try {
+                return write(proposal, idleTimeout);
+            } catch (CostClasses.ClassExceeded _) {
+                proposal = CostClasses.nextTry(proposal);
+            }
+        }
+    }
+
+    private long write(Proposal proposal, IdleTimeout idleTimeout) {
+        CatalogTimeout failure = new CatalogTimeout(node.replica()::index);
+        CompletableFuture<Long> outcome = node.replica().expect(proposal);
+        try {
+            LeaderBackoff backoff = new LeaderBackoff();
+            while (!outcome.isDone()) {
+                if (idleTimeout.isOver() || threads.isShutdown()) {
+                    throw failure.describe();
+                }
+                Optional<Member> leader = logLearner.leader().filter(backoff::allows);
+                if (leader.isPresent()) {
+                    tryOnce(leader.get(), proposal, outcome, idleTimeout);
+                    backoff.failed(leader.get());
+                }
+                pause(outcome);
+            }
+            return outcome.get();
+        } catch (ExecutionException e) {
+            throw (RuntimeException) e.getCause();
+        } catch (InterruptedException e) {
+            throw TrixelException.interrupted();
+        } finally {
+            outcome.cancel(false);
+        }
+    }
+
+    private void tryOnce(Member leader, Proposal proposal, CompletableFuture<Long> outcome, IdleTimeout idleTimeout)
+            throws InterruptedException {
+        CompletableFuture<ProposeReply> reply = send(leader, proposal, idleTimeout.left());
+        try {
+            while (!outcome.isDone() && !idleTimeout.isOver() && !threads.isShutdown() && isPromising(leader, reply)) {
+                pause(outcome);
+            }
+        } finally {
+            reply.cancel(false);
+        }
+        if (reply.state() == Future.State.FAILED) {
+            LOG.debug(
+                    "The leader {} did not take a proposal: {}",
+                    leader,
+                    reply.exceptionNow().getMessage());
+        }
+    }
+
+    /** Whether the proposal may still reach this replica without being sent again. */
+    private boolean isPromising(Member leader, CompletableFuture<ProposeReply> reply) {
+        return switch (reply.state()) {
+            case RUNNING -> logLearner.leader().orElse(leader).equals(leader);
+            // Past that index without an outcome, the replica has skipped the entry by copying a state.
+            case SUCCESS ->
+                reply.resultNow().hasIndex()
+                        && node.replica().index() < reply.resultNow().getIndex();
+            case FAILED, CANCELLED -> false;
+        };
+    }
+
+    private CompletableFuture<ProposeReply> send(Member leader, Proposal proposal, Duration timeout) {
+        if (leader.equals(node.self())) {
+            // A local append ends by itself, at the latest when the leader steps down.
+            return node.propose(proposal);
+        }
+        ProposeRequest request = ProposeRequest.newBuilder()
+                .setFoundingId(node.identity().foundingId())
+                .setProposal(proposal)
+                .build();
+        return peers.call(leader, timeout, (stub, reply) -> stub.propose(request, reply));
+    }
+
+    private static void pause(CompletableFuture<Long> outcome) throws InterruptedException {
+        try {
+            outcome.get(LOOK_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException | TimeoutException _) {
+            // The caller looks at the outcome itself.
+        }
+    }
+}

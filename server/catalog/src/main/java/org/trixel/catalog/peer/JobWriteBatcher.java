@@ -1,0 +1,114 @@
+package org.trixel.catalog.peer;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongBiFunction;
+import java.util.stream.Stream;
+import org.trixel.catalog.v1.Command;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.IdleTimeout;
+
+/**
+ * Lets jobs share log writes. A job joins only a write that has not been sent yet, so its snapshot is never older than
+ * its arrival. Several writes may be under way, so that a job need not wait for another's round trip unless many do.
+ */
+public final class JobWriteBatcher {
+    private static final int WRITES_AT_ONCE = 8;
+    /** A larger job goes alone, so that its size fails or delays no other. */
+    private static final int SHARED_JOB_BYTES = 32 << 10;
+
+    private static final int JOBS_IN_A_WRITE = 128;
+
+    private record Waiter(Optional<Command.Job> job, IdleTimeout idleTimeout, CompletableFuture<Void> written) {}
+
+    private final ToLongBiFunction<Command, Duration> writer;
+    private final LongSupplier logIndex;
+    private final Executor threads;
+    private final Deque<Waiter> waiting = new ArrayDeque<>();
+    private int writesUnderWay;
+
+    /**
+     * @param writer see {@link CommandWriter#write}
+     * @param logIndex see {@link CatalogTimeout}
+     */
+    public JobWriteBatcher(ToLongBiFunction<Command, Duration> writer, LongSupplier logIndex, Executor threads) {
+        this.logIndex = logIndex;
+        this.writer = writer;
+        this.threads = threads;
+    }
+
+    /** Returns when the replica has applied a write that was sent after this call began, with the job if there is one. */
+    public void write(Optional<Command.Job> job, Duration timeout) {
+        if (job.filter(large -> large.getSerializedSize() > SHARED_JOB_BYTES).isPresent()) {
+            var _ = writer.applyAsLong(confirm(job.stream()), timeout);
+            return;
+        }
+        CatalogTimeout failure = new CatalogTimeout(logIndex);
+        Waiter waiter = new Waiter(job, new IdleTimeout(timeout), new CompletableFuture<>());
+        try {
+            enqueue(waiter);
+            waiter.written().get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException | ExecutionException | RejectedExecutionException e) {
+            throw failure.describe().causedBy(e);
+        } catch (InterruptedException e) {
+            throw TrixelException.interrupted();
+        } finally {
+            withdraw(waiter);
+        }
+    }
+
+    private synchronized void enqueue(Waiter waiter) {
+        waiting.add(waiter);
+        if (writesUnderWay < WRITES_AT_ONCE) {
+            threads.execute(this::writeWhileAnyWait);
+            writesUnderWay++;
+        }
+    }
+
+    private synchronized void withdraw(Waiter waiter) {
+        waiting.removeIf(other -> other == waiter);
+    }
+
+    private synchronized List<Waiter> nextShare() {
+        List<Waiter> share = new ArrayList<>();
+        while (!waiting.isEmpty() && share.size() < JOBS_IN_A_WRITE) {
+            share.add(waiting.remove());
+        }
+        if (share.isEmpty()) {
+            writesUnderWay--;
+        }
+        return share;
+    }
+
+    private void writeWhileAnyWait() {
+        for (List<Waiter> share; !(share = nextShare()).isEmpty(); ) {
+            try {
+                Duration longest = Collections.max(share.stream()
+                        .map(waiter -> waiter.idleTimeout().left())
+                        .toList());
+                var _ = writer.applyAsLong(confirm(share.stream().flatMap(waiter -> waiter.job().stream())), longest);
+                share.forEach(waiter -> waiter.written().complete(null));
+            } catch (RuntimeException e) {
+                share.forEach(waiter -> waiter.written().completeExceptionally(e));
+            }
+        }
+    }
+
+    private static Command confirm(Stream<Command.Job> jobs) {
+        return Command.newBuilder()
+                .setConfirm(Command.Confirm.newBuilder().addAllJobs(jobs.toList()))
+                .build();
+    }
+}

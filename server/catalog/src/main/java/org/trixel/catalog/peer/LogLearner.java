@@ -1,0 +1,126 @@
+package org.trixel.catalog.peer;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.v1.Description;
+import org.trixel.model.federation.Member;
+
+/**
+ * Feeds the replica from a voter whenever Raft does not: on nodes without a seat, on those that wait for one, and on
+ * voters that hear no leader. The committed log is the same everywhere, so any source is safe; a near one is cheap.
+ */
+public final class LogLearner {
+    private static final Logger LOG = LoggerFactory.getLogger(LogLearner.class);
+    private static final Duration PAUSE = Duration.ofMillis(250);
+    /** A voter gives an election this long before it looks elsewhere. */
+    private static final Duration ELECTION = Duration.ofSeconds(2);
+    /** A voter that Raft has fed nothing for this long asks its leader whether there really is nothing. */
+    private static final Duration STANDSTILL = Duration.ofSeconds(5);
+    /** After this long, a source at another site is given up if one at home is back. */
+    private static final Duration STAY_ABROAD = Duration.ofSeconds(10);
+
+    private final CatalogNodeContext node;
+    private final CatalogPeerClient peers;
+    private final LogFetcher fetcher;
+    private long lastFedNanos = System.nanoTime() - ELECTION.toNanos();
+    private long lastIndex = -1;
+    private long lastMovedNanos = System.nanoTime();
+    private boolean foundNoSource;
+    private volatile String heardLeader = "";
+
+    public LogLearner(CatalogNodeContext node, CatalogPeerClient peers) {
+        this.node = node;
+        this.peers = peers;
+        this.fetcher = new LogFetcher(node, peers);
+    }
+
+    /** Who leads, by Raft or by the last word of a source. Only a hint. */
+    public Optional<Member> leader() {
+        String name = node.leader();
+        return Optional.of(name.isEmpty() ? heardLeader : name).flatMap(node.federation()::find);
+    }
+
+    /** Follows one source for as long as that is useful, and pauses. To be called in a loop, by one thread. */
+    public void step() throws InterruptedException {
+        String leader = node.leader();
+        if (!leader.isEmpty()) {
+            lastFedNanos = System.nanoTime();
+            foundNoSource = false;
+            Optional<Member> known = node.federation().find(leader);
+            if (known.isPresent()) {
+                checkForStandstill(known.get());
+            }
+        } else if (node.identity().founding().isPresent() && System.nanoTime() - lastFedNanos >= ELECTION.toNanos()) {
+            Optional<Member> source = chooseSource();
+            if (source.isPresent() && follow(source.get())) {
+                return;
+            }
+        }
+        heardLeader = "";
+        Thread.sleep(PAUSE);
+    }
+
+    /** A voter can hear its leader and yet fail to take entries. Its node must not fall behind for that. */
+    private void checkForStandstill(Member leader) throws InterruptedException {
+        if (node.replica().index() == lastIndex) {
+            if (leader.equals(node.self()) || System.nanoTime() - lastMovedNanos < STANDSTILL.toNanos()) {
+                return;
+            }
+            while (fetcher.fetch(leader).filter(LogFetcher.Fetched::broughtNews).isPresent()) {
+                LOG.debug("Fetched entries from {} that Raft had not brought.", leader);
+            }
+        }
+        lastIndex = node.replica().index();
+        lastMovedNanos = System.nanoTime();
+    }
+
+    private Optional<Member> chooseSource() throws InterruptedException {
+        if (foundNoSource && !peers.sampleHasNews(this::isUseful)) {
+            return Optional.empty();
+        }
+        Map<Member, Description> answers =
+                peers.survey(peers.contacts(), (member, answer) -> isAtHome(member) && isCurrent(answer));
+        Optional<Map.Entry<Member, Description>> best = answers.entrySet().stream()
+                .filter(answer -> isUseful(answer.getValue()))
+                .min(Comparator.comparing((Map.Entry<Member, Description> answer) -> !isCurrent(answer.getValue()))
+                        .thenComparing(answer -> !isAtHome(answer.getKey())));
+        heardLeader = best.map(answer -> answer.getValue().getLeader()).orElse("");
+        foundNoSource = best.isEmpty();
+        return best.map(Map.Entry::getKey);
+    }
+
+    /** Returns whether the source was still sound when it was left. */
+    private boolean follow(Member source) throws InterruptedException {
+        long start = System.nanoTime();
+        while (node.leader().isEmpty() && (isAtHome(source) || System.nanoTime() - start < STAY_ABROAD.toNanos())) {
+            Optional<LogFetcher.Fetched> fetched = fetcher.fetch(source);
+            heardLeader = fetched.map(LogFetcher.Fetched::leader).orElse("");
+            if (heardLeader.isEmpty()
+                    && fetched.filter(LogFetcher.Fetched::broughtNews).isEmpty()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean isAtHome(Member member) {
+        return member.site().equals(node.self().site());
+    }
+
+    private boolean isOurs(Description answer) {
+        return answer.getFoundingId().equals(node.identity().foundingId());
+    }
+
+    private boolean isUseful(Description answer) {
+        return isCurrent(answer)
+                || (isOurs(answer) && answer.getIndex() > node.replica().index());
+    }
+
+    private boolean isCurrent(Description answer) {
+        return isOurs(answer) && !answer.getLeader().isEmpty();
+    }
+}

@@ -1,0 +1,72 @@
+package org.trixel.catalog.peer;
+
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.Optional;
+import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.store.DurableFile;
+import org.trixel.catalog.v1.Founding;
+import org.trixel.catalog.v1.IdentityRecord;
+import org.trixel.catalog.v1.Registration;
+import org.trixel.model.federation.Member;
+
+/** Who this node is to the catalog: its disk's incarnation, how often it has started, and the founding it belongs to. */
+public final class NodeIdentity {
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final DurableFile file;
+    private final String node;
+    private final long nonce = RANDOM.nextLong();
+    private volatile IdentityRecord record;
+
+    /** Counts a start. */
+    public NodeIdentity(Path folder, Member self) {
+        this.file = new DurableFile(folder.resolve("identity"));
+        this.node = self.name();
+        this.record = file.read(IdentityRecord.parser())
+                .orElseGet(() -> IdentityRecord.newBuilder().setDisk(newDisk()).build());
+        save(record.toBuilder().setStarts(record.getStarts() + 1));
+    }
+
+    public VoterSeat seat() {
+        return new VoterSeat(node, record.getDisk());
+    }
+
+    public Registration registration() {
+        IdentityRecord now = record;
+        return Registration.newBuilder()
+                .setNode(node)
+                .setDisk(now.getDisk())
+                .setStarts(now.getStarts())
+                .setNonce(nonce)
+                .build();
+    }
+
+    public Optional<Founding> founding() {
+        return Optional.of(record).filter(IdentityRecord::hasFounding).map(IdentityRecord::getFounding);
+    }
+
+    /** Empty before the founding. */
+    public String foundingId() {
+        return record.getFounding().getId();
+    }
+
+    public synchronized void join(Founding founding) {
+        save(record.toBuilder().setFounding(founding));
+    }
+
+    /** Gives up this disk's seat and receipts, as if it had been emptied. */
+    public synchronized void renewDisk() {
+        save(record.toBuilder().setDisk(newDisk()));
+    }
+
+    private void save(IdentityRecord.Builder next) {
+        file.write(next.build());
+        record = next.build();
+    }
+
+    private static String newDisk() {
+        return HexFormat.of().toHexDigits(RANDOM.nextLong());
+    }
+}

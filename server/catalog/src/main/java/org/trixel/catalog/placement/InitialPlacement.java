@@ -1,0 +1,65 @@
+package org.trixel.catalog.placement;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+
+/**
+ * Deals the slots to a federation's founders: two nodes at each of three sites, or three nodes if there is only one
+ * site. The catalog stores only the slots that have moved since, so a change to this dealing loses data.
+ */
+final class InitialPlacement {
+    private final Map<String, List<Member>> membersBySite = new LinkedHashMap<>();
+    private final Map<String, Integer> turns = new HashMap<>();
+
+    private InitialPlacement(Federation founders) {
+        founders.sites().forEach(site -> membersBySite.put(site, founders.membersAt(site)));
+    }
+
+    static List<List<Member>> bySlot(Federation founders) {
+        InitialPlacement dealer = new InitialPlacement(founders);
+        CopyRule rule = CopyRule.of(founders);
+        List<List<Member>> table = new ArrayList<>(TileMap.SLOTS);
+        for (int slot = 0; slot < TileMap.SLOTS; slot++) {
+            List<Member> holders = dealer.deal(dealer.emptiestSites());
+            if (!rule.isMet(holders)) {
+                // Sites of a single node cannot always make up the rule. The voters' sites can.
+                holders = dealer.deal(founders.sites().subList(0, InitialVoters.SITES));
+            }
+            holders.stream().map(Member::site).distinct().forEach(site -> dealer.turns.merge(site, 1, Integer::sum));
+            table.add(holders);
+        }
+        return List.copyOf(table);
+    }
+
+    private List<String> emptiestSites() {
+        List<String> emptiest = membersBySite.keySet().stream()
+                .sorted(Comparator.comparingDouble(site -> (double) turns.getOrDefault(site, 0)
+                        / membersBySite.get(site).size()))
+                .limit(InitialVoters.SITES)
+                .toList();
+        return membersBySite.keySet().stream().filter(emptiest::contains).toList();
+    }
+
+    /** Nodes take turns. A twin's distance from the first changes each round, so a whole site shares a node's refill. */
+    private List<Member> deal(List<String> sites) {
+        int copiesPerSite = membersBySite.size() == 1 ? 3 : 2;
+        List<Member> holders = new ArrayList<>();
+        for (String site : sites) {
+            List<Member> members = membersBySite.get(site);
+            int count = members.size();
+            int turn = turns.getOrDefault(site, 0);
+            holders.add(members.get(turn % count));
+            for (int twin = 0; twin < Math.min(copiesPerSite, count) - 1; twin++) {
+                int distance = 1 + (turn / count + twin) % (count - 1);
+                holders.add(members.get((turn + distance) % count));
+            }
+        }
+        return List.copyOf(holders);
+    }
+}

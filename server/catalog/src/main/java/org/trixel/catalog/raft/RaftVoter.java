@@ -1,0 +1,246 @@
+package org.trixel.catalog.raft;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Comparators;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ExitUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.workarounds.StaleConnectionReset;
+import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.state.tables.ProposalCodec;
+import org.trixel.catalog.v1.Founding;
+import org.trixel.catalog.v1.Proposal;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.protocol.rpc.LocalHealth;
+
+/** A running Ratis server for one seat. It may not have been let into the group yet. Thread-safe. */
+public final class RaftVoter implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftVoter.class);
+
+    /** Writes wait meanwhile. */
+    private static final long PASS_LEAD_MILLIS = 2000;
+
+    static {
+        // Ratis would end the whole process for a port that is taken.
+        ExitUtils.disableSystemExit();
+    }
+
+    /** The indices up to which a voter's own log is on its disk, and known by it to be committed. */
+    public record Progress(long synced, long committed) {}
+
+    private final CatalogView view;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final RatisStateMachine feeder;
+    private final StaleConnectionReset staleConnectionReset;
+    private final ClientId client = ClientId.randomId();
+    private final AtomicLong calls = new AtomicLong();
+
+    private RaftVoter(
+            CatalogView view, RaftServer server, RaftGroupId group, RatisStateMachine feeder, LocalHealth health)
+            throws IOException {
+        this.view = view;
+        this.server = server;
+        this.division = server.getDivision(group);
+        this.feeder = feeder;
+        this.staleConnectionReset = new StaleConnectionReset(division, health);
+    }
+
+    /**
+     * @param acknowledged the index up to which peers remember this seat to hold the log
+     * @throws IOException also if the log is damaged, or does not reach that index
+     */
+    public static RaftVoter start(
+            RaftSettings settings,
+            Founding founding,
+            VoterSeat seat,
+            Path folder,
+            CatalogReplica replica,
+            long acknowledged)
+            throws IOException, InterruptedException {
+        Files.createDirectories(folder);
+        RaftGroupId group = RaftGroupId.valueOf(UUID.fromString(founding.getId()));
+        RatisStateMachine feeder =
+                new RatisStateMachine(replica, new RaftCheckpoint(folder), settings.retention(), acknowledged);
+        List<RaftPeer> founders = founding.getSeatsList().stream()
+                .map(VoterSeat::parse)
+                .map(first -> RaftSettings.peer(first, settings.seedMembers().founders()))
+                .toList();
+        // Ratis wants a newcomer to start knowing nobody. A leader will find it.
+        boolean isFounder = founding.getSeatsList().contains(seat.id());
+        RaftServer server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(seat.id()))
+                .setGroup(RaftGroup.valueOf(group, isFounder ? founders : List.of()))
+                .setProperties(settings.properties(folder))
+                .setParameters(settings.parameters(seat, feeder))
+                .setStateMachine(feeder)
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .build();
+        try {
+            server.start();
+            AdaptiveTimeouts.install(server.getDivision(group), settings.health());
+            return new RaftVoter(replica.view(), server, group, feeder, settings.health());
+        } catch (IOException | RuntimeException e) {
+            // Ratis would leave its port and its lock behind if it were closed by an interrupted thread.
+            boolean interrupted = Thread.interrupted();
+            server.close();
+            if (interrupted) {
+                throw new InterruptedException();
+            }
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    /** False once Ratis has given up, as it does after a failed write. A new start may succeed. */
+    public boolean isAlive() {
+        return division.getInfo().isAlive() && !feeder.logFailed();
+    }
+
+    /** The node that leads, if this one has a seat, hears from that leader, and gets its entries through Raft. */
+    public Optional<String> leader() {
+        boolean fed =
+                isAlive() && !feeder.awaitsCopy() && division.getRaftConf().getPeer(division.getId()) != null;
+        return Optional.ofNullable(division.getInfo().getLeaderId())
+                .filter(_ -> fed)
+                .map(id -> VoterSeat.parse(id.toString()).node());
+    }
+
+    /** Whether it follows a leader, which should bring its log up to date. It need not have its seat yet. */
+    public boolean expectsEntries() {
+        return division.getInfo().isFollower() && division.getInfo().getLeaderId() != null && !feeder.awaitsCopy();
+    }
+
+    public Progress progress() {
+        RaftLog log = division.getRaftLog();
+        return new Progress(log.getFlushIndex(), log.getLastCommittedIndex());
+    }
+
+    public boolean leads() {
+        return division.getInfo().isLeaderReady();
+    }
+
+    public List<VoterSeat> seats() {
+        return division.getRaftConf().getCurrentPeers().stream()
+                .map(peer -> VoterSeat.parse(peer.getId().toString()))
+                .toList();
+    }
+
+    /** For the leader: how long ago each of the others last answered it, or else how long it has led. */
+    public Map<VoterSeat, Duration> silences() {
+        return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+                .collect(Collectors.toMap(
+                        follower -> VoterSeat.parse(follower.getId().getId().toStringUtf8()),
+                        follower -> Duration.ofMillis(follower.getLastRpcElapsedTimeMs()),
+                        Comparators::min));
+    }
+
+    /** By seat id, the index up to which each voter is known to have synced the committed log. */
+    public Map<String, Long> acknowledged() {
+        Map<String, Long> indices = new HashMap<>();
+        for (CommitInfoProto info : division.getCommitInfos()) {
+            // Ratis says 0 of a voter that it has not heard from, too.
+            if (info.getCommitIndex() > 0) {
+                indices.put(info.getServer().getId().toStringUtf8(), info.getCommitIndex());
+            }
+        }
+        return indices;
+    }
+
+    /** Completes with the index at which the proposal was committed, or with none if this voter does not lead. */
+    public CompletableFuture<OptionalLong> append(Proposal proposal) throws IOException {
+        checkArgument(proposal.getCommand().size() <= ProposalCodec.MOST_PACKED_BYTES, "The proposal is too large");
+        Proposal stamped = proposal.toBuilder()
+                .setTimeMillis(Duration.ofNanos(System.nanoTime()).toMillis())
+                .putAllAcknowledged(acknowledged())
+                .build();
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(client)
+                .setCallId(calls.incrementAndGet())
+                .setServerId(division.getId())
+                .setGroupId(division.getMemberId().getGroupId())
+                .setType(RaftClientRequest.writeRequestType())
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(stamped.toByteArray())))
+                .build();
+        return server.submitClientRequestAsync(request)
+                .thenApply(reply -> reply.isSuccess() ? OptionalLong.of(reply.getLogIndex()) : OptionalLong.empty());
+    }
+
+    /** For the leader. Ratis lets the new seats catch up first, and refuses if they are half of all or more. */
+    public CompletableFuture<Boolean> changeSeats(List<VoterSeat> seats) throws IOException {
+        return server.setConfigurationAsync(new SetConfigurationRequest(
+                        client,
+                        division.getId(),
+                        division.getMemberId().getGroupId(),
+                        calls.incrementAndGet(),
+                        seats.stream()
+                                .map(seat -> RaftSettings.peer(seat, view.federation()))
+                                .toList()))
+                .thenApply(RaftClientReply::isSuccess);
+    }
+
+    /** For the leader. */
+    public CompletableFuture<Boolean> passLead(VoterSeat successor) throws IOException {
+        return transferLead(RaftPeerId.valueOf(successor.id()));
+    }
+
+    /** For the leader. An election follows, unless it fails. It may be asked for again at any time. */
+    public void stepDown() throws IOException {
+        var _ = transferLead(null);
+    }
+
+    private CompletableFuture<Boolean> transferLead(@Nullable RaftPeerId successor) throws IOException {
+        return server.transferLeadershipAsync(new TransferLeadershipRequest(
+                        client,
+                        division.getId(),
+                        division.getMemberId().getGroupId(),
+                        calls.incrementAndGet(),
+                        successor,
+                        PASS_LEAD_MILLIS))
+                .thenApply(RaftClientReply::isSuccess);
+    }
+
+    /** To be called about once a second, by one thread. */
+    public void renewSilentConnections() {
+        staleConnectionReset.check();
+    }
+
+    @Override
+    public void close() {
+        try {
+            server.close();
+        } catch (IOException e) {
+            LOG.warn("Ratis did not close cleanly.", e);
+        }
+    }
+}

@@ -1,0 +1,265 @@
+package org.trixel.catalog.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.raft.workarounds.CacheEviction;
+import org.trixel.catalog.raft.workarounds.SerialRpcInterceptor;
+import org.trixel.catalog.raft.workarounds.TruncationWatch;
+import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.store.StoreFailure;
+import org.trixel.catalog.v1.Entry;
+import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.Proposal;
+
+/** The state machine as Ratis sees it: it hands every committed entry, Raft's own too, to the node's replica. */
+final class RatisStateMachine extends BaseStateMachine {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisStateMachine.class);
+    private static final Duration COPY_TIMEOUT = Duration.ofMinutes(1);
+
+    private final CatalogReplica replica;
+    private final RaftCheckpoint checkpoint;
+    private final LogRetention retention;
+    private final long acknowledged;
+    private final TruncationWatch truncations = new TruncationWatch();
+    private volatile @Nullable LogPurger purger;
+    private volatile boolean awaitsCopy;
+    private volatile boolean logFailed;
+    /** The latest entry that settled the seats. Ratis announces it just before its place. */
+    private volatile Entry settled = Entry.getDefaultInstance();
+
+    /** @param acknowledged the index up to which peers remember this seat to hold the log */
+    RatisStateMachine(CatalogReplica replica, RaftCheckpoint checkpoint, LogRetention retention, long acknowledged) {
+        this.retention = retention;
+        this.replica = replica;
+        this.checkpoint = checkpoint;
+        this.acknowledged = acknowledged;
+    }
+
+    /** Whether the leader has purged entries that this voter lacks, so that they must come from a peer. */
+    boolean awaitsCopy() {
+        return awaitsCopy;
+    }
+
+    boolean logFailed() {
+        return logFailed;
+    }
+
+    /** Empty unless Ratis has it open. */
+    Optional<RaftLog> log() {
+        return division().map(RaftServer.Division::getRaftLog);
+    }
+
+    Optional<RaftServer.Division> division() {
+        try {
+            RaftServer server = getServer().getNow(null);
+            return Optional.ofNullable(server == null ? null : server.getDivision(getGroupId()))
+                    .filter(division -> division.getInfo().isAlive());
+        } catch (IOException | IllegalStateException e) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public TruncationWatch data() {
+        return truncations;
+    }
+
+    /** Ratis calls this before it listens or stands for election, so a log that has lost entries never votes. */
+    @Override
+    public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
+        super.initialize(server, group, storage);
+        LogFiles.prepare(storage, checkpoint.index(), acknowledged);
+        purger = new LogPurger(retention, storage);
+        reinitialize();
+    }
+
+    @Override
+    public void reinitialize() {
+        checkpoint.place().ifPresent(this::setLastAppliedTermIndex);
+        getLifeCycle().transition(LifeCycle.State.STARTING);
+        getLifeCycle().transition(LifeCycle.State.RUNNING);
+    }
+
+    @Override
+    public void pause() {
+        if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+            getLifeCycle().transition(LifeCycle.State.PAUSED);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        replica.apply(decode(entry));
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        purgeIfDue(entry.getSerializedSize());
+        return CompletableFuture.completedFuture(Message.EMPTY);
+    }
+
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        // Ratis also calls this out of turn, with the configuration that comes with a request to catch up.
+        if (index == getLastAppliedTermIndex().getIndex() + 1) {
+            settled = at(term, index).addAllSeats(settledSeats(configuration)).build();
+        }
+    }
+
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        Entry last = settled;
+        replica.apply(
+                last.getTerm() == term && last.getIndex() == index
+                        ? last
+                        : at(term, index).build());
+        updateLastAppliedTermIndex(term, index);
+        purgeIfDue(0);
+    }
+
+    private void purgeIfDue(long entryBytes) {
+        LogPurger counted = requireNonNull(purger);
+        counted.countEntry(entryBytes);
+        Optional<RaftLog> log = counted.isDue() ? log() : Optional.empty();
+        if (log.isEmpty()) {
+            return;
+        }
+        try {
+            if (counted.needsCheckpoint()) {
+                takeSnapshot();
+            }
+            counted.purge(log.get(), checkpoint.index());
+        } catch (IOException e) {
+            LOG.warn("Could not purge the catalog's log: {}", e.getMessage());
+        }
+    }
+
+    /**
+     * Ratis calls this as it stops, and would repeat it without a pause for ever after any but an IOException.
+     *
+     * @return no index, or Ratis would purge all the log up to it
+     */
+    @Override
+    public long takeSnapshot() throws IOException {
+        TermIndex applied = getLastAppliedTermIndex();
+        try {
+            replica.sync();
+            checkpoint.advanceTo(applied);
+        } catch (StoreFailure e) {
+            throw new IOException(e.getMessage(), e);
+        }
+        return RaftLog.INVALID_LOG_INDEX;
+    }
+
+    @Override
+    public @Nullable SnapshotInfo getLatestSnapshot() {
+        return checkpoint
+                .place()
+                .map(place -> new FileListSnapshotInfo(List.of(), place.getTerm(), place.getIndex()))
+                .orElse(null);
+    }
+
+    /**
+     * A snapshot must not end before the log does. Ratis would move its writer back to the snapshot but keep the later
+     * entries, and then fail at the next one. {@link SerialRpcInterceptor} lets this request in only when the log is synced.
+     *
+     * @return a future of null if no snapshot is needed
+     */
+    @Override
+    public CompletableFuture<TermIndex> notifyInstallSnapshotFromLeader(RoleInfoProto role, TermIndex firstInLog) {
+        RaftLog log = log().orElseThrow();
+        if (log.contains(firstInLog)) {
+            // A leader also asks this of every voter that it takes for a newcomer. If it has purged its log it will ask
+            // again, and Ratis then answers with this index.
+            log.updateSnapshotIndex(firstInLog.getIndex() - 1);
+            return CompletableFuture.completedFuture(null);
+        }
+        // Any entries from there on differ from the leader's, and so were never committed.
+        CompletableFuture<Long> truncated = log.truncate(firstInLog.getIndex());
+        awaitsCopy = true;
+        CompletableFuture<TermIndex> installed = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> {
+            try {
+                truncated.join();
+                checkState(
+                        replica.await(head -> head.getIndex() >= firstInLog.getIndex(), COPY_TIMEOUT),
+                        "No peer has sent the state yet");
+                Head durable = replica.sync();
+                checkpoint.advanceTo(TermIndex.valueOf(durable.getTerm(), durable.getIndex()));
+                installed.complete(checkpoint.place().orElseThrow());
+            } catch (InterruptedException | RuntimeException e) {
+                installed.completeExceptionally(e);
+            } finally {
+                awaitsCopy = false;
+            }
+        });
+        return installed;
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+        logFailed = true;
+    }
+
+    /** Ratis calls this before it closes the log, also when it stops by itself. */
+    @Override
+    public void close() throws IOException {
+        CacheEviction.stop(RaftGroupMemberId.valueOf(getId(), getGroupId()));
+        super.close();
+    }
+
+    static Entry decode(LogEntryProto entry) {
+        Entry.Builder decoded = at(entry.getTerm(), entry.getIndex());
+        if (entry.hasStateMachineLogEntry()) {
+            decoded.setProposal(parse(UnsafeByteOperations.unsafeWrap(
+                    entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer())));
+        }
+        return decoded.addAllSeats(settledSeats(entry.getConfigurationEntry())).build();
+    }
+
+    /** None while a change of the seats is half way. */
+    private static List<String> settledSeats(RaftConfigurationProto configuration) {
+        return configuration.getOldPeersCount() > 0
+                ? List.of()
+                : configuration.getPeersList().stream()
+                        .map(peer -> peer.getId().toStringUtf8())
+                        .toList();
+    }
+
+    private static Entry.Builder at(long term, long index) {
+        return Entry.newBuilder().setTerm(term).setIndex(index);
+    }
+
+    /** What cannot be read becomes an empty proposal, which the replica refuses. */
+    private static Proposal parse(ByteString data) {
+        try {
+            return Proposal.parseFrom(data);
+        } catch (IOException e) {
+            return Proposal.getDefaultInstance();
+        }
+    }
+}

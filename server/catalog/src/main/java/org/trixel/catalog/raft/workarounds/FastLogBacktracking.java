@@ -1,0 +1,54 @@
+package org.trixel.catalog.raft.workarounds;
+
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+
+/**
+ * Where a voter's log differs from its leader's, has the leader go back at once to what the voter knows to be committed.
+ * Ratis would go back one entry a round trip, sending all later ones each time, and a leader that was cut off under load
+ * leaves dozens. The index in such a reply is only a hint: every append is still checked.
+ */
+public final class FastLogBacktracking implements ServerInterceptor {
+    private final Supplier<Optional<RaftLog>> log;
+
+    /** @param log empty unless Ratis has it open */
+    public FastLogBacktracking(Supplier<Optional<RaftLog>> log) {
+        this.log = log;
+    }
+
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        return next.startCall(
+                new SimpleForwardingServerCall<>(call) {
+                    @Override
+                    @SuppressWarnings("unchecked") // The reply keeps its type.
+                    public void sendMessage(R message) {
+                        super.sendMessage(
+                                message instanceof AppendEntriesReplyProto reply ? (R) hinted(reply) : message);
+                    }
+                },
+                headers);
+    }
+
+    private AppendEntriesReplyProto hinted(AppendEntriesReplyProto reply) {
+        RaftLog open =
+                reply.getResult() == AppendResult.INCONSISTENCY ? log.get().orElse(null) : null;
+        // A log that is merely short says where it ends.
+        if (open == null || reply.getNextIndex() >= open.getNextIndex()) {
+            return reply;
+        }
+        long agreed = Math.max(open.getLastCommittedIndex(), open.getSnapshotIndex());
+        return reply.toBuilder()
+                .setNextIndex(Math.min(reply.getNextIndex(), agreed + 1))
+                .build();
+    }
+}

@@ -1,0 +1,108 @@
+package org.trixel.catalog.raft.workarounds;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+
+/**
+ * Lets Raft messages into Ratis one at a time. Ratis checks an append under its lock but adds it to the log outside, and
+ * a healed network delivers old and new streams at once. Then two appends collide, or a vote is given between an
+ * append's check and its entries. A turn does not include the sync, so appends still share those.
+ */
+public final class SerialRpcInterceptor implements ServerInterceptor {
+    private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration SYNC_POLL = Duration.ofMillis(2);
+
+    private final Lock turn = new ReentrantLock(true);
+    private final Supplier<Optional<RaftLog>> log;
+    private final TruncationWatch truncations;
+
+    /** @param log empty unless Ratis has it open */
+    public SerialRpcInterceptor(Supplier<Optional<RaftLog>> log, TruncationWatch truncations) {
+        this.log = log;
+        this.truncations = truncations;
+    }
+
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+            private boolean refused;
+
+            @Override
+            public void onMessage(Q message) {
+                if (!refused) {
+                    inTurn(() -> admit(message));
+                }
+            }
+
+            private void admit(Q message) {
+                refused = !awaitSyncIfNeeded(message);
+                if (refused) {
+                    call.close(Status.UNAVAILABLE.withDescription("The log is not synced yet"), new Metadata());
+                } else {
+                    super.onMessage(message);
+                }
+            }
+
+            /** This is where a call of one message, such as a request for a vote, is served. */
+            @Override
+            public void onHalfClose() {
+                if (!refused) {
+                    inTurn(super::onHalfClose);
+                }
+            }
+        };
+    }
+
+    private void inTurn(Runnable step) {
+        turn.lock();
+        try {
+            step.run();
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    /** Returns false if the message has to wait for the log to be synced, and that takes too long. */
+    private boolean awaitSyncIfNeeded(Object message) {
+        RaftLog open = log.get().orElse(null);
+        TermIndex last = open == null ? null : open.getLastEntryTermIndex();
+        if (open == null || last == null || !needsSync(message, last.getIndex())) {
+            return true;
+        }
+        long start = System.nanoTime();
+        while (truncations.hasUnsyncedReplacements(last.getIndex()) || open.getFlushIndex() < last.getIndex()) {
+            if (System.nanoTime() - start > SYNC_TIMEOUT.toNanos()) {
+                return false;
+            }
+            Uninterruptibles.sleepUninterruptibly(SYNC_POLL);
+        }
+        return true;
+    }
+
+    private boolean needsSync(Object message, long lastInLog) {
+        return switch (message) {
+            // Ratis acknowledges at once the entries that it is sent again, even if they are not on the disk yet.
+            case AppendEntriesRequestProto append
+            when append.getEntriesCount() > 0 ->
+                append.getEntries(0).getIndex() <= lastInLog || truncations.hasUnsyncedReplacements(lastInLog);
+            // To install a snapshot, it drops the writes that are still queued.
+            case InstallSnapshotRequestProto _ -> true;
+            default -> false;
+        };
+    }
+}

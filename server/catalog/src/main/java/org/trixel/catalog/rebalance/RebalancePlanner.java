@@ -1,0 +1,267 @@
+package org.trixel.catalog.rebalance;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.trixel.catalog.placement.CopyRule;
+import org.trixel.catalog.placement.SeatPlan;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.model.federation.Member;
+
+/**
+ * Finds the slot moves that bring a tile map closer to its members' weights. A slot goes only from a node or a site
+ * that has too many to one that has too few, so little more than the minimum moves, and the rounds come to an end.
+ * It is a pure function, with no memory of earlier rounds.
+ */
+public final class RebalancePlanner {
+    /** A move between sites crosses a link, so sites may be further from their shares than nodes. */
+    private static final double SITE_SLACK = 0.05;
+
+    private static final double NODE_SLACK = 0.01;
+    private static final double LEAST_SLACK_SLOTS = 1.5;
+    private static final int SAMPLE = 64;
+
+    /**
+     * @param seats the plan in force
+     * @param isAble whether a node is up and has room
+     * @param mostArriving how many slots may be on their way to one node, those of pending moves included
+     */
+    public record Terms(SeatPlan seats, Predicate<Member> isAble, int mostArriving) {}
+
+    private final SeatPlan nextSeats;
+    private final TargetShares shares;
+    private final SlotTableDraft draft;
+    private final HolderChooser chooser;
+    private final RebalanceRound round;
+
+    private RebalancePlanner(TileMap map, Terms terms) {
+        nextSeats = terms.seats().next(map.federation());
+        shares = new TargetShares(map.federation());
+        draft = new SlotTableDraft(map);
+        chooser = new HolderChooser(shares, draft, terms.isAble());
+        round = new RebalanceRound(map, draft, terms, nextSeats.copyRule());
+    }
+
+    /** Each slot that should begin to move now, with its next holders. */
+    public static SortedMap<Integer, List<Member>> nextRound(TileMap map, Terms terms) {
+        if (isAtRest(map, terms.seats())) {
+            return new TreeMap<>();
+        }
+        RebalancePlanner rebalancePlanner = new RebalancePlanner(map, terms);
+        // Sharing a site's slots out among its nodes is wasted on those that are about to leave the site.
+        if (!rebalancePlanner.balanceSites()) {
+            SlotTableDraft.slots().forEach(rebalancePlanner::mend);
+            rebalancePlanner.shares.sites().forEach(rebalancePlanner::balanceNodes);
+        }
+        return rebalancePlanner.round.moves();
+    }
+
+    /**
+     * About how many copies of slots have yet to be made, if all nodes take part: those on their way, and what nodes will
+     * then still lack of their shares. It is 0 just when nothing is left to do. Planning all rounds would take seconds.
+     */
+    public static int copiesToMake(TileMap map, SeatPlan seats) {
+        int underWay = map.moves().entrySet().stream()
+                .mapToInt(move -> RebalanceRound.absentFrom(map.holdersOfSlot(move.getKey()), move.getValue())
+                        .size())
+                .sum();
+        if (isAtRest(map, seats)) {
+            return underWay;
+        }
+        TileMap later =
+                map.withHolders(map.moves()).withMoves(Map.of(), map.moves().keySet());
+        if (underWay == 0 && nextRound(later, new Terms(seats, _ -> true, 1)).isEmpty()) {
+            return 0;
+        }
+        TargetShares shares = new TargetShares(map.federation());
+        Map<Member, Long> loads = later.slotsKept();
+        int lacking = map.federation().active().stream()
+                .mapToInt(node -> (int) Math.max(
+                        0, shares.of(node) * shares.of(node.site()) * TileMap.SLOTS - loads.getOrDefault(node, 0L)))
+                .sum();
+        return Math.max(1, underWay + lacking);
+    }
+
+    /** The usual case, which is told far more quickly than a round is prepared. */
+    private static boolean isAtRest(TileMap map, SeatPlan seats) {
+        Multiset<List<Member>> table = HashMultiset.create();
+        IntStream.range(0, TileMap.SLOTS)
+                .forEach(slot -> table.add(map.moves().getOrDefault(slot, map.holdersOfSlot(slot))));
+        Multiset<Member> nodes = HashMultiset.create();
+        Multiset<String> sites = HashMultiset.create();
+        table.forEachEntry((holders, count) -> {
+            holders.forEach(node -> nodes.add(node, count));
+            holders.stream().map(Member::site).distinct().forEach(site -> sites.add(site, count));
+        });
+        TargetShares shares = new TargetShares(map.federation());
+        CopyRule rule = seats.next(map.federation()).copyRule();
+        return table.elementSet().stream().allMatch(holders -> shares.isInShape(holders) && rule.isMet(holders))
+                && shares.sites().stream()
+                        .noneMatch(site -> isFar(sites.count(site), shares.of(site) * TileMap.SLOTS, SITE_SLACK))
+                && map.federation().active().stream()
+                        .noneMatch(node ->
+                                isFar(nodes.count(node), shares.of(node) * sites.count(node.site()), NODE_SLACK));
+    }
+
+    /** Returns whether there was, or soon will be, a move between sites. */
+    private boolean balanceSites() {
+        RebalanceRound.Verdict last;
+        do {
+            last = moveOneBetweenSites();
+        } while (last == RebalanceRound.Verdict.TAKEN);
+        return last == RebalanceRound.Verdict.LATER || !round.moves().isEmpty();
+    }
+
+    private RebalanceRound.Verdict moveOneBetweenSites() {
+        RebalanceRound.Verdict verdict = RebalanceRound.Verdict.UNFIT;
+        List<String> fullest = draft.sites().stream()
+                .sorted(Comparator.comparingDouble(site -> -chooser.excess(site)))
+                .toList();
+        for (String taker : chooser.emptiestSites()) {
+            for (String giver : fullest) {
+                if (isWorthwhile(
+                        draft.load(giver),
+                        chooser.target(giver),
+                        draft.load(taker),
+                        chooser.target(taker),
+                        SITE_SLACK)) {
+                    RebalanceRound.Verdict own = moveOne(giver, taker);
+                    if (own == RebalanceRound.Verdict.TAKEN) {
+                        return own;
+                    }
+                    verdict = own == RebalanceRound.Verdict.LATER ? own : verdict;
+                }
+            }
+        }
+        return verdict;
+    }
+
+    /** It takes a slot from the two nodes that can best spare it. */
+    private RebalanceRound.Verdict moveOne(String giver, String taker) {
+        for (Member fullest : fullestFirst(draft.nodesAt(giver))) {
+            IntStream slots = draft.slotsOf(fullest).filter(slot -> !draft.isAt(slot, taker));
+            RebalanceRound.Verdict verdict = offerBest(
+                    slots,
+                    slot -> -draft.holdersAt(slot, giver).stream()
+                            .mapToDouble(chooser::excess)
+                            .sum(),
+                    slot -> chooser.place(
+                            slot,
+                            draft.sitesOf(slot).stream()
+                                    .map(site -> site.equals(giver) ? taker : site)
+                                    .toList()));
+            if (verdict != RebalanceRound.Verdict.UNFIT) {
+                return verdict;
+            }
+        }
+        return RebalanceRound.Verdict.UNFIT;
+    }
+
+    /** Replaces draining holders, and adds the copies that a grown federation has room for. */
+    private void mend(int slot) {
+        CopyRule rule = nextSeats.copyRule();
+        if (!shares.isInShape(draft.holders(slot)) || !rule.isMet(draft.holders(slot))) {
+            chooser.place(slot, draft.sitesOf(slot))
+                    // Sites of a single node cannot always make up the rule. The voters' sites can.
+                    .flatMap(next -> rule.isMet(next)
+                            ? Optional.of(next)
+                            : chooser.place(
+                                    slot, List.copyOf(nextSeats.seatsBySite().keySet())))
+                    .ifPresent(next -> round.offer(slot, next));
+        }
+    }
+
+    private void balanceNodes(String site) {
+        List<Member> takers = new ArrayList<>(shares.nodesAt(site));
+        takers.removeIf(chooser.isAble().negate());
+        while (!takers.isEmpty()) {
+            Member taker = Collections.min(takers, Comparator.comparingDouble(chooser::excess));
+            if (chooser.excess(taker) >= 0) {
+                return;
+            }
+            if (!round.hasRoom(taker) || !moveOneTo(taker)) {
+                takers.remove(taker);
+            }
+        }
+    }
+
+    /** It takes a slot whose twin it shares little with, so that a whole site shares any refill, and of whose period it has little. */
+    private boolean moveOneTo(Member taker) {
+        List<Member> givers = shares.nodesAt(taker.site()).stream()
+                .filter(giver -> isWorthwhile(
+                        draft.load(giver), chooser.target(giver), draft.load(taker), chooser.target(taker), NODE_SLACK))
+                .toList();
+        for (Member giver : fullestFirst(givers)) {
+            IntStream slots = draft.slotsOfButNot(giver, taker);
+            IntToDoubleFunction crowding = slot -> {
+                List<Member> twins = RebalanceRound.absentFrom(List.of(giver), draft.holdersAt(slot, giver.site()));
+                return draft.inCommon(taker, twins)
+                        - draft.inCommon(giver, twins)
+                        + draft.near(taker, slot)
+                        - draft.near(giver, slot);
+            };
+            if (offerBest(slots, crowding, slot -> Optional.of(chooser.replace(slot, giver, taker)))
+                    == RebalanceRound.Verdict.TAKEN) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Offers slots until one is fit: a sample at a time, which is as good as all and far quicker, and the cheapest first. */
+    private RebalanceRound.Verdict offerBest(
+            IntStream slots, IntToDoubleFunction cost, IntFunction<Optional<List<Member>>> holders) {
+        record Priced(int slot, double cost) {}
+        int[] all = slots.toArray();
+        Ints.rotate(all, SAMPLE * round.moves().size());
+        for (List<Integer> sample : Lists.partition(Ints.asList(all), SAMPLE)) {
+            for (Priced priced : sample.stream()
+                    .map(slot -> new Priced(slot, cost.applyAsDouble(slot)))
+                    .sorted(Comparator.comparingDouble(Priced::cost))
+                    .toList()) {
+                RebalanceRound.Verdict verdict = holders.apply(priced.slot())
+                        .map(next -> round.offer(priced.slot(), next))
+                        .orElse(RebalanceRound.Verdict.UNFIT);
+                if (verdict != RebalanceRound.Verdict.UNFIT) {
+                    return verdict;
+                }
+            }
+        }
+        return RebalanceRound.Verdict.UNFIT;
+    }
+
+    private List<Member> fullestFirst(List<Member> nodes) {
+        return nodes.stream()
+                .sorted(Comparator.comparingDouble(node -> -chooser.excess(node)))
+                .toList();
+    }
+
+    /** Whether moving a slot brings both nearer to their targets, and one of them is too far from it. */
+    private static boolean isWorthwhile(
+            int giverLoad, double giverTarget, int takerLoad, double takerTarget, double slack) {
+        double surplus = giverLoad - giverTarget;
+        double lack = takerTarget - takerLoad;
+        // The margin over one slot keeps rounding from sending a slot to and fro.
+        return surplus > 0
+                && lack > 0
+                && surplus + lack > 1.01
+                && (isFar(giverLoad, giverTarget, slack) || isFar(takerLoad, takerTarget, slack));
+    }
+
+    private static boolean isFar(int load, double target, double slack) {
+        return Math.abs(load - target) > Math.max(LEAST_SLACK_SLOTS, slack * target);
+    }
+}

@@ -1,0 +1,66 @@
+package org.trixel.catalog.rebalance;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.trixel.catalog.placement.CopyRule;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.model.federation.Member;
+
+/** The moves that are begun together. It takes only those that could be switched, and only so many for each node. */
+final class RebalanceRound {
+    enum Verdict {
+        TAKEN,
+        /** A node that it needs has enough on its way already. */
+        LATER,
+        UNFIT
+    }
+
+    private final TileMap map;
+    private final SlotTableDraft draft;
+    private final RebalancePlanner.Terms terms;
+    private final CopyRule nextRule;
+    private final Multiset<Member> arriving = HashMultiset.create();
+    private final SortedMap<Integer, List<Member>> moves = new TreeMap<>();
+
+    RebalanceRound(TileMap map, SlotTableDraft draft, RebalancePlanner.Terms terms, CopyRule nextRule) {
+        this.map = map;
+        this.draft = draft;
+        this.terms = terms;
+        this.nextRule = nextRule;
+        map.moves().forEach((slot, next) -> arriving.addAll(absentFrom(map.holdersOfSlot(slot), next)));
+    }
+
+    SortedMap<Integer, List<Member>> moves() {
+        return moves;
+    }
+
+    boolean hasRoom(Member node) {
+        return arriving.count(node) < terms.mostArriving();
+    }
+
+    Verdict offer(int slot, List<Member> next) {
+        List<Member> newcomers = absentFrom(draft.holders(slot), next);
+        if (map.moves().containsKey(slot)
+                || !next.stream().allMatch(map.federation()::isActive)
+                || !nextRule.isMet(next)
+                || !terms.seats()
+                        .copyRule()
+                        .isMet(next.stream().filter(terms.isAble()).toList())) {
+            return Verdict.UNFIT;
+        }
+        if (!newcomers.stream().allMatch(this::hasRoom)) {
+            return Verdict.LATER;
+        }
+        arriving.addAll(newcomers);
+        draft.set(slot, next);
+        moves.put(slot, next);
+        return Verdict.TAKEN;
+    }
+
+    static List<Member> absentFrom(List<Member> before, List<Member> after) {
+        return after.stream().filter(node -> !before.contains(node)).toList();
+    }
+}

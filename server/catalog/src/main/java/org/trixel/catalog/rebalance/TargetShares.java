@@ -1,0 +1,86 @@
+package org.trixel.catalog.rebalance;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+
+/** What share of the slots each site should have, and each node of its site's. Draining nodes have none. */
+final class TargetShares {
+    static final int SITES_OF_A_TILE = 3;
+
+    private final Map<String, List<Member>> nodesBySite;
+    private final Map<String, Double> siteShares;
+    private final Map<Member, Double> nodeShares = new HashMap<>();
+
+    TargetShares(Federation federation) {
+        nodesBySite = federation.active().stream()
+                .collect(Collectors.groupingBy(Member::site, LinkedHashMap::new, Collectors.toList()));
+        Map<String, Double> room = new LinkedHashMap<>();
+        nodesBySite.forEach((site, nodes) -> {
+            nodeShares.putAll(divide(copiesAt(site), Maps.toMap(nodes, federation::weight)));
+            room.put(site, nodes.stream().mapToDouble(federation::weight).sum() / copiesAt(site));
+        });
+        siteShares = divide(sitesOfASlot(), room);
+    }
+
+    /** Those with an active node. */
+    Set<String> sites() {
+        return nodesBySite.keySet();
+    }
+
+    List<Member> nodesAt(String site) {
+        return nodesBySite.getOrDefault(site, List.of());
+    }
+
+    int sitesOfASlot() {
+        return Math.min(SITES_OF_A_TILE, sites().size());
+    }
+
+    /** Of a slot that lives there. */
+    int copiesAt(String site) {
+        return Math.min(sites().size() == 1 ? 3 : 2, nodesAt(site).size());
+    }
+
+    /** Whether a slot has as many sites as it should, and at each as many holders, all of them active. */
+    boolean isInShape(List<Member> holders) {
+        Multiset<String> sites = HashMultiset.create(Lists.transform(holders, Member::site));
+        return sites.elementSet().size() == sitesOfASlot()
+                && holders.stream().allMatch(nodeShares::containsKey)
+                && sites.entrySet().stream().allMatch(site -> site.getCount() == copiesAt(site.getElement()));
+    }
+
+    double of(String site) {
+        return siteShares.getOrDefault(site, 0.0);
+    }
+
+    double of(Member node) {
+        return nodeShares.getOrDefault(node, 0.0);
+    }
+
+    /** In proportion to the weights, except that nobody can have more than one copy of everything. */
+    private static <T> Map<T, Double> divide(int copies, Map<T, Double> weights) {
+        Map<T, Double> shares = new HashMap<>();
+        double copiesLeft = copies;
+        double weightLeft =
+                weights.values().stream().mapToDouble(Double::doubleValue).sum();
+        for (T heaviest : weights.keySet().stream()
+                .sorted(Comparator.comparing(key -> -weights.get(key)))
+                .toList()) {
+            double share = Math.min(1, copiesLeft * weights.get(heaviest) / weightLeft);
+            shares.put(heaviest, share);
+            copiesLeft -= share;
+            weightLeft -= weights.get(heaviest);
+        }
+        return shares;
+    }
+}

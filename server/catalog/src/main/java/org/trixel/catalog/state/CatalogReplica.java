@@ -1,0 +1,273 @@
+package org.trixel.catalog.state;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.trixel.catalog.state.commands.CatalogStateMachine;
+import org.trixel.catalog.state.commands.ReserveQuotas;
+import org.trixel.catalog.state.queries.StateView;
+import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.DiskTable;
+import org.trixel.catalog.state.tables.EntryBudget;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.RocksStore;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.CostClass;
+import org.trixel.catalog.v1.Entry;
+import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.Proposal;
+import org.trixel.catalog.v1.Registration;
+import org.trixel.catalog.v1.StatePage;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.v1.JobRecord;
+
+/**
+ * One node's copy of the catalog's state, on disk. It is fed committed entries by Raft, by a peer, or by both at once:
+ * an entry that it has already is skipped. It knows nothing of either. Thread-safe.
+ */
+public final class CatalogReplica implements AutoCloseable {
+    private final KeyValueStore store;
+    private final StateView view;
+    private final CatalogStateMachine catalogStateMachine;
+    private final RecentEntries recent;
+    private final Runnable onChange;
+    private final Map<ByteString, CompletableFuture<Long>> expected = new ConcurrentHashMap<>();
+    private final Map<CostClass, Duration> lastApplyTimes = new ConcurrentHashMap<>();
+    private final List<IngestRegistry.Listener> releaseListeners = new CopyOnWriteArrayList<>();
+    /** Replaced each time the state moves on. Waiting for it takes no lock that a long command could hold. */
+    private volatile CountDownLatch moved = new CountDownLatch(1);
+
+    /**
+     * @param entriesKept how many of the latest entries followers can get from here, unless they are large
+     * @param onChange called after all but jobs have changed; must not block
+     */
+    public CatalogReplica(Path folder, Federation founders, long entriesKept, Runnable onChange) {
+        this(new RocksStore(folder.resolve("state")), founders, entriesKept, onChange);
+    }
+
+    public CatalogReplica(KeyValueStore store, Federation founders, long entriesKept, Runnable onChange) {
+        this.store = store;
+        this.view = viewOf(store, founders);
+        this.catalogStateMachine = new CatalogStateMachine(store);
+        this.recent = new RecentEntries(store, entriesKept);
+        this.onChange = onChange;
+    }
+
+    private static StateView viewOf(KeyValueStore store, Federation founders) {
+        try {
+            return new StateView(store, founders);
+        } catch (RuntimeException e) {
+            store.close();
+            throw e;
+        }
+    }
+
+    public CatalogView view() {
+        return view;
+    }
+
+    /** @param log puts a command into the log that feeds this replica */
+    public IngestRegistry custody(IngestRegistry.Log log) {
+        return new IngestRegistry(store, log, releaseListeners::add);
+    }
+
+    public CompactionRegistry compactions(IngestRegistry.Log log) {
+        return new CompactionRegistry(store, view, log);
+    }
+
+    public RetentionRegistry keeping(IngestRegistry.Log log) {
+        return new RetentionRegistry(store, view, log);
+    }
+
+    public MemberWriter enrolment(IngestRegistry.Log log) {
+        return new MemberWriter(view::roll, log);
+    }
+
+    public Head head() {
+        return view.head();
+    }
+
+    public long index() {
+        return head().getIndex();
+    }
+
+    public synchronized void apply(Entry entry) {
+        resumeAfterFullDisk();
+        if (entry.getIndex() <= index()) {
+            return;
+        }
+        checkState(entry.getIndex() == index() + 1, "Entry %s cannot follow entry %s", entry.getIndex(), index());
+        Stopwatch applying = new Stopwatch();
+        CatalogStateMachine.Outcome outcome = view.whileApplying(budget -> write(entry, budget));
+        if (!outcome.head().getSeatsList().equals(head().getSeatsList())) {
+            // After a loss of power, this is how a node knows that its vote is needed.
+            store.sync();
+        }
+        switch (outcome.kind()) {
+            case CREATE, BEGIN_WIDENING, FINISH_WIDENING, DROP, COLLECT, JOIN, RESTAND, LEAVE, SETTLE ->
+                view.publishAfterEntry(outcome.changedDataset());
+            default -> view.publish(outcome.head(), outcome.map());
+        }
+        releaseListeners.forEach(listener -> outcome.released().forEach(listener::released));
+        if (entry.hasProposal()) {
+            lastApplyTimes.put(entry.getProposal().getCostClass(), applying.elapsed());
+        }
+        CompletableFuture<Long> waiter = expected.get(entry.getProposal().getId());
+        if (waiter != null && outcome.refusal() != null) {
+            waiter.completeExceptionally(outcome.refusal());
+        } else if (waiter != null) {
+            waiter.complete(outcome.value());
+        }
+        announce(entry.getSeatsCount() > 0
+                || (outcome.kind() != Command.KindCase.CONFIRM && outcome.kind() != Command.KindCase.KIND_NOT_SET));
+    }
+
+    private CatalogStateMachine.Outcome write(Entry entry, EntryBudget budget) {
+        CatalogStateMachine.Outcome outcome = catalogStateMachine.apply(view, entry, budget);
+        outcome.pendingWrites().put(CatalogTable.HEAD.key, outcome.head());
+        recent.add(outcome.pendingWrites(), entry);
+        if (outcome.kind() == Command.KindCase.COMPACT) {
+            view.compactionReadGuard().write(() -> store.write(outcome.pendingWrites()));
+        } else {
+            store.write(outcome.pendingWrites());
+        }
+        return outcome;
+    }
+
+    /** How long the latest entry of a class took here. It paces the leader, and has no say in the state. */
+    public Duration lastApplyTime(CostClass costClass) {
+        return lastApplyTimes.getOrDefault(costClass, Duration.ZERO);
+    }
+
+    /** Completes when this replica applies the proposal, which it does not if a copied state holds it. Cancel it then. */
+    public CompletableFuture<Long> expect(Proposal proposal) {
+        CompletableFuture<Long> outcome = new CompletableFuture<>();
+        expected.put(proposal.getId(), outcome);
+        outcome.whenComplete((_, _) -> expected.remove(proposal.getId()));
+        return outcome;
+    }
+
+    /** Returns whether the condition came true in time. */
+    public boolean await(Predicate<Head> condition, Duration timeout) throws InterruptedException {
+        long start = System.nanoTime();
+        while (true) {
+            CountDownLatch next = moved;
+            if (condition.test(head())) {
+                return true;
+            }
+            if (!next.await(
+                    TimeUnit.NANOSECONDS.convert(timeout) - (System.nanoTime() - start), TimeUnit.NANOSECONDS)) {
+                return false;
+            }
+        }
+    }
+
+    /** Some of the entries that follow an index. None if there are none yet, or if they are no longer kept. */
+    public List<Entry> entriesAfter(long index) {
+        return recent.between(index + 1, index());
+    }
+
+    /** The whole state at one index. Entries go on being applied meanwhile. */
+    public void export(Consumer<StatePage> pages) throws IOException {
+        StateCopy.export(store, pages);
+    }
+
+    public StateCopy beginCopy() {
+        return new StateCopy(store);
+    }
+
+    /** Does nothing if this replica has come as far by itself. */
+    public void install(StateCopy copy) throws IOException {
+        long copied = copy.finish();
+        synchronized (this) {
+            resumeAfterFullDisk();
+            if (copied > index()) {
+                copy.install();
+                announceLeap();
+            }
+        }
+    }
+
+    /** Returns a head that will survive a loss of power. */
+    public Head sync() {
+        Head head = head();
+        store.sync();
+        return head;
+    }
+
+    /** Refuses a command for which the voters' disks have no room, so that it need not enter the log. */
+    public void checkRoom(Command command) {
+        ReserveQuotas.check(store, view, command);
+    }
+
+    /** Likewise for a job. */
+    public void checkRoom(JobRecord job) {
+        ReserveQuotas.checkJob(head(), job);
+    }
+
+    /** Whether a full disk keeps it from applying entries. */
+    public boolean isStalled() {
+        return store.isStalled();
+    }
+
+    /** @throws TrixelException once a read has met damage, which only a new start mends */
+    public void checkSound() {
+        if (store.isDamaged()) {
+            throw new TrixelException(
+                    ErrorCode.IO_FAILURE,
+                    "The catalog's state is damaged on this node's disk. Start the node again, and it will rebuild that.");
+        }
+    }
+
+    public boolean isRegistered(Registration start) {
+        return DiskTable.of(store, start.getNode()).equals(Optional.of(start));
+    }
+
+    public boolean isRolledBack(Registration start) {
+        return DiskTable.isRolledBack(store, start);
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    private void resumeAfterFullDisk() {
+        if (store.resume(() -> view.storedHead().getIndex() >= index())) {
+            announceLeap();
+        }
+    }
+
+    /** The state has moved on by entries that this replica has not seen. */
+    private void announceLeap() {
+        view.publishFromStore();
+        releaseListeners.forEach(IngestRegistry.Listener::leapt);
+        announce(true);
+    }
+
+    private void announce(boolean changed) {
+        CountDownLatch waiting = moved;
+        moved = new CountDownLatch(1);
+        waiting.countDown();
+        if (changed) {
+            onChange.run();
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package org.trixel.catalog.state;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.trixel.catalog.state.queries.IngestPages;
+import org.trixel.catalog.state.queries.LoadedBatch;
+import org.trixel.catalog.state.queries.StateView;
+import org.trixel.catalog.state.tables.DeadSpaceIndex;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.CompactionSettings;
+import org.trixel.protocol.v1.CompactionState;
+import org.trixel.protocol.v1.MergeSource;
+import org.trixel.protocol.v1.Receipt;
+
+/** The catalog's side of compaction. Writes behave as those of {@link Catalog} do. Thread-safe. */
+public final class CompactionRegistry {
+    public static final Duration LONGEST_QUIET = Duration.ofDays(365);
+
+    private static final CompactionSettings DEFAULTS = CompactionSettings.newBuilder()
+            .setEnabled(true)
+            .setQuietMillis(Duration.ofMinutes(10).toMillis())
+            .setMany(64)
+            .build();
+
+    private final KeyValueStore store;
+    private final StateView view;
+    private final IngestRegistry.Log log;
+
+    CompactionRegistry(KeyValueStore store, StateView view, IngestRegistry.Log log) {
+        this.store = store;
+        this.view = view;
+        this.log = log;
+    }
+
+    /** With every setting given. */
+    public CompactionState state() {
+        CompactionState stored = view.head().getCompaction();
+        return stored.toBuilder()
+                .setSettings(DEFAULTS.toBuilder().mergeFrom(stored.getSettings()))
+                .build();
+    }
+
+    /** Changes those settings that are given. */
+    public void configure(CompactionSettings change, Duration timeout) {
+        log.write(Command.newBuilder().setConfigureCompaction(change).build(), timeout);
+    }
+
+    /** Some of the batches of which a good part may be left out by now. */
+    public List<StoredBatch> wasteful(int limit) {
+        long completeThrough = view.version();
+        long mapIndex = view.tileMap().index();
+        Set<String> current = view.datasets().stream().map(Dataset::id).collect(Collectors.toSet());
+        List<StoredBatch> batches = new ArrayList<>();
+        DeadSpaceIndex.visit(store, view.horizon(), record -> {
+            if (current.contains(record.getDataset())) {
+                batches.add(new LoadedBatch(view, completeThrough, mapIndex, record));
+            }
+            return batches.size() < limit
+                    && batches.stream().mapToLong(StoredBatch::heapBytes).sum() < IngestPages.MAX_PAGE_BYTES;
+        });
+        return batches;
+    }
+
+    /**
+     * Puts batch 0 of an id in the place of its sources, and so releases their pieces. Refuses with {@code STALE_INGEST}
+     * if the id was barred, a source has gone, the halo was widened, or the receipts fall short of the copy rule. A repeat
+     * does nothing.
+     *
+     * @param ingestHalo the dataset's when the sources were chosen. The rewrite of a single batch needs none: no rim grows.
+     */
+    public void commit(
+            UUID id, Optional<Halo> ingestHalo, List<MergeSource> sources, List<Receipt> receipts, Duration timeout) {
+        Command.Compact.Builder compact =
+                Command.Compact.newBuilder().setId(id.toString()).addAllReceipts(receipts);
+        ingestHalo.map(ModelWire::encode).ifPresent(compact::setIngestHalo);
+        sources.forEach(source -> compact.addSources(source.toBuilder().clearFootprint()));
+        log.write(Command.newBuilder().setCompact(compact).build(), timeout);
+    }
+}

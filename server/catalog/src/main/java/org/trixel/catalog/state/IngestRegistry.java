@@ -1,0 +1,168 @@
+package org.trixel.catalog.state;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.state.commands.CommitCommands;
+import org.trixel.catalog.state.commands.HintedCopyCommands;
+import org.trixel.catalog.state.commands.LeaseCommands;
+import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.StoreKey;
+import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.IngestRecord;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.Tile;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.v1.Receipt;
+import org.trixel.protocol.v1.TileSetProto;
+
+/**
+ * What the catalog knows of which pieces must be kept, and the writes that release some. Reads may be behind, which only
+ * ever keeps a piece longer. Writes behave as those of the catalog do. Thread-safe.
+ */
+public final class IngestRegistry {
+    public interface Log {
+        /** Returns once the replica has applied the command, or throws its refusal. */
+        long write(Command command, Duration timeout);
+    }
+
+    /** Called on a catalog thread that must not be held up. */
+    public interface Listener {
+        /** A batch of this ingest has been released. */
+        void released(UUID ingest);
+
+        /** Any batch may have been. */
+        void leapt();
+    }
+
+    /** What has become of an attempt at an ingest. Only {@link Open} ever changes. */
+    public sealed interface Fate {}
+
+    /** @param lease changes with each renewal */
+    public record Open(long lease) implements Fate {}
+
+    public record Committed(long serial) implements Fate {}
+
+    public record Barred() implements Fate {}
+
+    /** The pieces of one batch that a node holds as a stand-in. */
+    public record Loan(long serial, BatchId batch, List<Tile> tiles) {}
+
+    private final KeyValueStore store;
+    private final Log log;
+    private final Consumer<Listener> listeners;
+
+    IngestRegistry(KeyValueStore store, Log log, Consumer<Listener> listeners) {
+        this.store = store;
+        this.log = log;
+        this.listeners = listeners;
+    }
+
+    public Fate fateOf(UUID ingest) {
+        return LeaseCommands.fateOf(store, ingest);
+    }
+
+    /** Empty unless this node knows that the attempt has committed. It knows once its own commit has returned. */
+    public Optional<org.trixel.protocol.v1.Committed> outcomeOf(UUID ingest) {
+        return store.get(CatalogTable.INGEST_IDS.key.and(ingest.toString()), IngestRecord.parser())
+                .map(record -> org.trixel.protocol.v1.Committed.newBuilder()
+                        .setVersion(record.getVersion())
+                        .setReplaced(record.getReplaced())
+                        .build());
+    }
+
+    /** Whether this node knows that the id has committed, and not as an ingest into the dataset with that id. */
+    public boolean isCommittedElsewhere(UUID ingest, String dataset) {
+        return store.get(CatalogTable.INGEST_IDS.key.and(ingest.toString()), IngestRecord.parser())
+                .filter(record -> !record.getDataset().equals(dataset))
+                .isPresent();
+    }
+
+    public void listen(Listener listener) {
+        listeners.accept(listener);
+    }
+
+    /** The id of the batch's dataset. Empty if the batch has been released, for good: nobody needs its pieces. */
+    public Optional<String> datasetOf(Committed ingest, int batch) {
+        return record(ingest.serial(), batch).map(BatchRecord::getDataset);
+    }
+
+    /** The tiles of a committed batch for which a node stands in. Timeless ones are left out. */
+    public List<Tile> lentTo(Member node, Committed ingest, int batch) {
+        return store.get(HintedCopyCommands.keyOf(node.name(), ingest.serial(), batch), TileSetProto.parser())
+                .map(TileSetWire::decode)
+                .orElse(List.of());
+    }
+
+    /** A node's loans, oldest first: from the start, or after one. Stops once they have enough tiles. */
+    public List<Loan> loansTo(Member node, Optional<Loan> after, int enoughTiles) {
+        StoreKey all = CatalogTable.STAND_INS.key.and(node.name());
+        StoreKey from = after.map(last -> HintedCopyCommands.keyOf(
+                        node.name(), last.serial(), last.batch().number() + 1))
+                .orElse(all);
+        List<Loan> loans = new ArrayList<>();
+        AtomicInteger tiles = new AtomicInteger();
+        store.scan(from, all.end(), (key, value) -> {
+            long serial = key.numberFromEnd(1);
+            Optional<BatchRecord> batch = record(serial, key.numberFromEnd(0));
+            if (batch.isEmpty()) {
+                // It was removed, with its loans, after this scan began.
+                return true;
+            }
+            loans.add(new Loan(
+                    serial,
+                    ModelWire.decode(batch.get().getId()),
+                    TileSetWire.decode(KeyValueStore.parse(value, TileSetProto.parser()))));
+            return tiles.addAndGet(loans.getLast().tiles().size()) < enoughTiles;
+        });
+        return loans;
+    }
+
+    /** Refuses an ingest that was barred ({@code STALE_INGEST}). */
+    public void renew(UUID ingest, Duration timeout) {
+        write(Command.newBuilder().setRenew(Command.Renew.newBuilder().setIngest(ingest.toString())), timeout);
+    }
+
+    /** Bars an ingest, unless it has committed. */
+    public void abandon(UUID ingest, Duration timeout) {
+        write(Command.newBuilder().setBar(bar(ingest)), timeout);
+    }
+
+    /** Bars an ingest, unless it has committed or was renewed since it was seen so. */
+    public void barIfStill(UUID ingest, Open seen, Duration timeout) {
+        write(Command.newBuilder().setBar(bar(ingest).setLease(seen.lease())), timeout);
+    }
+
+    /** Ends a node's loans of the tiles for which every holder has given a receipt, from its current disk. */
+    public void handBack(Member node, TileMap map, Map<Loan, List<Receipt>> receipts, Duration timeout) {
+        Command.HandBack.Builder handBack =
+                Command.HandBack.newBuilder().setNode(node.name()).setMapIndex(map.index());
+        receipts.forEach((loan, its) -> handBack.addBatchesBuilder()
+                .setSerial(loan.serial())
+                .setNumber(loan.batch().number())
+                .addAllReceipts(its));
+        write(Command.newBuilder().setHandBack(handBack), timeout);
+    }
+
+    private void write(Command.Builder command, Duration timeout) {
+        log.write(command.build(), timeout);
+    }
+
+    private Optional<BatchRecord> record(long serial, long number) {
+        return store.get(CommitCommands.batchKey(serial, number), BatchRecord.parser());
+    }
+
+    private static Command.Bar.Builder bar(UUID ingest) {
+        return Command.Bar.newBuilder().setIngest(ingest.toString());
+    }
+}

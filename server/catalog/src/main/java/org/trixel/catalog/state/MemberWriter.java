@@ -1,0 +1,63 @@
+package org.trixel.catalog.state;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.trixel.catalog.state.commands.MemberCommands;
+import org.trixel.catalog.state.tables.MemberRegistry;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.ProofSet;
+import org.trixel.model.federation.Member;
+import org.trixel.model.federation.MemberSettings;
+
+/** The writes that change who the members are. They behave as those of {@link Catalog} do. Thread-safe. */
+public final class MemberWriter {
+    private final Supplier<MemberRegistry> roll;
+    private final IngestRegistry.Log log;
+
+    MemberWriter(Supplier<MemberRegistry> roll, IngestRegistry.Log log) {
+        this.roll = roll;
+        this.log = log;
+    }
+
+    /** Refuses a name or an address that another node has ({@code BAD_ARGUMENT}). */
+    public void join(Member newcomer, double weight, Duration timeout) {
+        Command.Join.Builder join =
+                Command.Join.newBuilder().setMember(MemberRegistry.encode(newcomer, new MemberSettings(weight, false)));
+        log.write(Command.newBuilder().setJoin(join).build(), timeout);
+    }
+
+    /** Changes all of them or none. Refuses a drain that would leave too few for the copy rule ({@code BAD_ARGUMENT}). */
+    public void restand(Collection<Member> members, UnaryOperator<MemberSettings> change, Duration timeout) {
+        Command.Restand.Builder restand;
+        do {
+            MemberRegistry seen = roll.get();
+            restand = Command.Restand.newBuilder().setRollIndex(seen.index());
+            for (Member member : members) {
+                restand.addMembers(MemberRegistry.encode(
+                        member, change.apply(seen.federation().standing(member))));
+            }
+        } while (log.write(Command.newBuilder().setRestand(restand).build(), timeout) == MemberCommands.OUTDATED);
+    }
+
+    /**
+     * Removes all of them or none. Refuses unless they are drained ({@code BAD_ARGUMENT}), and the proofs show that every
+     * slot meets the copy rule ({@code TOO_FEW_COPIES}).
+     */
+    public void leave(Collection<Member> members, ProofSet proofs, Duration timeout) {
+        Command.Leave.Builder leave = Command.Leave.newBuilder()
+                .addAllNodes(members.stream().map(Member::name).toList())
+                .setProofs(proofs);
+        log.write(Command.newBuilder().setLeave(leave).build(), timeout);
+    }
+
+    /** Puts the {@link SeatPlan#next} plan in force, if it is met. */
+    public void settle(Duration timeout) {
+        log.write(
+                Command.newBuilder()
+                        .setSettle(Command.Settle.getDefaultInstance())
+                        .build(),
+                timeout);
+    }
+}

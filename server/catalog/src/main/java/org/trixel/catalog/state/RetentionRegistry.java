@@ -1,0 +1,95 @@
+package org.trixel.catalog.state;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.UUID;
+import org.trixel.catalog.state.commands.JobCommands;
+import org.trixel.catalog.state.commands.VersionHorizon;
+import org.trixel.catalog.state.queries.StateView;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Head;
+import org.trixel.model.time.RetentionPolicy;
+import org.trixel.protocol.v1.JobRecord;
+
+/**
+ * How long versions, jobs and dropped datasets are kept, and the writes that end that. Reads may be behind. Writes
+ * behave as those of the catalog do. Thread-safe.
+ */
+public final class RetentionRegistry {
+    /**
+     * @param changes how often the policy has been set
+     * @param oldestVersion the first that a new job may ask for
+     */
+    public record State(RetentionPolicy policy, long changes, long oldestVersion, long newestVersion) {}
+
+    private final KeyValueStore store;
+    private final StateView view;
+    private final IngestRegistry.Log log;
+
+    RetentionRegistry(KeyValueStore store, StateView view, IngestRegistry.Log log) {
+        this.store = store;
+        this.view = view;
+        this.log = log;
+    }
+
+    public State state() {
+        Head head = view.head();
+        return new State(
+                VersionHorizon.policy(head),
+                head.getExpiry().getChanges(),
+                head.getExpiry().getOldestVersion(),
+                head.getVersion());
+    }
+
+    /** Refuses a job whose snapshot is future or expired, or one of whose datasets has been dropped. */
+    public void check(JobRecord job) {
+        JobCommands.check(store, view.head(), view.datasetsByName(), job);
+    }
+
+    /** Whether anything is waiting for time to pass. If not, the log's clock may as well stand still. */
+    public boolean isWaiting() {
+        Head head = view.head();
+        return head.getExpiry().getCollectedFrom() <= head.getVersion()
+                || view.hasDropsToClear()
+                || JobCommands.isAnyKept(store, head);
+    }
+
+    /** Refused if the policy has been set to something else since it had been set so often. */
+    public void retain(RetentionPolicy policy, long changesSeen, Duration timeout) {
+        Command.Retain.Builder retain = Command.Retain.newBuilder()
+                .setVersionsMillis(policy.versions().toMillis())
+                .setJobsMillis(policy.jobs().toMillis())
+                .setChangesSeen(changesSeen);
+        log.write(Command.newBuilder().setRetain(retain).build(), timeout);
+    }
+
+    /**
+     * Returns the version from which the dataset is gone, which is the same for a repeat. Refuses with {@code
+     * WRITE_CONFLICT} if it was ingested into, or dropped and created again, after the version that the client has seen.
+     */
+    public long drop(UUID request, String name, long seenVersion, Duration timeout) {
+        Command.Drop.Builder drop = Command.Drop.newBuilder()
+                .setRequest(request.toString())
+                .setName(name)
+                .setSeenVersion(seenVersion);
+        return log.write(Command.newBuilder().setDrop(drop).build(), timeout);
+    }
+
+    /** Keeps jobs as long as if they had been confirmed now. One that has been forgotten stays so. */
+    public void renew(Collection<String> jobs, Duration timeout) {
+        Command.Confirm.Builder confirm = Command.Confirm.newBuilder().addAllRenewed(jobs);
+        log.write(Command.newBuilder().setConfirm(confirm).build(), timeout);
+    }
+
+    /**
+     * Moves the log's clock, and removes a bounded amount of what has expired by it. The proposer has no say in what
+     * that is. Returns whether there is more.
+     */
+    public boolean collect(Duration timeout) {
+        Command command = Command.newBuilder()
+                .setCollect(Command.Collect.getDefaultInstance())
+                .build();
+        return log.write(command, timeout) > 0;
+    }
+}

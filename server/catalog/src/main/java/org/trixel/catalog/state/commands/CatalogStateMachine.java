@@ -1,0 +1,180 @@
+package org.trixel.catalog.state.commands;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.placement.SplitSettings;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.state.queries.StateView;
+import org.trixel.catalog.state.tables.CostClasses;
+import org.trixel.catalog.state.tables.DiskTable;
+import org.trixel.catalog.state.tables.EntryBudget;
+import org.trixel.catalog.state.tables.ProposalCodec;
+import org.trixel.catalog.state.tables.RefusalTable;
+import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.PendingWrites;
+import org.trixel.catalog.store.StoreFailure;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Entry;
+import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.Proposal;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+
+/**
+ * The state machine proper: from a state and an entry, the next state. Every node must come to the same, so nothing
+ * here may read a clock, draw a number or depend on the order of a hash table. Nor may it take time or memory without
+ * bound: see {@link EntryBudget}.
+ */
+public final class CatalogStateMachine {
+    /** The most that one stamp moves the log's clock, so that a leader's clock may jump without ageing jobs by much. */
+    private static final long LONGEST_TICK_MILLIS = 600_000;
+
+    /**
+     * @param value what the command returns, such as a version, unless it was refused
+     * @param kind what may have changed: nothing after a refusal
+     * @param refusal a {@link TrixelException}, or {@link CostClasses.ClassExceeded}
+     */
+    public record Outcome(
+            Head head,
+            TileMap map,
+            PendingWrites pendingWrites,
+            Set<UUID> released,
+            Optional<String> changedDataset,
+            Command.KindCase kind,
+            long value,
+            @Nullable RuntimeException refusal) {}
+
+    private final KeyValueStore store;
+
+    public CatalogStateMachine(KeyValueStore store) {
+        this.store = store;
+    }
+
+    /** @param before as published, which is up to date on the thread that applies entries */
+    public Outcome apply(StateView before, Entry entry, EntryBudget budget) {
+        Head head = advance(before.head(), entry);
+        TileMap map = before.tileMap();
+        if (!entry.hasProposal()) {
+            return unchanged(head, map, new PendingWrites(), null);
+        }
+        budget.setCostClass(entry.getProposal().getCostClass());
+        StateTransition transition = new StateTransition(store, budget, head.toBuilder(), map, before.copyRule());
+        Command command = Command.getDefaultInstance();
+        try {
+            command = ProposalCodec.unpack(entry.getProposal(), budget);
+            RefusalTable.repeat(store, command);
+            ReserveQuotas.check(store, before, command);
+            ReserveQuotas.charge(before, transition.head(), command);
+            head = transition.head().build();
+            long value = run(command, before, transition);
+            return new Outcome(
+                    transition.head().build(),
+                    transition.map(),
+                    transition.pendingWrites().unmetered(),
+                    transition.released(),
+                    transition.changedDataset(),
+                    command.getKindCase(),
+                    value,
+                    null);
+        } catch (StoreFailure e) {
+            throw e;
+        } catch (CostClasses.ClassExceeded e) {
+            return unchanged(head, map, new PendingWrites(), e);
+        } catch (TrixelException e) {
+            return unchanged(head, map, RefusalTable.record(command, e), e);
+        } catch (RuntimeException e) {
+            // It is in the log, so every node meets it, and again after each restart. All refuse it alike.
+            return unchanged(head, map, new PendingWrites(), ProposalCodec.malformed(e));
+        }
+    }
+
+    private long run(Command command, StateView before, StateTransition transition) {
+        DatasetCommands datasets = new DatasetCommands(transition, before.datasetsByName());
+        Federation federation = before.federation();
+        MemberCommands members = new MemberCommands(transition, before.roll());
+        return switch (command.getKindCase()) {
+            case CREATE -> datasets.create(command.getCreate(), before.droppedDatasets());
+            case BEGIN_WIDENING -> datasets.beginWidening(command.getBeginWidening());
+            case FINISH_WIDENING -> datasets.finishWidening(command.getFinishWidening());
+            case DROP -> datasets.drop(command.getDrop());
+            case COMMIT -> CommitCommands.commit(transition, datasets, command.getCommit());
+            case DELETE -> CommitCommands.delete(transition, datasets, command.getDelete());
+            case SPLITTING -> {
+                SplitSettings.check(
+                        transition.head().mergeSplitting(command.getSplitting()).getSplitting());
+                yield 0;
+            }
+            case CONFIRM -> JobCommands.confirm(transition, datasets.byName(), command.getConfirm());
+            case RETAIN -> VersionHorizon.retain(transition, command.getRetain());
+            case COLLECT ->
+                new GarbageCollection(transition).collect(datasets.byName().values());
+            case REGISTER -> DiskTable.register(transition, federation, command.getRegister());
+            case RENEW -> LeaseCommands.renew(transition, command.getRenew());
+            case BAR -> LeaseCommands.bar(transition, command.getBar());
+            case HAND_BACK -> new HintedCopyCommands(transition).handBack(command.getHandBack());
+            case BEGIN -> new TileMapCommands(transition).begin(command.getBegin());
+            case SWITCH_OVER -> new TileMapCommands(transition).switchOver(command.getSwitchOver());
+            case CANCEL -> new TileMapCommands(transition).cancel(command.getCancel());
+            case COMPACT -> new CompactionCommands(transition, datasets).compact(command.getCompact());
+            case CONFIGURE_COMPACTION -> CompactionCommands.configure(transition, command.getConfigureCompaction());
+            case JOIN -> members.join(command.getJoin());
+            case RESTAND -> members.restand(command.getRestand());
+            case LEAVE -> members.leave(command.getLeave());
+            case SETTLE -> members.settle();
+            case DISK_REPORT -> ReserveQuotas.report(transition, command.getDiskReport());
+            case LAGGING ->
+                transition
+                        .head()
+                        .clearLagging()
+                        .addAllLagging(among(
+                                command.getLagging().getSeatsList(),
+                                before.head().getSeatsList()))
+                        .getVersion();
+            case KIND_NOT_SET -> throw new IllegalArgumentException("it is of no known kind");
+        };
+    }
+
+    /** A seat that has been replaced lags no more, even if a leader's report of it comes late. */
+    private static List<String> among(List<String> lagging, List<String> seats) {
+        return lagging.stream().filter(seats::contains).toList();
+    }
+
+    private static Outcome unchanged(Head head, TileMap map, PendingWrites traces, @Nullable RuntimeException refusal) {
+        return new Outcome(head, map, traces, Set.of(), Optional.empty(), Command.KindCase.KIND_NOT_SET, 0, refusal);
+    }
+
+    private static Head advance(Head before, Entry entry) {
+        Head.Builder head = before.toBuilder().setTerm(entry.getTerm()).setIndex(entry.getIndex());
+        if (entry.getSeatsCount() > 0) {
+            head.clearSeats().addAllSeats(entry.getSeatsList());
+            head.clearLagging().addAllLagging(among(before.getLaggingList(), entry.getSeatsList()));
+            before.getAcknowledgedMap().keySet().stream()
+                    .filter(seat -> !entry.getSeatsList().contains(seat))
+                    .forEach(head::removeAcknowledged);
+            before.getFullDisksMap().keySet().stream()
+                    .filter(seat -> !entry.getSeatsList().contains(seat))
+                    .forEach(head::removeFullDisks);
+        }
+        if (entry.hasProposal()) {
+            Proposal proposal = entry.getProposal();
+            long stamp = proposal.getTimeMillis();
+            // Only two stamps of one leader say how much time has passed: other clocks may be far off.
+            if (entry.getTerm() == before.getStampTerm()) {
+                // Stamps may enter the log out of order, and the time between them must not count twice.
+                stamp = Math.max(stamp, before.getStampMillis());
+                long tick = Math.min(stamp - before.getStampMillis(), LONGEST_TICK_MILLIS);
+                head.setClockMillis(before.getClockMillis() + tick);
+            }
+            head.setStampTerm(entry.getTerm()).setStampMillis(stamp);
+            for (String seat : List.copyOf(head.getSeatsList())) {
+                long told = proposal.getAcknowledgedOrDefault(seat, -1);
+                head.putAcknowledged(seat, Math.max(told, before.getAcknowledgedOrDefault(seat, -1)));
+            }
+        }
+        return head.build();
+    }
+}

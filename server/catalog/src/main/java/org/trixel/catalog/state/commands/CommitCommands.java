@@ -1,0 +1,330 @@
+package org.trixel.catalog.state.commands;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.trixel.catalog.state.tables.BucketStatisticsTable;
+import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.DeadSpaceIndex;
+import org.trixel.catalog.state.tables.RequestFingerprints;
+import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.state.tables.TimeIndex;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.StoreKey;
+import org.trixel.catalog.store.StoreReader;
+import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.catalog.v1.BatchRecordOrBuilder;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.IngestRecord;
+import org.trixel.catalog.v1.Totals;
+import org.trixel.catalog.v1.UnitRecord;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.DeleteRequest;
+import org.trixel.protocol.v1.IngestManifest;
+
+/** One commit or delete: which of a dataset's units it adds, and which it hides from its version on. */
+public final class CommitCommands {
+    private static final int HEAP_BYTES_A_LOSING_BATCH = 256;
+    private static final int HEAP_BYTES_A_LOSS = 24;
+
+    private final StateTransition transition;
+    private final Dataset dataset;
+    private final Totals.Builder totals;
+    private final BucketStatisticsTable bucketStatisticsTable;
+    /** Serial, then batch number, to the units that the batch loses. */
+    private final Map<Long, Map<Integer, List<Integer>>> losses = new TreeMap<>();
+
+    private long unitsLost;
+
+    CommitCommands(StateTransition transition, Dataset dataset) {
+        this.transition = transition;
+        this.dataset = dataset;
+        this.totals = totals(transition.store(), dataset.id()).toBuilder();
+        this.bucketStatisticsTable = new BucketStatisticsTable(transition, dataset.id());
+    }
+
+    public static Totals totals(StoreReader store, String dataset) {
+        return store.get(CatalogTable.TOTALS.key.and(dataset), Totals.parser()).orElse(Totals.getDefaultInstance());
+    }
+
+    public static StoreKey batchKey(long serial, long number) {
+        return CatalogTable.BATCHES.key.and(serial).and(number);
+    }
+
+    static long commit(StateTransition transition, DatasetCommands datasets, IngestManifest manifest) {
+        UUID ingest = UUID.fromString(manifest.getIngest());
+        return once(transition, idOf(manifest), manifest.getDataset(), RequestFingerprints.of(manifest), () -> {
+            CommitCommands commitCommands = new CommitCommands(transition, datasets.current(manifest.getDataset()));
+            LeaseCommands.end(transition, ingest);
+            WriteConflicts conflicts =
+                    new WriteConflicts(transition, commitCommands.dataset, manifest.getSeenVersion());
+            List<BatchRecord.Builder> batches = new ManifestCheck(transition).check(manifest, commitCommands.dataset);
+            conflicts.checkTombstones(manifest);
+            long version = transition.nextVersion();
+            commitCommands.add(manifest, batches, conflicts, version);
+            commitCommands.finish(version);
+            return commitCommands.unitsLost;
+        });
+    }
+
+    static long delete(StateTransition transition, DatasetCommands datasets, DeleteRequest request) {
+        checkArgument(!request.getId().isEmpty(), "it has no id");
+        return once(transition, idOf(request), request.getDataset(), RequestFingerprints.of(request), () -> {
+            CommitCommands commitCommands = new CommitCommands(transition, datasets.named(request.getDataset()));
+            commitCommands.remove(
+                    request, new WriteConflicts(transition, commitCommands.dataset, request.getSeenVersion()));
+            long version = transition.nextVersion();
+            WriteConflicts.putTombstone(transition, commitCommands.dataset, request, version);
+            commitCommands.finish(version);
+            return commitCommands.unitsLost;
+        });
+    }
+
+    /** Moves the sources' units to a merged batch, and removes the sources. */
+    static void replace(StateTransition transition, Dataset dataset, List<BatchRecord> sources, BatchRecord merged) {
+        CommitCommands commitCommands = new CommitCommands(transition, dataset);
+        for (BatchRecord source : sources) {
+            BatchRemoval.remove(transition, source);
+            commitCommands.count(source, -1);
+        }
+        commitCommands.put(merged);
+        new HintedCopyCommands(transition).list(merged);
+        commitCommands.relocate(sources, merged);
+        commitCommands.finish(transition.head().getVersion());
+    }
+
+    /** Whether it is a commit or a delete whose id has taken effect already. */
+    static boolean isRepeat(KeyValueStore store, Command command) {
+        return (command.hasCommit() && store.get(idOf(command.getCommit())).isPresent())
+                || (command.hasDelete() && store.get(idOf(command.getDelete())).isPresent());
+    }
+
+    private static StoreKey idOf(IngestManifest manifest) {
+        return CatalogTable.INGEST_IDS.key.and(
+                UUID.fromString(manifest.getIngest()).toString());
+    }
+
+    private static StoreKey idOf(DeleteRequest request) {
+        return CatalogTable.DELETE_IDS.key.and(request.getId());
+    }
+
+    /**
+     * A repeat gets the same version, even if its dataset has been dropped since.
+     *
+     * @param change takes the next version, and returns how many units it replaced or deleted
+     */
+    private static long once(
+            StateTransition transition, StoreKey id, String dataset, long fingerprint, LongSupplier change) {
+        Optional<IngestRecord> known = transition.store().get(id, IngestRecord.parser());
+        if (known.isPresent()) {
+            RequestFingerprints.checkRepeat(known.get().getFingerprint(), fingerprint);
+            return known.get().getVersion();
+        }
+        long replaced = change.getAsLong();
+        long version = transition.head().getVersion();
+        long serial = transition.head().getIndex();
+        transition
+                .pendingWrites()
+                .put(
+                        id,
+                        IngestRecord.newBuilder()
+                                .setVersion(version)
+                                .setSerial(serial)
+                                .setReplaced(replaced)
+                                .setDataset(dataset)
+                                .setFingerprint(fingerprint)
+                                .build());
+        return version;
+    }
+
+    private void finish(long version) {
+        losses.forEach((loser, batches) -> batches.forEach((number, units) -> hide(loser, number, units, version)));
+        transition.pendingWrites().put(CatalogTable.TOTALS.key.and(dataset.id()), totals.build());
+        bucketStatisticsTable.write(version);
+    }
+
+    private long serial() {
+        return transition.head().getIndex();
+    }
+
+    private void add(
+            IngestManifest manifest, List<BatchRecord.Builder> batches, WriteConflicts conflicts, long version) {
+        boolean hasGranules = manifest.getGranulesCount() > 0;
+        // A unit in the high half and a batch in the low: there can be millions, too many for an object each.
+        LongStream.Builder placed = LongStream.builder();
+        for (BatchRecord.Builder batch : batches) {
+            for (int unit : batch.getUnitsList()) {
+                placed.add((long) unit << Integer.SIZE | batch.getId().getNumber());
+                if (hasGranules) {
+                    batch.addGranules(manifest.getGranules(unit));
+                } else {
+                    batch.addSteps(manifest.getSteps(unit));
+                }
+            }
+            put(batch.setSerial(serial()).setVersion(version).build());
+            new HintedCopyCommands(transition).list(batch);
+        }
+        long[] places = placed.build().sorted().toArray();
+        StoreKey prefix = CatalogTable.UNITS.key.and(dataset.id());
+        int unitCount = manifest.getGranulesCount() + manifest.getStepsCount();
+        for (int unit = 0, next = 0; unit < unitCount; unit++) {
+            UnitRecord.Builder record = UnitRecord.newBuilder().setVersion(version);
+            for (; next < places.length && places[next] >> Integer.SIZE == unit; next++) {
+                record.addPlaces(place(batches.get((int) places[next]), unit));
+            }
+            StoreKey key = hasGranules ? prefix.and(manifest.getGranules(unit)) : prefix.and(manifest.getSteps(unit));
+            Optional<UnitRecord> older = transition.store().get(key, UnitRecord.parser());
+            older.ifPresent(lost -> lose(lost, conflicts));
+            if (manifest.getExperimentsCount() > 0) {
+                long step = manifest.getSteps(unit);
+                record.setExperiment(manifest.getExperiments(unit));
+                older.ifPresent(lost -> checkExperiment(step, lost, record));
+            }
+            transition.pendingWrites().put(key, record.build());
+        }
+        totals.setUnits(totals.getUnits() + unitCount).setLastIngest(version);
+    }
+
+    private void checkExperiment(long step, UnitRecord older, UnitRecord.Builder newer) {
+        if (new Experiment(newer.getExperiment()).contradicts(new Experiment(older.getExperiment()))) {
+            throw new TrixelException(
+                    ErrorCode.SCHEMA_MISMATCH,
+                    "The ingest has the step %s of the experiment '%s', but dataset '%s' has it of '%s', so nothing was"
+                            + " changed. Create a dataset for each experiment with --like; or, to replace the steps after"
+                            + " all, first remove them with `trixel delete %s --time START END`.",
+                    dataset.schema().calendar().format(step),
+                    newer.getExperiment(),
+                    dataset.name(),
+                    older.getExperiment(),
+                    dataset.name());
+        }
+    }
+
+    /** A unit may be in several of the sources, and in other batches besides. */
+    private void relocate(List<BatchRecord> sources, BatchRecord merged) {
+        Set<List<Long>> gone = sources.stream()
+                .map(source -> List.of(source.getSerial(), (long) source.getId().getNumber()))
+                .collect(Collectors.toSet());
+        Map<ByteString, List<UnitRecord.Place>> arrivals = new LinkedHashMap<>();
+        StoreKey prefix = CatalogTable.UNITS.key.and(dataset.id());
+        for (int unit = 0; unit < merged.getUnitsCount(); unit++) {
+            if (merged.getHiddenAt(unit) == 0) {
+                StoreKey key = merged.getGranulesCount() > 0
+                        ? prefix.and(merged.getGranules(unit))
+                        : prefix.and(merged.getSteps(unit));
+                arrivals.computeIfAbsent(key.toByteString(), _ -> new ArrayList<>())
+                        .add(place(merged, unit));
+            }
+        }
+        arrivals.forEach((row, places) -> {
+            StoreKey key = StoreKey.of(row.toByteArray());
+            UnitRecord before = transition.store().get(key, UnitRecord.parser()).orElseThrow();
+            UnitRecord.Builder after = before.toBuilder().clearPlaces().addAllPlaces(places);
+            before.getPlacesList().stream()
+                    .filter(place -> !gone.contains(List.of(place.getSerial(), (long) place.getBatch())))
+                    .forEach(after::addPlaces);
+            transition.pendingWrites().put(key, after.build());
+        });
+    }
+
+    private UnitRecord.Place place(BatchRecordOrBuilder madeNow, int unit) {
+        return UnitRecord.Place.newBuilder()
+                .setSerial(serial())
+                .setBatch(madeNow.getId().getNumber())
+                .setUnit(unit)
+                .build();
+    }
+
+    private void remove(DeleteRequest request, WriteConflicts conflicts) {
+        StoreKey prefix = CatalogTable.UNITS.key.and(dataset.id());
+        boolean swath = dataset.schema().geometry() instanceof Geometry.Swath;
+        if (swath && request.hasGranule()) {
+            StoreKey granule = prefix.and(request.getGranule());
+            transition.store().get(granule).ifPresent(record -> remove(granule, record, conflicts));
+        } else if (!swath && !dataset.schema().isTimeless() && request.hasSteps()) {
+            TimeRange steps = ModelWire.decode(request.getSteps());
+            transition.store().scan(prefix.and(steps.start()), prefix.and(steps.end()), (step, record) -> {
+                remove(step, record, conflicts);
+                return true;
+            });
+        } else {
+            String remedy = dataset.schema().isTimeless()
+                    ? "is timeless, so it has no steps or granules to delete. Ingest a file to replace it"
+                    : swath ? "is a swath. Delete from it with --granule" : "is a grid. Delete from it with --time";
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Dataset '%s' %s.", dataset.name(), remedy);
+        }
+    }
+
+    private void remove(StoreKey unit, byte[] record, WriteConflicts conflicts) {
+        transition.pendingWrites().remove(unit);
+        lose(KeyValueStore.parse(record, UnitRecord.parser()), conflicts);
+    }
+
+    private void lose(UnitRecord unit, WriteConflicts conflicts) {
+        conflicts.checkUnit(unit);
+        unitsLost++;
+        totals.setUnits(totals.getUnits() - 1);
+        for (UnitRecord.Place place : unit.getPlacesList()) {
+            List<Integer> lost = losses.computeIfAbsent(place.getSerial(), _ -> new TreeMap<>())
+                    .computeIfAbsent(place.getBatch(), _ -> new ArrayList<>());
+            transition.budget().chargeHeap(lost.isEmpty() ? HEAP_BYTES_A_LOSING_BATCH : HEAP_BYTES_A_LOSS);
+            lost.add(place.getUnit());
+        }
+    }
+
+    private void hide(long serial, int number, List<Integer> units, long version) {
+        BatchRecord before = transition
+                .store()
+                .get(batchKey(serial, number), BatchRecord.parser())
+                .orElseThrow();
+        BatchRecord.Builder after = before.toBuilder();
+        units.forEach(unit -> after.setHiddenAt(Collections.binarySearch(before.getUnitsList(), unit), version));
+        count(before, -1);
+        put(after.build());
+        transition.head().setLastHiding(version);
+    }
+
+    private void put(BatchRecord batch) {
+        transition.pendingWrites().put(batchKey(batch.getSerial(), batch.getId().getNumber()), batch);
+        totals.setSpanClasses(totals.getSpanClasses() | 1L << TimeIndex.put(transition.pendingWrites(), batch));
+        totals.setOverhangMillis(Math.max(totals.getOverhangMillis(), TimeIndex.overhang(batch)));
+        GarbageCollection.noteIfHidden(transition, batch);
+        DeadSpaceIndex.note(transition.pendingWrites(), batch);
+        count(batch, 1);
+    }
+
+    private void count(BatchRecord batch, int sign) {
+        int live = Collections.frequency(batch.getHiddenAtList(), 0L);
+        int all = batch.getUnitsCount();
+        long cells = batch.getOriginsCount() == 0
+                ? batch.getCells() / all * live + batch.getCells() % all * live / all
+                : IntStream.range(0, all)
+                        .filter(place -> batch.getHiddenAt(place) == 0)
+                        .mapToLong(place -> batch.getOrigins(place).getCells())
+                        .sum();
+        totals.setCells(totals.getCells() + sign * cells);
+        totals.setBytes(totals.getBytes() + (live > 0 ? sign * batch.getBytes() : 0));
+        if (live > 0 && !(dataset.schema().geometry() instanceof Geometry.Swath)) {
+            bucketStatisticsTable.count(batch, sign);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package org.trixel.catalog.state.commands;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Streams;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.trixel.catalog.state.CompactionRegistry;
+import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.IngestRecord;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.BatchId;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.CompactionSettings;
+import org.trixel.protocol.v1.CompactionState;
+import org.trixel.protocol.v1.MergeSource;
+
+/**
+ * The entry that puts one batch in the place of several. It uses up no version, and every version that is kept holds the
+ * same cells as before. Like a commit, it needs receipts that meet the copy rule, and ends a lease.
+ */
+record CompactionCommands(StateTransition transition, DatasetCommands datasets) {
+    private static final int HEAP_BYTES_A_RECORD_BYTE = 16;
+    /** Its origin in the merged record, and its new place. */
+    private static final int HEAP_BYTES_A_UNIT = 384;
+
+    /** A unit that was hidden while the pieces were being built is hidden in the merged batch too. */
+    long compact(Command.Compact compact) {
+        UUID id = UUID.fromString(compact.getId());
+        if (LeaseCommands.fateOf(transition.store(), id) instanceof IngestRegistry.Committed) {
+            return transition.head().getVersion();
+        }
+        LeaseCommands.end(transition, id);
+        List<BatchRecord> sources = sources(compact.getSourcesList());
+        Dataset dataset = datasets.current(sources.getFirst().getDataset());
+        checkNotWidened(dataset, compact);
+        MergedRecord union = new MergedRecord(sources.getFirst());
+        Streams.forEachPair(
+                sources.stream(), compact.getSourcesList().stream(), (batch, source) -> add(union, batch, source));
+        BatchRecord merged = union.toRecord()
+                .setId(ModelWire.encode(new BatchId(id, 0)))
+                .setSerial(transition.head().getIndex())
+                .addAllStandIns(new ReceiptCheck(transition).check(union.footprint(), compact.getReceiptsList()))
+                .build();
+        CommitCommands.replace(transition, dataset, sources, merged);
+        note(id, sources, merged);
+        return transition.head().getVersion();
+    }
+
+    private static void checkNotWidened(Dataset dataset, Command.Compact compact) {
+        if (compact.hasIngestHalo()
+                && !ModelWire.decode(compact.getIngestHalo()).covers(dataset.ingestHalo())) {
+            throw new TrixelException(
+                    ErrorCode.STALE_INGEST, "The halo of dataset '%s' was widened during the merge.", dataset.name());
+        }
+    }
+
+    static long configure(StateTransition transition, CompactionSettings change) {
+        if (change.getQuietMillis() < 0 || change.getQuietMillis() > CompactionRegistry.LONGEST_QUIET.toMillis()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "--quiet must be from 0s to %dd.",
+                    CompactionRegistry.LONGEST_QUIET.toDays());
+        }
+        if (change.hasMany() && change.getMany() < 2) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "--many must be 2 or more, not %d.", change.getMany());
+        }
+        transition.head().getCompactionBuilder().getSettingsBuilder().mergeFrom(change);
+        return transition.head().getVersion();
+    }
+
+    private List<BatchRecord> sources(List<MergeSource> named) {
+        checkArgument(!named.isEmpty(), "it merges nothing");
+        checkArgument(
+                named.stream().map(MergeSource::getId).distinct().count() == named.size(), "it has a batch twice");
+        return named.stream().map(this::recordOf).toList();
+    }
+
+    private BatchRecord recordOf(MergeSource source) {
+        return transition
+                .store()
+                .get(CommitCommands.batchKey(source.getSerial(), source.getId().getNumber()))
+                .map(this::parseToKeep)
+                .filter(batch -> batch.getId().equals(source.getId()))
+                .orElseThrow(() -> new TrixelException(
+                        ErrorCode.STALE_INGEST,
+                        "The batch of entry %d was merged or collected meanwhile.",
+                        source.getSerial()));
+    }
+
+    private BatchRecord parseToKeep(byte[] record) {
+        transition.budget().chargeHeap((long) HEAP_BYTES_A_RECORD_BYTE * record.length);
+        return KeyValueStore.parse(record, BatchRecord.parser());
+    }
+
+    private void add(MergedRecord union, BatchRecord batch, MergeSource source) {
+        long horizon = transition.head().getExpiry().getHorizon();
+        transition.budget().chargeHeap((long) HEAP_BYTES_A_UNIT * source.getUnitsCount());
+        Set<Integer> kept = ImmutableSet.copyOf(source.getUnitsList());
+        List<Integer> places = new ArrayList<>();
+        for (int place = 0; place < batch.getUnitsCount(); place++) {
+            long hiddenAt = batch.getHiddenAt(place);
+            if (kept.contains(batch.getUnits(place))) {
+                places.add(place);
+            } else {
+                checkArgument(hiddenAt != 0 && hiddenAt <= horizon, "it leaves out a unit that a version still holds");
+            }
+        }
+        checkArgument(
+                places.stream().map(batch::getUnits).toList().equals(source.getUnitsList()),
+                "its units are not those of its batch, in order");
+        union.add(batch, places, transition.tiles().decode(batch.getFootprint()));
+    }
+
+    private void note(UUID id, List<BatchRecord> sources, BatchRecord merged) {
+        Head.Builder head = transition.head();
+        transition
+                .pendingWrites()
+                .put(
+                        CatalogTable.INGEST_IDS.key.and(id.toString()),
+                        IngestRecord.newBuilder()
+                                .setVersion(head.getVersion())
+                                .setSerial(merged.getSerial())
+                                .build());
+        CompactionState.Builder state = head.setLastMerge(merged.getSerial()).getCompactionBuilder();
+        state.setBatchesMade(state.getBatchesMade() + 1)
+                .setBatchesReplaced(state.getBatchesReplaced() + sources.size())
+                .setBytesWritten(state.getBytesWritten() + merged.getBytes());
+    }
+}

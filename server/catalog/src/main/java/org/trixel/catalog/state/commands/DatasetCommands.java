@@ -1,0 +1,225 @@
+package org.trixel.catalog.state.commands;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.DatasetCheck;
+import org.trixel.catalog.state.tables.DropTable;
+import org.trixel.catalog.state.tables.RequestFingerprints;
+import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.StoreKey;
+import org.trixel.catalog.store.StoreReader;
+import org.trixel.catalog.v1.Command;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.DatasetProto;
+
+/** The commands that create and drop datasets, and widen their halos. */
+public final class DatasetCommands {
+    private final StateTransition transition;
+    private final Map<String, Dataset> known;
+
+    DatasetCommands(StateTransition transition, Map<String, Dataset> known) {
+        this.transition = transition;
+        this.known = known;
+    }
+
+    /** Keeps the known object for a dataset that has not changed, since what is derived from grids is cached. */
+    public static SortedMap<String, Dataset> load(StoreReader store, Map<String, Dataset> known) {
+        SortedMap<String, Dataset> datasets = new TreeMap<>();
+        store.scan(CatalogTable.DATASETS.key, CatalogTable.DATASETS.key.end(), (_, value) -> {
+            Dataset stored = DatasetWire.decode(
+                    KeyValueStore.parse(value, Command.Create.parser()).getDataset());
+            Dataset before = known.get(stored.name());
+            datasets.put(stored.name(), sharingWith(before, stored));
+            return true;
+        });
+        return datasets;
+    }
+
+    /** As {@link #load}, when just one may have changed. */
+    public static SortedMap<String, Dataset> reload(StoreReader store, SortedMap<String, Dataset> known, String name) {
+        SortedMap<String, Dataset> datasets = new TreeMap<>(known);
+        datasets.compute(
+                name,
+                (_, before) -> store.get(CatalogTable.DATASETS.key.and(name), Command.Create.parser())
+                        .map(record -> DatasetWire.decode(record.getDataset()))
+                        .map(stored -> sharingWith(before, stored))
+                        .orElse(null));
+        return datasets;
+    }
+
+    /** Plans and ingests keep the dataset as they found it. A schema may take 24 MiB, so no change of halo may copy it. */
+    private static Dataset sharingWith(@Nullable Dataset before, Dataset stored) {
+        if (before == null
+                || !before.schema().equals(stored.schema())
+                || !before.readerOptions().equals(stored.readerOptions())) {
+            return stored;
+        }
+        Dataset shared = new Dataset(
+                stored.name(),
+                before.schema(),
+                stored.halo(),
+                stored.ingestHalo(),
+                before.readerOptions(),
+                stored.generation(),
+                stored.cancelledWidenings());
+        return shared.equals(before) ? before : shared;
+    }
+
+    public static Dataset named(Map<String, Dataset> datasets, String name) {
+        Dataset dataset = datasets.get(name);
+        if (dataset == null) {
+            throw new TrixelException(
+                    ErrorCode.UNKNOWN_DATASET,
+                    "There is no dataset '%s'. Create it with 'trixel dataset create'.",
+                    name);
+        }
+        return dataset;
+    }
+
+    Dataset named(String name) {
+        return named(known, name);
+    }
+
+    /** The dataset with an id, which must not have been dropped. */
+    static Dataset current(StoreReader store, Map<String, Dataset> datasets, String id) {
+        if (DropTable.of(store, id).isPresent()) {
+            throw DropTable.dropped(id);
+        }
+        Dataset dataset = named(datasets, Dataset.nameOf(id));
+        if (!dataset.id().equals(id)) {
+            throw DropTable.dropped(id);
+        }
+        return dataset;
+    }
+
+    Dataset current(String id) {
+        return current(transition.store(), known, id);
+    }
+
+    Map<String, Dataset> byName() {
+        return known;
+    }
+
+    /** Takes a version of its own, as a delete does. */
+    long drop(Command.Drop drop) {
+        Optional<Long> earlier = DropTable.ofRequest(transition.store(), drop.getName(), drop.getRequest());
+        if (earlier.isPresent()) {
+            return earlier.get();
+        }
+        Dataset dataset = named(drop.getName());
+        new WriteConflicts(transition, dataset, drop.getSeenVersion()).checkWholeDataset();
+        transition.setChangedDataset(dataset.name());
+        transition.pendingWrites().remove(CatalogTable.DATASETS.key.and(dataset.name()));
+        return DropTable.add(transition, dataset, stored(dataset.name()), drop.getRequest());
+    }
+
+    /** @param dropped those that jobs may still read */
+    long create(Command.Create create, Collection<Dataset> dropped) {
+        Dataset dataset = DatasetWire.decode(create.getDataset());
+        String name = dataset.name();
+        StoreKey id = CatalogTable.CREATE_IDS.key.and(name).and(create.getRequest());
+        long fingerprint = RequestFingerprints.of(create.getDataset());
+        Optional<Long> earlier = transition.store().number(id);
+        if (earlier.isPresent()) {
+            RequestFingerprints.checkRepeat(earlier.get(), fingerprint);
+            return transition.head().getVersion();
+        }
+        if (known.containsKey(name)) {
+            throw new TrixelException(
+                    ErrorCode.DATASET_EXISTS, "The dataset '%s' exists already. Choose another name.", name);
+        }
+        DatasetCheck.checkRoomFor(
+                dataset,
+                Stream.concat(known.values().stream(), dropped.stream()).toList());
+        Command.Create.Builder record = create.toBuilder();
+        record.getDatasetBuilder()
+                .clearCancelledWidenings()
+                .setGeneration(DropTable.nextGeneration(transition.store(), name));
+        transition.pendingWrites().put(id, fingerprint);
+        return put(record.build());
+    }
+
+    /** Returns the number of cancelled widenings. */
+    long beginWidening(Command.Widen widen) {
+        Dataset dataset = current(widen.getDataset());
+        checkNotCancelled(dataset, widen);
+        if (!dataset.ingestHalo().equals(ModelWire.decode(widen.getIngestHalo()))) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "Dataset '%s' was altered meanwhile. Alter it again.", dataset.name());
+        }
+        Halo halo = ModelWire.decode(widen.getHalo());
+        if (!halo.covers(dataset.halo())) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "Dataset '%s' has a halo of %s, which can be widened but not narrowed to %s.",
+                    dataset.name(),
+                    dataset.halo(),
+                    halo);
+        }
+        int cancelled = dataset.cancelledWidenings() + (halo.covers(dataset.ingestHalo()) ? 0 : 1);
+        update(dataset, stored -> stored.setIngestHalo(widen.getHalo()).setCancelledWidenings(cancelled));
+        return cancelled;
+    }
+
+    long finishWidening(Command.Widen widen) {
+        Dataset dataset = current(widen.getDataset());
+        Halo halo = ModelWire.decode(widen.getHalo());
+        if (dataset.halo().covers(halo)) {
+            return transition.head().getVersion();
+        }
+        checkNotCancelled(dataset, widen);
+        checkArgument(dataset.ingestHalo().covers(halo), "no widening to %s was begun", halo);
+        // The union of the two is not usable: nobody has gathered the cells that are far in both space and time.
+        if (!halo.covers(dataset.halo())) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "The halo of dataset '%s' was widened to %s meanwhile. Alter it again, to %s.",
+                    dataset.name(),
+                    dataset.halo(),
+                    dataset.halo().union(halo));
+        }
+        return update(dataset, stored -> stored.setHalo(widen.getHalo()));
+    }
+
+    private static void checkNotCancelled(Dataset dataset, Command.Widen widen) {
+        if (widen.getCancelledWidenings() != dataset.cancelledWidenings()) {
+            throw dataset.wideningCancelled();
+        }
+    }
+
+    private long update(Dataset dataset, Consumer<DatasetProto.Builder> change) {
+        Command.Create.Builder record = stored(dataset.name()).toBuilder();
+        change.accept(record.getDatasetBuilder());
+        return put(record.build());
+    }
+
+    private long put(Command.Create record) {
+        transition.setChangedDataset(record.getDataset().getName());
+        transition
+                .pendingWrites()
+                .put(CatalogTable.DATASETS.key.and(record.getDataset().getName()), record);
+        return transition.head().getVersion();
+    }
+
+    private Command.Create stored(String name) {
+        return transition
+                .store()
+                .get(CatalogTable.DATASETS.key.and(name), Command.Create.parser())
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,140 @@
+package org.trixel.catalog.state.commands;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.DiskTable;
+import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.state.tables.TileRuns;
+import org.trixel.catalog.store.StoreKey;
+import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.catalog.v1.BatchRecordOrBuilder;
+import org.trixel.catalog.v1.Command;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.v1.Receipt;
+import org.trixel.protocol.v1.TileSetProto;
+
+/**
+ * The copies that stand-ins must keep: listed by a commit or by a change of the tile map, and struck off by a hand-back
+ * that rechecks the copy rule.
+ */
+public record HintedCopyCommands(StateTransition transition) {
+    public static StoreKey keyOf(String node, long serial, int number) {
+        return CatalogTable.STAND_INS.key.and(node).and(serial).and(number);
+    }
+
+    /** Every node keeps timeless tiles for good, so those are not listed. A batch of long steps has both kinds. */
+    void list(BatchRecordOrBuilder batch) {
+        for (BatchRecord.StandIn standIn : batch.getStandInsList()) {
+            List<Tile> lent = transition.tiles().decode(standIn.getTiles()).stream()
+                    .filter(tile -> !tile.isTimeless())
+                    .toList();
+            if (!lent.isEmpty()) {
+                transition
+                        .pendingWrites()
+                        .put(
+                                keyOf(
+                                        standIn.getNode(),
+                                        batch.getSerial(),
+                                        batch.getId().getNumber()),
+                                TileSetWire.encode(lent));
+            }
+        }
+    }
+
+    /** Adds to a batch's loans. */
+    void lend(BatchRecord batch, Map<String, List<Tile>> tilesByNode) {
+        Map<String, TileSetProto> all = new TreeMap<>();
+        batch.getStandInsList().forEach(standIn -> all.put(standIn.getNode(), standIn.getTiles()));
+        tilesByNode.forEach((node, tiles) -> all.merge(node, TileSetWire.encode(tiles), TileSetWire::union));
+        BatchRecord.Builder after = batch.toBuilder().clearStandIns();
+        all.forEach((node, tiles) -> after.addStandInsBuilder().setNode(node).setTiles(tiles));
+        list(after);
+        transition
+                .pendingWrites()
+                .put(CommitCommands.batchKey(batch.getSerial(), batch.getId().getNumber()), after.build());
+    }
+
+    /** Leaves as they are the tiles that fall short, without harm to the others. */
+    long handBack(Command.HandBack handBack) {
+        String node = handBack.getNode();
+        if (handBack.getMapIndex() != transition.map().index()) {
+            return transition.head().getVersion();
+        }
+        for (Command.HandBack.Batch batch : handBack.getBatchesList()) {
+            StoreKey key = keyOf(node, batch.getSerial(), batch.getNumber());
+            transition.store().get(key, TileSetProto.parser()).ifPresent(listed -> {
+                Map<String, TileRuns> copies = currentCopies(batch.getReceiptsList());
+                List<Tile> kept = transition.tiles().decode(listed).stream()
+                        .filter(tile -> !transition.tiles().leaves(transition.map(), List.of(tile)).stream()
+                                .allMatch(leaf -> isSafeWithItsHolders(leaf, copies)))
+                        .toList();
+                relist(node, batch, kept);
+            });
+        }
+        return transition.head().getVersion();
+    }
+
+    /** Ends all of a node's loans. The caller must know that they are not needed. */
+    void writeOff(String node) {
+        StoreKey loans = CatalogTable.STAND_INS.key.and(node);
+        transition.store().scan(loans, loans.end(), (key, _) -> {
+            transition.pendingWrites().remove(key);
+            return true;
+        });
+    }
+
+    private Map<String, TileRuns> currentCopies(List<Receipt> receipts) {
+        Map<String, TileSetProto> copies = new HashMap<>();
+        for (Receipt receipt : receipts) {
+            if (DiskTable.honours(transition.store(), receipt)) {
+                copies.put(receipt.getNode(), receipt.getTiles());
+            }
+        }
+        return ImmutableMap.copyOf(Maps.transformValues(copies, TileRuns::new));
+    }
+
+    /** Other stand-ins do not count, since they may be handing back at the same time. */
+    private boolean isSafeWithItsHolders(Tile leaf, Map<String, TileRuns> copies) {
+        List<Member> holders = transition.map().holders(leaf);
+        transition.budget().chargeSteps(2L * holders.size());
+        return holders.stream()
+                        .allMatch(holder -> copies.containsKey(holder.name())
+                                && copies.get(holder.name()).contains(leaf))
+                && transition.copyRule().isMet(holders);
+    }
+
+    private void relist(String node, Command.HandBack.Batch batch, List<Tile> kept) {
+        StoreKey batchKey = CommitCommands.batchKey(batch.getSerial(), batch.getNumber());
+        BatchRecord before =
+                transition.store().get(batchKey, BatchRecord.parser()).orElseThrow();
+        BatchRecord.Builder after = before.toBuilder().clearStandIns();
+        List<Tile> held = new ArrayList<>(kept);
+        for (BatchRecord.StandIn standIn : before.getStandInsList()) {
+            if (standIn.getNode().equals(node)) {
+                transition.tiles().decode(standIn.getTiles()).stream()
+                        .filter(Tile::isTimeless)
+                        .forEach(held::add);
+            } else {
+                after.addStandIns(standIn);
+            }
+        }
+        if (!held.isEmpty()) {
+            after.addStandInsBuilder().setNode(node).setTiles(TileSetWire.encode(held));
+        }
+        StoreKey key = keyOf(node, batch.getSerial(), batch.getNumber());
+        if (kept.isEmpty()) {
+            transition.pendingWrites().remove(key);
+        } else {
+            transition.pendingWrites().put(key, TileSetWire.encode(kept));
+        }
+        transition.pendingWrites().put(batchKey, after.build());
+    }
+}

@@ -1,0 +1,217 @@
+package org.trixel.catalog.state.commands;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.DropTable;
+import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.store.StoreKey;
+import org.trixel.catalog.store.StoreReader;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.HeadOrBuilder;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.RetentionPolicy;
+import org.trixel.protocol.v1.JobRecord;
+
+/**
+ * Confirmed jobs. Each is kept for a while by the log's clock, counted from its confirmation or its last renewal. As
+ * long as it is, it <i>pins</i> its snapshot and its datasets, and nothing that it can read is collected.
+ */
+public final class JobCommands {
+    /** Beyond one for each new job, so that a backlog shrinks without holding up a write. */
+    private static final int FORGOTTEN_AT_ONCE = 64;
+
+    /** Every node stores every job. Those with large regions could otherwise fill all disks within their day. */
+    public static final long MAX_BYTES_OF_LARGE_JOBS = 8L << 30;
+
+    static final int MIN_LARGE_JOB_BYTES = 32 << 10;
+
+    /** These two keep the cost of forgetting any one job small. */
+    private static final int MAX_ID_CHARACTERS = 256;
+
+    private static final int MAX_DATASETS = 1024;
+
+    private JobCommands() {}
+
+    public static Optional<JobRecord> named(StoreReader store, String id) {
+        return store.get(CatalogTable.JOBS.key.and(id), JobRecord.parser());
+    }
+
+    /** Refuses a job that cannot be confirmed at its snapshot in this state. */
+    public static void check(StoreReader store, HeadOrBuilder head, Map<String, Dataset> datasets, JobRecord job) {
+        checkSize(head, job);
+        SpentJobIds.check(store, job.getId());
+        VersionHorizon.checkOffered(head, job.getSnapshot());
+        for (String id : job.getDatasetsList()) {
+            DropTable.checkExistedAt(store, DatasetCommands.current(store, datasets, id), job.getSnapshot());
+        }
+    }
+
+    private static void checkSize(HeadOrBuilder head, JobRecord job) {
+        if (job.getId().length() > MAX_ID_CHARACTERS || job.getDatasetsCount() > MAX_DATASETS) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "A job may have an id of %d characters, and read %d datasets.",
+                    MAX_ID_CHARACTERS,
+                    MAX_DATASETS);
+        }
+        if (head.getBytesOfLargeJobs() + bytesIfLarge(job) > MAX_BYTES_OF_LARGE_JOBS) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The jobs with over %d KiB of text and regions that the federation keeps fill their %d GiB. Simplify"
+                            + " the regions, or wait until older jobs expire (see 'trixel retention').",
+                    MIN_LARGE_JOB_BYTES >> 10,
+                    MAX_BYTES_OF_LARGE_JOBS >> 30);
+        }
+    }
+
+    private static long bytesIfLarge(JobRecord job) {
+        return isLarge(job) ? job.getSerializedSize() : 0;
+    }
+
+    static boolean isLarge(JobRecord job) {
+        return job.getSerializedSize() >= MIN_LARGE_JOB_BYTES;
+    }
+
+    /** Leaves out a job that is refused, without harm to those that share its write. */
+    static long confirm(StateTransition transition, Map<String, Dataset> datasets, Command.Confirm confirm) {
+        Head.Builder head = transition.head();
+        Set<String> named = new HashSet<>();
+        for (Command.Job job : confirm.getJobsList()) {
+            JobRecord record = job.getPinned()
+                    ? job.getRecord()
+                    : job.getRecord().toBuilder().setSnapshot(head.getVersion()).build();
+            if (named.add(record.getId())
+                    && named(transition.store(), record.getId()).isEmpty()
+                    && isAllowed(transition, datasets, record)) {
+                transition.pendingWrites().put(CatalogTable.JOBS.key.and(record.getId()), record);
+                head.setBytesOfLargeJobs(head.getBytesOfLargeJobs() + bytesIfLarge(record));
+                ReserveQuotas.chargeJobs(head, ReserveQuotas.bytesOf(record));
+                pins(record).forEach(pin -> transition.pendingWrites().put(pin, new byte[0]));
+                queue(transition, record.getId(), head.getClockMillis(), named.size());
+            }
+        }
+        for (String id : confirm.getRenewedList()) {
+            if (named.add(id)
+                    && transition.store().get(CatalogTable.JOBS.key.and(id)).isPresent()) {
+                transition.pendingWrites().put(CatalogTable.JOB_RENEWALS.key.and(id), head.getClockMillis());
+            }
+        }
+        forgetOld(transition, named, named.size() + FORGOTTEN_AT_ONCE);
+        return head.getVersion();
+    }
+
+    /** The oldest snapshot in a range at which a job that is kept reads a dataset. */
+    static Optional<Long> oldestSnapshot(StoreReader store, String dataset, long from, long before) {
+        StoreKey prefix = CatalogTable.PINS.key.and(dataset);
+        List<Long> found = new ArrayList<>();
+        if (from < before) {
+            store.scan(prefix.and(from), prefix.and(before), (pin, _) -> !found.add(pin.numberAfter(prefix)));
+        }
+        return found.stream().findFirst();
+    }
+
+    public static boolean isAnyKept(StoreReader store, Head head) {
+        List<StoreKey> found = new ArrayList<>();
+        store.scan(
+                CatalogTable.JOB_AGES.key.and(head.getForgottenMillis()),
+                CatalogTable.JOB_AGES.key.end(),
+                (age, _) -> !found.add(age));
+        return !found.isEmpty();
+    }
+
+    /** Returns whether it came upon any. */
+    static boolean forgetOld(StateTransition transition, int most) {
+        return forgetOld(transition, Set.of(), most);
+    }
+
+    private static boolean forgetOld(StateTransition transition, Collection<String> spared, int most) {
+        Head.Builder head = transition.head();
+        RetentionPolicy policy = VersionHorizon.policy(head);
+        long keptFrom =
+                head.getClockMillis() - policy.jobs().plus(policy.jobSlack()).toMillis();
+        // Running jobs need a moment to be renewed as often as a shorter retention asks.
+        boolean isJustChanged = head.getExpiry().getChanges() > 0
+                && head.getClockMillis() - head.getExpiry().getChangedMillis()
+                        < policy.jobSlack().toMillis();
+        if (isJustChanged || keptFrom <= head.getForgottenMillis()) {
+            return false;
+        }
+        AtomicInteger met = new AtomicInteger();
+        // Starting where the last call ended spares a walk over all that was removed before.
+        StoreKey from = CatalogTable.JOB_AGES.key.and(head.getForgottenMillis());
+        transition.store().scan(from, CatalogTable.JOB_AGES.key.and(keptFrom), (age, value) -> {
+            String id = new String(value, UTF_8);
+            if (spared.contains(id)) {
+                return false;
+            }
+            transition.pendingWrites().remove(age);
+            transition.pendingWrites().remove(CatalogTable.JOB_RENEWALS.key.and(id));
+            int place = -met.incrementAndGet();
+            transition
+                    .store()
+                    .get(CatalogTable.JOB_RENEWALS.key.and(id))
+                    .map(Longs::fromByteArray)
+                    .filter(renewed -> renewed >= keptFrom)
+                    .ifPresentOrElse(renewed -> queue(transition, id, renewed, place), () -> forget(transition, id));
+            head.setForgottenMillis(age.numberFromEnd(2));
+            return met.get() < most && !transition.budget().isUpkeepShareSpent();
+        });
+        return met.get() > 0;
+    }
+
+    private static boolean isAllowed(StateTransition transition, Map<String, Dataset> datasets, JobRecord job) {
+        try {
+            check(transition.store(), transition.head(), datasets, job);
+            ReserveQuotas.checkJob(transition.head(), job);
+            return true;
+        } catch (TrixelException e) {
+            if (!e.code().isRefusal() && e.code() != ErrorCode.DISK_FULL) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    /** @param place sets it apart from the others that this entry queues */
+    private static void queue(StateTransition transition, String id, long sinceMillis, int place) {
+        StoreKey age = CatalogTable.JOB_AGES
+                .key
+                .and(sinceMillis)
+                .and(transition.head().getIndex())
+                .and(place);
+        transition.pendingWrites().put(age, id.getBytes(UTF_8));
+    }
+
+    private static void forget(StateTransition transition, String id) {
+        named(transition.store(), id).ifPresent(job -> {
+            pins(job).forEach(transition.pendingWrites()::remove);
+            ReserveQuotas.chargeJobs(transition.head(), -ReserveQuotas.bytesOf(job));
+            transition.head().setBytesOfLargeJobs(transition.head().getBytesOfLargeJobs() - bytesIfLarge(job));
+        });
+        transition.pendingWrites().remove(CatalogTable.JOBS.key.and(id));
+        SpentJobIds.add(transition, id);
+    }
+
+    private static List<StoreKey> pins(JobRecord job) {
+        return job.getDatasetsList().stream()
+                .map(dataset -> CatalogTable.PINS
+                        .key
+                        .and(dataset)
+                        .and(job.getSnapshot())
+                        .and(job.getId()))
+                .toList();
+    }
+}

@@ -1,0 +1,160 @@
+package org.trixel.catalog.state.commands;
+
+import com.google.errorprone.annotations.FormatMethod;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.trixel.catalog.placement.SeatPlan;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.state.tables.MemberRegistry;
+import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.MemberRecord;
+import org.trixel.catalog.v1.ProofSet;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.federation.MemberSettings;
+
+/** The commands that change the {@link MemberRegistry}. None of them moves data, and none ever weakens the copy rule. */
+public record MemberCommands(StateTransition transition, MemberRegistry memberRegistry) {
+    /** What a command returns that was made for an older roll. */
+    public static final long OUTDATED = -1;
+
+    /** Those that have left stay on the roll, which is one row and is kept on the heap. */
+    private static final int MAX_NODES_EVER = 10_000;
+
+    long join(Command.Join join) {
+        Member newcomer = MemberRegistry.memberOf(join.getMember());
+        Federation federation = memberRegistry.federation();
+        if (federation.members().contains(newcomer)) {
+            return 0;
+        }
+        if (federation.members().size() + federation.gone().size() >= MAX_NODES_EVER) {
+            throw refusal("The federation has had %d nodes, which is the limit.", MAX_NODES_EVER);
+        }
+        if (federation.find(newcomer.name()).isPresent()) {
+            throw refusal(
+                    "The federation has, or once had, a node named %s. Give the new node a name of its own.", newcomer);
+        }
+        for (Member other : federation.members()) {
+            if (other.host().equals(newcomer.host())
+                    && !Collections.disjoint(
+                            List.of(other.port(), other.raftPort()), List.of(newcomer.port(), newcomer.raftPort()))) {
+                throw refusal(
+                        "Node %s has the address of node %s. Remove that one first, or choose other ports.",
+                        newcomer, other);
+            }
+        }
+        return save(
+                federation.with(newcomer, new MemberSettings(join.getMember().getWeight(), false)));
+    }
+
+    long restand(Command.Restand restand) {
+        if (restand.getRollIndex() != memberRegistry.index()) {
+            return OUTDATED;
+        }
+        Federation federation = memberRegistry.federation();
+        transition
+                .budget()
+                .chargeSteps(
+                        (long) restand.getMembersCount() * federation.members().size());
+        for (MemberRecord record : restand.getMembersList()) {
+            Member member = federation.member(record.getName());
+            if (!federation.hasLeft(member)) {
+                federation = federation.with(member, MemberRegistry.standingOf(record));
+            } else if (!record.getDraining()) {
+                throw refusal("Node %s has left the federation. Its machine can join again, as a new node.", member);
+            }
+        }
+        if (!memberRegistry.seats().canBeKeptBy(federation)) {
+            throw refusal(
+                    "The remaining nodes could not keep the promise that data survives %s. That takes as many as %s. Add nodes first.",
+                    memberRegistry.seats().copyRule().description(),
+                    memberRegistry.seats().seatsBySite().entrySet().stream()
+                            .map(site -> site.getValue() + " at " + site.getKey())
+                            .collect(Collectors.joining(", ")));
+        }
+        return save(federation);
+    }
+
+    /** A node's loans go with it: the proofs show that their holders have those pieces. */
+    long leave(Command.Leave leave) {
+        Federation federation = memberRegistry.federation();
+        List<Member> leaving = leave.getNodesList().stream()
+                .distinct()
+                .map(federation::member)
+                .filter(node -> !memberRegistry.federation().hasLeft(node))
+                .toList();
+        if (leaving.isEmpty()) {
+            return 0;
+        }
+        leaving.forEach(this::checkDrained);
+        checkProven(leave.getProofs(), leaving);
+        for (Member node : leaving) {
+            new HintedCopyCommands(transition).writeOff(node.name());
+            federation = federation.without(node);
+        }
+        return save(federation);
+    }
+
+    private void checkDrained(Member node) {
+        if (memberRegistry.federation().isActive(node)
+                || transition.map().slotsKept().containsKey(node)
+                || voters().contains(node)) {
+            throw refusal(
+                    "Node %s has not been drained. Run 'trixel member drain %s' first, and let it finish.", node, node);
+        }
+    }
+
+    private void checkProven(ProofSet set, List<Member> leaving) {
+        CompletenessProofs proofs = CompletenessProofs.stillValid(transition, set);
+        long unsafe = IntStream.range(0, TileMap.SLOTS)
+                .filter(slot -> !proofs.isSafe(slot, transition.map().holdersOfSlot(slot)))
+                .count();
+        Set<String> names = leaving.stream().map(Member::name).collect(Collectors.toSet());
+        // The proofs say nothing of later batches.
+        AtomicBoolean holdsNewer = new AtomicBoolean();
+        new TileMapCommands(transition).forEachBatchAfter(set.getLogIndex(), batch -> {
+            if (batch.getStandInsList().stream().anyMatch(standIn -> names.contains(standIn.getNode()))) {
+                holdsNewer.set(true);
+            }
+        });
+        if (unsafe > 0 || holdsNewer.get()) {
+            throw new TrixelException(
+                    ErrorCode.TOO_FEW_COPIES,
+                    "Not all data is proven to have its copies without %s, so nothing was removed. See 'trixel status', bring nodes back or let them catch up, and try again.",
+                    leaving);
+        }
+    }
+
+    long settle() {
+        SeatPlan next = memberRegistry.seats().next(memberRegistry.federation());
+        if (next.isMetBy(voters(), transition.map())) {
+            MemberRegistry.save(transition, memberRegistry.federation(), next);
+        }
+        return 0;
+    }
+
+    private List<Member> voters() {
+        return transition.head().getSeatsList().stream()
+                .map(id ->
+                        memberRegistry.federation().member(VoterSeat.parse(id).node()))
+                .toList();
+    }
+
+    private long save(Federation federation) {
+        MemberRegistry.save(transition, federation, memberRegistry.seats());
+        return 0;
+    }
+
+    @FormatMethod
+    private static TrixelException refusal(String format, Object... arguments) {
+        return new TrixelException(ErrorCode.BAD_ARGUMENT, "%s", format.formatted(arguments));
+    }
+}

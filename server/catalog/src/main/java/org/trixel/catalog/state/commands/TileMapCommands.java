@@ -1,0 +1,232 @@
+package org.trixel.catalog.state.commands;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.placement.TileSplit;
+import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.state.tables.StoredMap;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.SlotRecord;
+import org.trixel.catalog.v1.SplitRecord;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.protocol.ModelWire;
+
+/**
+ * The commands that change the tile map. A change is begun, its new places are filled, and it is switched on proof of
+ * that. Only the switch releases copies. Each returns the map's index.
+ */
+record TileMapCommands(StateTransition transition) {
+    /** Bounds the work of one entry. Proofs that are older than so many batches must be gathered again. */
+    private static final int MOST_BATCHES_UNPROVEN = 2_000;
+
+    /** Every node keeps all splits on its heap, for good. This is room for some 450,000 of four children each. */
+    static final long MAX_HEAP_BYTES_OF_SPLITS = 160 << 20;
+
+    /** A base tile's leaves are listed whole, by commits, jobs and repair. */
+    static final int MAX_TILES_IN_BASE_TILE = 1 << 14;
+
+    private static final int STEPS_A_CHILD = 8;
+
+    long begin(Command.Begin begin) {
+        TileMap map = transition.map();
+        if (begin.getMapIndex() != map.index()) {
+            throw new TrixelException(ErrorCode.STALE_MAP, "The tile map has changed meanwhile. Try again.");
+        }
+        Map<Integer, List<Member>> moves = new TreeMap<>();
+        for (SlotRecord move : begin.getMovesList()) {
+            moves.put(move.getSlot(), checked(move));
+            transition.pendingWrites().put(CatalogTable.MOVES.key.and(move.getSlot()), move);
+        }
+        List<TileSplit> splits =
+                begin.getSplitsList().stream().map(this::checked).toList();
+        splits.forEach(this::put);
+        transition.setMap(map.withMoves(moves, List.of()).withSplits(splits, List.of()));
+        checkRoomFor(splits);
+        return transition.map().index();
+    }
+
+    private void checkRoomFor(List<TileSplit> begun) {
+        TileMap map = transition.map();
+        if (!begun.isEmpty() && map.heapBytesOfSplits() > MAX_HEAP_BYTES_OF_SPLITS) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The tile map's splits would take over %d MiB on every node, so no more tiles can be split.",
+                    MAX_HEAP_BYTES_OF_SPLITS >> 20);
+        }
+        begun.stream()
+                .map(split -> map.tiling().baseOf(split.tile()))
+                .distinct()
+                .forEach(base -> {
+                    long tiles = map.leavesNowAndNext(base).count();
+                    transition.budget().chargeSteps(STEPS_A_CHILD * tiles);
+                    if (tiles > MAX_TILES_IN_BASE_TILE) {
+                        throw new TrixelException(
+                                ErrorCode.LIMIT_EXCEEDED,
+                                "Trixel %d would be split into %,d tiles in one bucket; the limit is %,d. Split it less finely.",
+                                base.trixel().id(),
+                                tiles,
+                                MAX_TILES_IN_BASE_TILE);
+                    }
+                });
+    }
+
+    long cancel(Command.Pending changes) {
+        TileMap map = transition.map();
+        List<Integer> slots = pendingMoves(changes).toList();
+        List<Tile> tiles = pendingSplits(changes).map(TileSplit::tile).toList();
+        if (!slots.isEmpty() || !tiles.isEmpty()) {
+            slots.forEach(slot -> transition.pendingWrites().remove(CatalogTable.MOVES.key.and(slot)));
+            tiles.forEach(tile -> transition.pendingWrites().remove(StoredMap.keyOf(tile)));
+            transition.setMap(map.withMoves(Map.of(), slots).withSplits(List.of(), tiles));
+        }
+        return transition.map().index();
+    }
+
+    /** Leaves pending the changes that fall short, without harm to the others. */
+    long switchOver(Command.Switch command) {
+        TileMap before = transition.map();
+        CompletenessProofs proofs = CompletenessProofs.stillValid(transition, command.getProofs());
+        Map<Integer, List<Member>> moved = new TreeMap<>();
+        pendingMoves(command.getChanges())
+                .filter(slot -> proofs.allowMove(before, slot))
+                .forEach(slot -> moved.put(slot, before.moves().get(slot)));
+        List<TileSplit> split = pendingSplits(command.getChanges())
+                .filter(pending -> proofs.allowSplit(before, pending))
+                .map(TileSplit::switched)
+                .toList();
+        if (!moved.isEmpty() || !split.isEmpty()) {
+            moved.forEach((slot, holders) -> {
+                transition.pendingWrites().remove(CatalogTable.MOVES.key.and(slot));
+                transition.pendingWrites().put(CatalogTable.HOLDERS.key.and(slot), StoredMap.encode(slot, holders));
+            });
+            split.forEach(this::put);
+            transition.setMap(before.withHolders(moved)
+                    .withMoves(Map.of(), moved.keySet())
+                    .withSplits(split, List.of()));
+            forEachBatchAfter(command.getProofs().getLogIndex(), batch -> lendToFormerHolders(batch, before));
+        }
+        return transition.map().index();
+    }
+
+    /** The proofs say nothing of a later batch, so it stays where it is until it is handed back. */
+    private void lendToFormerHolders(BatchRecord batch, TileMap before) {
+        Map<String, List<Tile>> loans = new TreeMap<>();
+        List<Tile> leaves = transition.tiles().leaves(before, transition.tiles().decode(batch.getFootprint()));
+        transition.budget().chargeSteps((long) STEPS_A_CHILD * leaves.size());
+        leaves.stream()
+                .filter(leaf -> !leaf.isTimeless())
+                .forEach(leaf -> before.holders(leaf).stream()
+                        .filter(holder -> !transition.map().holds(holder, leaf))
+                        .forEach(holder -> loans.computeIfAbsent(holder.name(), _ -> new ArrayList<>())
+                                .add(leaf)));
+        if (!loans.isEmpty()) {
+            new HintedCopyCommands(transition).lend(batch, loans);
+        }
+    }
+
+    void forEachBatchAfter(long serial, Consumer<BatchRecord> action) {
+        AtomicInteger met = new AtomicInteger();
+        transition
+                .store()
+                .scan(CatalogTable.BATCHES.key.and(serial + 1), CatalogTable.BATCHES.key.end(), (_, value) -> {
+                    if (met.incrementAndGet() > MOST_BATCHES_UNPROVEN) {
+                        throw new TrixelException(
+                                ErrorCode.STALE_MAP, "Too much was ingested since the proofs were given.");
+                    }
+                    action.accept(KeyValueStore.parse(value, BatchRecord.parser()));
+                    return true;
+                });
+    }
+
+    private Stream<Integer> pendingMoves(Command.Pending changes) {
+        return changes.getSlotsList().stream()
+                .filter(transition.map().moves()::containsKey)
+                .distinct();
+    }
+
+    private Stream<TileSplit> pendingSplits(Command.Pending changes) {
+        return changes.getTilesList().stream()
+                .flatMap(tile -> transition.map().splitOf(ModelWire.decode(tile)).stream())
+                .filter(TileSplit::isPending)
+                .map(this::charged);
+    }
+
+    private TileSplit charged(TileSplit split) {
+        transition.budget().chargeSteps((long) STEPS_A_CHILD * split.slots().size());
+        transition.budget().chargeHeap(split.heapBytes());
+        return split;
+    }
+
+    private List<Member> checked(SlotRecord move) {
+        TileMap map = transition.map();
+        transition
+                .budget()
+                .chargeSteps((long) move.getHoldersCount()
+                        * map.federation().members().size());
+        List<Member> holders = StoredMap.holdersOf(move, map.federation());
+        checkNoneIs(holders, map.federation()::hasLeft, "has left");
+        checkArgument(move.getSlot() >= 0 && move.getSlot() < TileMap.SLOTS, "there is no slot %s", move.getSlot());
+        checkArgument(!map.moves().containsKey(move.getSlot()), "slot %s is moving already", move.getSlot());
+        checkArgument(
+                Set.copyOf(holders).size() == holders.size()
+                        && transition.copyRule().isMet(holders),
+                "the holders %s break the copy rule",
+                holders);
+        // A drain does not change the map's index, so the move may have been planned without knowing of it.
+        List<Member> present = map.holdersOfSlot(move.getSlot());
+        checkNoneIs(holders, node -> !map.federation().isActive(node) && !present.contains(node), "is draining");
+        return holders;
+    }
+
+    private static void checkNoneIs(List<Member> holders, Predicate<Member> unfit, String why) {
+        if (holders.stream().anyMatch(unfit)) {
+            throw new TrixelException(ErrorCode.STALE_MAP, "One of the nodes %s %s by now.", holders, why);
+        }
+    }
+
+    private TileSplit checked(SplitRecord record) {
+        TileMap map = transition.map();
+        checkArgument(record.getSlotsCount() <= TileSplit.MOST_CHILDREN, "a split has too many slots");
+        TileSplit split = charged(StoredMap.decode(record));
+        Tile tile = split.tile();
+        checkArgument(
+                split.isPending()
+                        && tile.trixel().level() >= map.tiling().level()
+                        && map.isLeaf(tile)
+                        && map.splitOf(tile).isEmpty(),
+                "%s is not a tile that can be split now",
+                tile);
+        Set<String> sites = sitesOf(map.holders(tile));
+        checkArgument(
+                split.slots().stream()
+                        .allMatch(slot -> sitesOf(map.holdersOfSlot(slot)).equals(sites)),
+                "the children of %s must stay at its sites",
+                tile);
+        return split;
+    }
+
+    private void put(TileSplit split) {
+        transition.pendingWrites().put(StoredMap.keyOf(split.tile()), StoredMap.encode(split));
+    }
+
+    private static Set<String> sitesOf(List<Member> nodes) {
+        return nodes.stream().map(Member::site).collect(Collectors.toSet());
+    }
+}

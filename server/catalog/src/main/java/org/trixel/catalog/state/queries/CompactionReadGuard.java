@@ -1,0 +1,60 @@
+package org.trixel.catalog.state.queries;
+
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.trixel.model.error.TrixelException;
+
+/**
+ * A search reads many rows, at different moments. One that a merge interrupts could find both the sources and the merged
+ * batch, or neither, so it is repeated. The lock only keeps a long search from being interrupted for ever. Thread-safe.
+ */
+public final class CompactionReadGuard {
+    private final LongSupplier lastMerge;
+    private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
+    /** @param lastMerge reads the store, where it changes in the same write as the rows */
+    CompactionReadGuard(LongSupplier lastMerge) {
+        this.lastMerge = lastMerge;
+    }
+
+    <T> T read(Supplier<T> search) {
+        Optional<T> found = attempt(search);
+        while (found.isEmpty()) {
+            Lock held = lock.readLock();
+            held.lock();
+            try {
+                found = attempt(search);
+            } finally {
+                held.unlock();
+            }
+        }
+        return found.get();
+    }
+
+    public void write(Runnable merge) {
+        Lock held = lock.writeLock();
+        held.lock();
+        try {
+            merge.run();
+        } finally {
+            held.unlock();
+        }
+    }
+
+    private <T> Optional<T> attempt(Supplier<T> search) {
+        long before = lastMerge.getAsLong();
+        try {
+            T found = search.get();
+            return lastMerge.getAsLong() == before ? Optional.of(found) : Optional.empty();
+        } catch (TrixelException e) {
+            if (lastMerge.getAsLong() == before) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+}

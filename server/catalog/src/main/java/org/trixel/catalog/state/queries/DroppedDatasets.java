@@ -1,0 +1,38 @@
+package org.trixel.catalog.state.queries;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.DropTable;
+import org.trixel.catalog.store.StoreReader;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.v1.DatasetProto;
+
+/**
+ * What a view keeps in memory of {@link DropTable}, by id.
+ *
+ * @param readable those that jobs may still read
+ * @param isAnyLeft whether any has yet to be cleared away
+ */
+record DroppedDatasets(Map<String, Dataset> readable, boolean isAnyLeft) {
+    /** @param known gives a dataset as it was when it was dropped, if that is at hand */
+    static DroppedDatasets load(StoreReader store, Function<String, Optional<Dataset>> known) {
+        Map<String, Dataset> readable = new HashMap<>();
+        List<String> uncleared = DropTable.uncleared(store);
+        for (String id : uncleared) {
+            if (!DropTable.of(store, id).orElseThrow().getIsCondemned()) {
+                readable.put(
+                        id,
+                        known.apply(id)
+                                .orElseGet(() -> DatasetWire.decode(
+                                        store.get(CatalogTable.DROPPED_DATASETS.key.and(id), DatasetProto.parser())
+                                                .orElseThrow())));
+            }
+        }
+        return new DroppedDatasets(readable, !uncleared.isEmpty());
+    }
+}

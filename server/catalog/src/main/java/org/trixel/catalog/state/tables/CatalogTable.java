@@ -1,0 +1,87 @@
+package org.trixel.catalog.state.tables;
+
+import org.trixel.catalog.store.StoreKey;
+
+/** The layout of the store. A key begins with its table's number, which must never change. "Dataset" is its id. */
+public enum CatalogTable {
+    /** The one {@code Head}. */
+    HEAD(1),
+    /** Name → the {@code Command.Create}, with the halos kept current. */
+    DATASETS(2),
+    /** Dataset → {@code Totals}. */
+    TOTALS(3),
+    /** Node → its latest {@code Registration}. */
+    DISKS(4),
+    /** Disk → nothing, for those that another has replaced. */
+    RETIRED_DISKS(5),
+    /** Ingest id → {@code IngestRecord}. */
+    INGEST_IDS(6),
+    /** Delete id → {@code IngestRecord}. */
+    DELETE_IDS(7),
+    /** Dataset, step or granule → {@code UnitRecord}, for live units only. */
+    UNITS(8),
+    /** Serial, batch number → {@code BatchRecord}. */
+    BATCHES(9),
+    /** See {@link TimeIndex}. */
+    TIMES(10),
+    /** Job id → {@code JobRecord}. */
+    JOBS(11),
+    /** Clock at the confirmation, log index, place in the entry → job id. */
+    JOB_AGES(12),
+    /** Ingest id → the log index of its latest renewal, until it commits or is barred. */
+    LEASES(13),
+    /** Ingest id → nothing, for those that may never commit. */
+    BARRED_INGESTS(14),
+    /** Node, serial, batch number → the {@code TileSetProto} for which it still stands in. */
+    STAND_INS(15),
+    /** Tile → {@code SplitRecord}. */
+    SPLITS(16),
+    /** Slot → {@code SlotRecord}, for those that have moved since the founding. */
+    HOLDERS(17),
+    /** Slot → {@code SlotRecord} of its next holders, while its move is pending. */
+    MOVES(18),
+    /** See {@link DeadSpaceIndex}. */
+    WASTE(19),
+    /** The one {@code RollRecord}. */
+    ROLL(25),
+    /** Version → the clock when it was made, until the version before it has expired. */
+    VERSION_AGES(21),
+    /** Dataset, snapshot, job id → nothing, for each job that is kept. */
+    PINS(22),
+    /** The version that hid its last unit, serial, batch number → nothing. */
+    HIDDEN_BATCHES(23),
+    /** Dataset → {@code DropRecord}. */
+    DROPS(24),
+    /** Dataset → its id, from its drop until all its rows have been removed. */
+    UNCLEARED_DROPS(26),
+    /** Dataset → its {@code DatasetProto}, from its drop until it is condemned. */
+    DROPPED_DATASETS(27),
+    /** Name → how many datasets of that name have been dropped. */
+    GENERATIONS(28),
+    /** Name, request id → the version of the drop that it made. */
+    DROP_IDS(29),
+    /** Name, request id → the fingerprint of the dataset that it created. */
+    CREATE_IDS(31),
+    /** Job id → the clock when it was last renewed. */
+    JOB_RENEWALS(30),
+    /** Job id → nothing, for a while after the job was forgotten. */
+    SPENT_JOB_IDS(40),
+    /** Clock when it was forgotten, job id → job id. */
+    SPENT_JOB_AGES(41),
+    /** Dataset, start of a bucket → {@code OutlineRecord}. */
+    OUTLINES(50),
+    /** Dataset, version → the {@code DeleteRequest}'s units. See {@code WriteConflicts}. */
+    TOMBSTONES(51),
+    /** Request id and dataset name → why it was refused. */
+    REFUSALS(42),
+    /** Index → {@code Entry}, for the latest. From here on, tables are no part of the state, and differ between nodes. */
+    RECENT_ENTRIES(100),
+    /** The one row of the oldest recent entry's index, and the bytes of them all. */
+    RECENT_EXTENT(101);
+
+    public final StoreKey key;
+
+    CatalogTable(int number) {
+        this.key = StoreKey.of((byte) number);
+    }
+}

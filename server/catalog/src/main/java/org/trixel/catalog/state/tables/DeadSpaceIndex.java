@@ -1,0 +1,59 @@
+package org.trixel.catalog.state.tables;
+
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.trixel.catalog.state.commands.CommitCommands;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.PendingWrites;
+import org.trixel.catalog.store.StoreKey;
+import org.trixel.catalog.v1.BatchRecord;
+
+/**
+ * Finds the batches that are worth rewriting: those that still have a live unit, and so are never collected whole, but of
+ * which a quarter is hidden from every version that is kept.
+ *
+ * <p>A row: the version that completed that quarter, serial, batch number → nothing.
+ */
+public final class DeadSpaceIndex {
+    private static final int SHARE = 4;
+
+    private DeadSpaceIndex() {}
+
+    public static void note(PendingWrites pendingWrites, BatchRecord batch) {
+        if (batch.getHiddenAtList().contains(0L)) {
+            keyOf(batch).ifPresent(key -> pendingWrites.put(key, new byte[0]));
+        } else {
+            forget(pendingWrites, batch);
+        }
+    }
+
+    public static void forget(PendingWrites pendingWrites, BatchRecord batch) {
+        keyOf(batch).ifPresent(pendingWrites::remove);
+    }
+
+    /** The longest waiting first, until the visitor returns false. */
+    public static void visit(KeyValueStore store, long horizon, Predicate<BatchRecord> visitor) {
+        store.scan(
+                CatalogTable.WASTE.key,
+                CatalogTable.WASTE.key.and(horizon + 1),
+                (key, _) -> store.get(
+                                CommitCommands.batchKey(key.numberFromEnd(1), key.numberFromEnd(0)),
+                                BatchRecord.parser())
+                        .map(visitor::test)
+                        .orElse(true));
+    }
+
+    /** Later hidings have later versions, so a batch's key never changes once it has one. */
+    private static Optional<StoreKey> keyOf(BatchRecord batch) {
+        return batch.getHiddenAtList().stream()
+                .filter(version -> version != 0)
+                .sorted()
+                .skip(Math.ceilDiv(batch.getUnitsCount(), SHARE) - 1)
+                .findFirst()
+                .map(version -> CatalogTable.WASTE
+                        .key
+                        .and(version)
+                        .and(batch.getSerial())
+                        .and(batch.getId().getNumber()));
+    }
+}

@@ -1,0 +1,66 @@
+package org.trixel.catalog.state.tables;
+
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.trixel.catalog.placement.InitialVoters;
+import org.trixel.catalog.placement.SeatPlan;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.v1.MemberRecord;
+import org.trixel.catalog.v1.RollRecord;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.federation.MemberSettings;
+import org.trixel.model.tile.Tiling;
+
+/**
+ * Who the members are, and the seat plan that is in force.
+ *
+ * @param index of the entry that changed it last; 0 if none has
+ */
+public record MemberRegistry(long index, Federation federation, SeatPlan seats) {
+    public static MemberRegistry load(KeyValueStore store, Federation founders) {
+        return store.get(CatalogTable.ROLL.key, RollRecord.parser())
+                .map(record -> decode(record, founders.tiling()))
+                .orElseGet(() -> new MemberRegistry(0, founders, SeatPlan.of(InitialVoters.of(founders))));
+    }
+
+    public static void save(StateTransition transition, Federation federation, SeatPlan seats) {
+        RollRecord.Builder record =
+                RollRecord.newBuilder().setIndex(transition.head().getIndex()).putAllSeatsBySite(seats.seatsBySite());
+        federation.members().forEach(member -> record.addMembers(encode(member, federation.standing(member))));
+        federation.gone().forEach(member -> record.addGone(encode(member, MemberSettings.DEFAULT)));
+        transition.pendingWrites().put(CatalogTable.ROLL.key, record.build());
+    }
+
+    public static MemberRecord encode(Member member, MemberSettings memberSettings) {
+        return MemberRecord.newBuilder()
+                .setName(member.name())
+                .setSite(member.site())
+                .setHost(member.host())
+                .setPort(member.port())
+                .setRaftPort(member.raftPort())
+                .setWeight(memberSettings.weight())
+                .setDraining(memberSettings.draining())
+                .build();
+    }
+
+    public static Member memberOf(MemberRecord record) {
+        return new Member(record.getName(), record.getSite(), record.getHost(), record.getPort(), record.getRaftPort());
+    }
+
+    public static MemberSettings standingOf(MemberRecord record) {
+        return new MemberSettings(record.getWeight(), record.getDraining());
+    }
+
+    private static MemberRegistry decode(RollRecord record, Tiling tiling) {
+        Map<String, MemberSettings> standings = record.getMembersList().stream()
+                .filter(member -> !standingOf(member).equals(MemberSettings.DEFAULT))
+                .collect(Collectors.toUnmodifiableMap(MemberRecord::getName, MemberRegistry::standingOf));
+        Federation federation = new Federation(
+                record.getMembersList().stream().map(MemberRegistry::memberOf).toList(),
+                tiling,
+                standings,
+                record.getGoneList().stream().map(MemberRegistry::memberOf).toList());
+        return new MemberRegistry(record.getIndex(), federation, new SeatPlan(record.getSeatsBySiteMap()));
+    }
+}

@@ -1,0 +1,117 @@
+package org.trixel.catalog.state.tables;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.io.ByteStreams;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.UUID;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Proposal;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.ParsedSize;
+
+/** Wraps commands for the log. Large ones are compressed, since a leader sends each to every voter. */
+public final class ProposalCodec {
+    /** Of a command as it lies in the log. */
+    public static final int MOST_PACKED_BYTES = 8 << 20;
+    /** Before it is compressed. */
+    public static final int MOST_BYTES = 32 << 20;
+
+    private static final int GZIP_FROM_BYTES = 16 << 10;
+
+    /** Parts of commands are stored, and settings are merged into the head, where unknown fields would pile up. */
+    private static final Parser<Command> PARSER = DiscardUnknownFieldsParser.wrap(Command.parser());
+
+    private ProposalCodec() {}
+
+    /**
+     * Refuses here what every node would refuse whatever its state, so that it never enters the log.
+     *
+     * @throws TrixelException {@code LIMIT_EXCEEDED} if the command is too large, or {@code BAD_ARGUMENT}
+     */
+    public static Proposal pack(Command command) {
+        int size = command.getSerializedSize();
+        if (size > MOST_BYTES) {
+            throw tooLarge(command, size, "", MOST_BYTES);
+        }
+        ByteString bytes = command.toByteString();
+        try {
+            EntryBudget budget = new EntryBudget(/* residentBytes= */ 0);
+            budget.setKind(command.getKindCase());
+            chargeParsing(bytes, budget);
+            CommandLimits.check(command, budget);
+        } catch (IOException | IllegalArgumentException e) {
+            throw malformed(e);
+        }
+        boolean gzipped = size >= GZIP_FROM_BYTES;
+        ByteString packed = gzipped ? gzip(bytes) : bytes;
+        if (packed.size() > MOST_PACKED_BYTES) {
+            throw tooLarge(command, packed.size(), " once compressed", MOST_PACKED_BYTES);
+        }
+        return Proposal.newBuilder()
+                .setId(ByteString.copyFromUtf8(UUID.randomUUID().toString()))
+                .setCommand(packed)
+                .setGzipped(gzipped)
+                .build();
+    }
+
+    /** Checks all that {@link #pack} did again, since the log is what every node must survive. */
+    public static Command unpack(Proposal proposal, EntryBudget budget) {
+        try {
+            ByteString bytes = proposal.getGzipped() ? gunzip(proposal.getCommand()) : proposal.getCommand();
+            checkArgument(bytes.size() <= MOST_BYTES, "it is too large");
+            chargeParsing(bytes, budget);
+            Command command = PARSER.parseFrom(bytes);
+            budget.setKind(command.getKindCase());
+            CommandLimits.check(command, budget);
+            return command;
+        } catch (IOException e) {
+            throw malformed(e);
+        }
+    }
+
+    public static TrixelException malformed(Exception cause) {
+        return new TrixelException(ErrorCode.BAD_ARGUMENT, "The request is malformed: %s.", cause.getMessage())
+                .causedBy(cause);
+    }
+
+    private static void chargeParsing(ByteString command, EntryBudget budget) throws IOException {
+        budget.chargeRead(command.size());
+        budget.chargeHeap(command.size() + ParsedSize.of(Command.getDescriptor(), command.newInput()));
+    }
+
+    private static ByteString gzip(ByteString command) {
+        ByteString.Output packed = ByteString.newOutput();
+        try (OutputStream bytes = new GZIPOutputStream(packed)) {
+            command.writeTo(bytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return packed.toByteString();
+    }
+
+    private static ByteString gunzip(ByteString packed) throws IOException {
+        try (InputStream bytes = new GZIPInputStream(packed.newInput())) {
+            return ByteString.readFrom(ByteStreams.limit(bytes, MOST_BYTES + 1));
+        }
+    }
+
+    private static TrixelException tooLarge(Command command, int size, String form, int limit) {
+        return new TrixelException(
+                ErrorCode.LIMIT_EXCEEDED,
+                "The catalog would have to record %.1f MiB%s, and takes %d MiB at once. %s",
+                size / (double) (1 << 20),
+                form,
+                limit >> 20,
+                EntryBudget.remedyFor(command.getKindCase()));
+    }
+}

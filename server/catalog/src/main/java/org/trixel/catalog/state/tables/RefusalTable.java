@@ -1,0 +1,56 @@
+package org.trixel.catalog.state.tables;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Optional;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.PendingWrites;
+import org.trixel.catalog.store.StoreKey;
+import org.trixel.catalog.v1.Command;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/**
+ * Makes final the refusal of a request that names a dataset. Such a request may enter the log again at any time, and
+ * must not then take effect on a dataset that has been created or dropped meanwhile.
+ */
+public final class RefusalTable {
+    private RefusalTable() {}
+
+    public static void repeat(KeyValueStore store, Command command) {
+        keyOf(command).flatMap(store::get).ifPresent(message -> {
+            throw new TrixelException(codeOf(command), "%s", new String(message, UTF_8));
+        });
+    }
+
+    /** All that a refused command leaves behind. */
+    public static PendingWrites record(Command command, TrixelException refusal) {
+        PendingWrites pendingWrites = new PendingWrites();
+        keyOf(command)
+                .filter(_ -> refusal.code() == codeOf(command))
+                .ifPresent(key -> pendingWrites.put(
+                        key, String.valueOf(refusal.getMessage()).getBytes(UTF_8)));
+        return pendingWrites;
+    }
+
+    private static ErrorCode codeOf(Command command) {
+        return command.hasCreate() ? ErrorCode.DATASET_EXISTS : ErrorCode.UNKNOWN_DATASET;
+    }
+
+    private static Optional<StoreKey> keyOf(Command command) {
+        return switch (command.getKindCase()) {
+            case CREATE ->
+                key(
+                        command.getCreate().getDataset().getName(),
+                        command.getCreate().getRequest());
+            case DROP -> key(command.getDrop().getName(), command.getDrop().getRequest());
+            case DELETE ->
+                key(command.getDelete().getDataset(), command.getDelete().getId());
+            default -> Optional.empty();
+        };
+    }
+
+    private static Optional<StoreKey> key(String dataset, String request) {
+        return Optional.of(CatalogTable.REFUSALS.key.and(request + " " + dataset));
+    }
+}

@@ -1,0 +1,23 @@
+package org.trixel.catalog.state.tables;
+
+import org.trixel.catalog.v1.Head;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/** The version of the stored state's layout. A node that misread a state could take live pieces for released ones. */
+public final class StateFormat {
+    /** Rises with any change to {@link CatalogTable}, to the stored messages or to what entries do that older code would misread. */
+    public static final int CURRENT = 5;
+
+    private StateFormat() {}
+
+    public static void check(Head head) {
+        if (head.getFormat() != CURRENT) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "The catalog's state has format %d, but this Trixel reads format %d. Run the release that wrote it.",
+                    head.getFormat(),
+                    CURRENT);
+        }
+    }
+}

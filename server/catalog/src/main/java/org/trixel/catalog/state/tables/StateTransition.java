@@ -1,0 +1,89 @@
+package org.trixel.catalog.state.tables;
+
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.trixel.catalog.placement.CopyRule;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.store.PendingWrites;
+import org.trixel.catalog.store.StoreReader;
+import org.trixel.catalog.v1.Head;
+
+/** What one entry does to the state. Nothing is written until the entry is done with, so a refusal leaves no trace. */
+public final class StateTransition {
+    private final StoreReader store;
+    private final EntryBudget budget;
+    private final Head.Builder head;
+    private final CopyRule copyRule;
+    private final PendingWrites pendingWrites;
+    private final Set<UUID> released = new HashSet<>();
+    private TileMap map;
+    private Optional<String> changedDataset = Optional.empty();
+
+    public StateTransition(StoreReader store, EntryBudget budget, Head.Builder head, TileMap map, CopyRule copyRule) {
+        this.store = new MeteredReader(store, budget);
+        this.budget = budget;
+        this.pendingWrites = new PendingWrites(budget::chargeWrite);
+        this.head = head;
+        this.map = map;
+        this.copyRule = copyRule;
+    }
+
+    /** The state before the entry. */
+    public StoreReader store() {
+        return store;
+    }
+
+    /** Reads and changes are charged by themselves. Anything else that grows with the command or the state must be. */
+    public EntryBudget budget() {
+        return budget;
+    }
+
+    public MeteredTiles tiles() {
+        return new MeteredTiles(budget);
+    }
+
+    public Head.Builder head() {
+        return head;
+    }
+
+    public PendingWrites pendingWrites() {
+        return pendingWrites;
+    }
+
+    /** The ingests that lose a batch. */
+    public Set<UUID> released() {
+        return released;
+    }
+
+    /** The name of the dataset that the entry creates, alters or drops. */
+    public Optional<String> changedDataset() {
+        return changedDataset;
+    }
+
+    public void setChangedDataset(String name) {
+        changedDataset = Optional.of(name);
+    }
+
+    public CopyRule copyRule() {
+        return copyRule;
+    }
+
+    public TileMap map() {
+        return map;
+    }
+
+    /** The same change must be made to the {@link StoredMap}. */
+    public void setMap(TileMap changed) {
+        head.setMapIndex(head.getIndex());
+        map = changed.at(head.getIndex());
+    }
+
+    public long nextVersion() {
+        long version = head.getVersion() + 1;
+        head.setVersion(version);
+        pendingWrites.put(CatalogTable.VERSION_AGES.key.and(version), head.getClockMillis());
+        return version;
+    }
+}

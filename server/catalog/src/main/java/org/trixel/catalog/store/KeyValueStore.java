@@ -1,0 +1,71 @@
+package org.trixel.catalog.store;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Sorted keys and values. Thread-safe. Writes are not synced until {@link #sync()}: a crash may lose the latest, but
+ * only whole and from the end. Fails with {@link StoreFailure}.
+ */
+public interface KeyValueStore extends StoreReader, AutoCloseable {
+    interface FileSink {
+        void append(String file, byte[] part) throws IOException;
+    }
+
+    /** Another store's files, gathered beside this one, which goes on working meanwhile. For one thread. */
+    interface Replacement extends FileSink, Closeable {
+        /** Checks that they are a sound store, and reads one of its rows. */
+        Optional<byte[]> finish(StoreKey row) throws IOException;
+
+        /** After that, makes its rows the store's only ones: atomically and durably. No write may run meanwhile. */
+        void install();
+    }
+
+    static <T> T parse(byte[] value, Parser<T> parser) {
+        try {
+            return parser.parseFrom(value);
+        } catch (InvalidProtocolBufferException e) {
+            throw new StoreFailure(e);
+        }
+    }
+
+    Optional<StoreKey> firstKey(StoreKey prefix);
+
+    Optional<StoreKey> lastKey(StoreKey prefix);
+
+    void write(PendingWrites pendingWrites);
+
+    void sync();
+
+    /** Sends the files of the whole store as it is at one moment, for a {@link Replacement}. */
+    void export(FileSink sink) throws IOException;
+
+    Replacement beginReplacement();
+
+    /** Whether it has met a wrong checksum since it was opened. Never blocks. */
+    default boolean isDamaged() {
+        return false;
+    }
+
+    /** Whether a full disk has stopped it, and there is no room yet to {@link #resume}. Never blocks. */
+    default boolean isStalled() {
+        return false;
+    }
+
+    /**
+     * Makes a store that a full disk has stopped take writes again, if there is room by now. Returns whether it did; the
+     * write that failed may then have happened after all.
+     *
+     * @param isWhole asked before any other thread can read. If it finds earlier writes lost, the store stays closed.
+     */
+    default boolean resume(BooleanSupplier isWhole) {
+        return false;
+    }
+
+    @Override
+    void close();
+}

@@ -1,0 +1,22 @@
+package org.trixel.catalog.view;
+
+import java.util.function.Predicate;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.time.TimeRange;
+
+/**
+ * What the visible batches of a grid add up to in one bucket: enough to plan a job without loading any of them.
+ *
+ * @param cells a batch that lasts longer counts by the bucket's share of the time in which it owns cells
+ * @param bytes likewise
+ * @param hasPiece whether a batch whose times overlap the bucket has a piece for a base trixel in it
+ */
+public record BucketStatistics(TimeRange bucket, long cells, long bytes, Predicate<Trixel> hasPiece) {
+    /** The part of an amount, spread evenly over some times, that falls in a range. Parts add up to the whole exactly. */
+    public static long part(long amount, TimeRange spread, TimeRange range) {
+        TimeRange both = spread.intersection(range);
+        double aMillisecond = (double) amount / Math.max(1, spread.length());
+        return Math.round(aMillisecond * (both.end() - spread.start()))
+                - Math.round(aMillisecond * (both.start() - spread.start()));
+    }
+}

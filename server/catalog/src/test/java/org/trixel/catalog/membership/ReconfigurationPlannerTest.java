@@ -1,0 +1,69 @@
+package org.trixel.catalog.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.trixel.catalog.Samples;
+import org.trixel.catalog.placement.SeatPlan;
+import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.MemberSettings;
+
+class ReconfigurationPlannerTest {
+    private static final MemberSettings DRAINING = new MemberSettings(1, true);
+
+    @Test
+    void aDrainingVoterKeepsItsSeatUntilAnHeirIsReady() {
+        ReconfigurationPlanner reconfigurationPlanner =
+                new ReconfigurationPlanner(draining("a2"), new SeatPlan(Map.of("a", 3)), seats("a1 a2 a3"), Map.of());
+        assertThat(reconfigurationPlanner.vacancies()).isEqualTo(Map.of("a", 1));
+        assertThat(reconfigurationPlanner.step(List.of(), seat("a1"))).isEqualTo(seats("a1 a2 a3"));
+        assertThat(reconfigurationPlanner.step(seats("a4"), seat("a1"))).isEqualTo(seats("a1 a3 a4"));
+    }
+
+    @Test
+    void aLoneVoterFirstGetsCompanyAndThenPassesTheLead() {
+        SeatPlan plan = new SeatPlan(Map.of("a", 1));
+        ReconfigurationPlanner alone = new ReconfigurationPlanner(draining("a1"), plan, seats("a1"), Map.of());
+        assertThat(alone.successorOf(seat("a1"))).isEmpty();
+        assertThat(alone.step(seats("a2"), seat("a1"))).isEqualTo(seats("a1 a2"));
+
+        ReconfigurationPlanner together = new ReconfigurationPlanner(draining("a1"), plan, seats("a1 a2"), Map.of());
+        assertThat(together.successorOf(seat("a1"))).contains(seat("a2"));
+        assertThat(together.step(List.of(), seat("a2"))).isEqualTo(seats("a2"));
+    }
+
+    @Test
+    void newSeatsAreAlwaysFewerThanThoseThatStay() {
+        ReconfigurationPlanner reconfigurationPlanner = new ReconfigurationPlanner(
+                Samples.federation(6), new SeatPlan(Map.of("a", 5)), seats("a1 a2 a3"), Map.of());
+        assertThat(reconfigurationPlanner.step(seats("a4 a5"), seat("a1"))).isEqualTo(seats("a1 a2 a3 a4"));
+    }
+
+    @Test
+    void noSeatIsGivenUpIfThatWouldCostTheMajority() {
+        Map<VoterSeat, Duration> silences =
+                Map.of(seat("a2"), Duration.ofMinutes(1), seat("a3"), Duration.ofMinutes(1));
+        List<VoterSeat> seats = seats("a1 a2 a3 a4 a5");
+        assertThat(new ReconfigurationPlanner(draining("a5"), new SeatPlan(Map.of("a", 4)), seats, silences)
+                        .step(List.of(), seat("a1")))
+                .isEqualTo(seats);
+    }
+
+    private static Federation draining(String name) {
+        Federation federation = Samples.federation(6);
+        return federation.with(federation.member(name), DRAINING);
+    }
+
+    private static List<VoterSeat> seats(String names) {
+        return Stream.of(names.split(" ")).map(ReconfigurationPlannerTest::seat).toList();
+    }
+
+    private static VoterSeat seat(String name) {
+        return new VoterSeat(name, "disk");
+    }
+}

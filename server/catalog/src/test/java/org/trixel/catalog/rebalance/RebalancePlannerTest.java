@@ -1,0 +1,229 @@
+package org.trixel.catalog.rebalance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trixel.catalog.placement.CopyRule;
+import org.trixel.catalog.placement.SeatPlan;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.model.federation.Member;
+import org.trixel.testing.RandomSearch;
+
+class RebalancePlannerTest {
+    private static final int COPIES = 6 * TileMap.SLOTS;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "1",
+                "3",
+                "2 2",
+                "1 1 1",
+                "1 1 1 1",
+                "3 3 3",
+                "5 5 5",
+                "7 5 6",
+                "10 10 10",
+                "5 5 5 5",
+                "5 5 5 5 5"
+            })
+    void aNewFederationHasNothingToMove(String sizes) {
+        assertThat(new Growing(Stream.of(sizes.split(" "))
+                                .mapToInt(Integer::parseInt)
+                                .toArray())
+                        .nextRound())
+                .isEmpty();
+    }
+
+    @Test
+    void growingByATenthMovesAnEleventhAndNothingBetweenSites() {
+        Growing grown = new Growing(10, 10, 10).join("a", 1, 1).join("b", 1, 1).join("c", 1, 1);
+        int foreseen = RebalancePlanner.copiesToMake(grown.map, grown.seats);
+        int planned = copiesOfAllRounds(grown.map, grown.seats);
+        grown.settle();
+
+        assertThat(RebalancePlanner.copiesToMake(grown.map, grown.seats)).isZero();
+        assertThat(grown.copies)
+                .isEqualTo(planned)
+                .isCloseTo(foreseen, withinPercentage(2))
+                .isBetween(COPIES / 11 * 98 / 100, COPIES / 11);
+        assertThat(grown.copiesAcrossSites).isZero();
+        assertEven(grown, 2);
+        assertThat(grown.twinsOf("a11")).hasSize(10).allMatch(shared -> shared > 65 && shared < 85);
+        assertThat(grown.table()
+                        .filter(holders -> holders.getFirst().name().equals("a11"))
+                        .count())
+                .isCloseTo(TileMap.SLOTS / 11, withinPercentage(10));
+    }
+
+    @Test
+    void aNewNodeGetsAnEvenPartOfEveryPeriod() {
+        Growing grown = new Growing(10, 10, 10).join("a", 1, 1).settle();
+        Member newcomer = grown.federation().member("a11");
+        for (int first = 0; first < TileMap.SLOTS; first += 128) {
+            assertThat(grown.table()
+                            .skip(first)
+                            .limit(128)
+                            .filter(holders -> holders.contains(newcomer))
+                            .count())
+                    .isBetween(16L, 31L);
+        }
+    }
+
+    @Test
+    void aDrainMovesOnlyTheNodesOwnSlotsEvenIfItIsDead() {
+        Growing shrunk = new Growing(6, 5, 5);
+        int held = shrunk.loads().get("a2");
+        shrunk.isAble = node -> !node.name().equals("a2");
+        shrunk.drain("a2").settle();
+
+        assertThat(shrunk.loads()).doesNotContainKey("a2");
+        assertThat(shrunk.copies).isBetween(held, held + 5);
+        assertThat(shrunk.copiesAcrossSites).isZero();
+        assertEven(shrunk, 2);
+        assertThat(shrunk.twinsOf("a1")).hasSize(4).allMatch(shared -> shared > 370 && shared < 450);
+    }
+
+    @Test
+    void loadsFollowWeightsUpToOneCopyOfEverything() {
+        Growing weighted = new Growing(5, 5, 5)
+                .restand("a1", 2, false)
+                .restand("b1", 50, false)
+                .restand("c1", 0.25, false)
+                .settle();
+        assertThat(weighted.loads().get("a1")).isCloseTo(2 * TileMap.SLOTS * 2 / 6, withinPercentage(2));
+        assertThat(weighted.loads().get("b1")).isCloseTo(TileMap.SLOTS, withinPercentage(2));
+        assertThat(weighted.loads().get("c1")).isCloseTo(2 * TileMap.SLOTS / 17, withinPercentage(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void aFurtherSiteTakesItsShareAndEachSlotStaysAtThree(int sites) {
+        String site = String.valueOf((char) ('a' + sites));
+        Growing grown = new Growing(IntStream.range(0, sites).map(_ -> 5).toArray())
+                .join(site, 5, 1)
+                .settle();
+
+        assertThat(grown.copies).isBetween(COPIES / (sites + 1) * 94 / 100, COPIES / (sites + 1) * 102 / 100);
+        assertEven(grown, 6);
+        assertAtThreeSites(grown);
+    }
+
+    @Test
+    void aLostSiteOfFourIsDrainedToTheOthers() {
+        Growing shrunk = new Growing(5, 5, 5, 5);
+        shrunk.isAble = node -> !node.site().equals("a");
+        assertThat(shrunk.nextRound()).isEmpty();
+        shrunk.drain("a1", "a2", "a3", "a4", "a5").settle();
+
+        assertThat(shrunk.copies).isBetween(COPIES / 4, COPIES / 4 * 102 / 100);
+        assertThat(shrunk.seats.seatsBySite()).isEqualTo(Map.of("b", 5, "c", 5, "d", 5));
+        assertEven(shrunk, 2);
+        assertAtThreeSites(shrunk);
+    }
+
+    @Test
+    void nothingMovesThatCouldNotBeSwitched() {
+        Growing grown = new Growing(5, 5, 5).join("a", 1, 1);
+        grown.isAble = node -> !node.site().equals("c");
+        assertThat(grown.nextRound()).isEmpty();
+        grown.isAble = node -> !node.name().equals("a6");
+        assertThat(grown.nextRound()).isEmpty();
+    }
+
+    @Test
+    void pendingMovesCountTowardsTheBound() {
+        Growing grown = new Growing(5, 5, 5).join("a", 1, 1);
+        Map<Integer, List<Member>> first = grown.nextRound();
+        grown.map = grown.map.withMoves(first, List.of());
+        assertThat(first).hasSize(grown.mostArriving);
+        assertThat(grown.nextRound()).isEmpty();
+
+        grown.mostArriving += 10;
+        assertThat(grown.nextRound().keySet()).hasSize(10).doesNotContainAnyElementsOf(first.keySet());
+    }
+
+    @Test
+    void aSingleNodeGrowsToFullSize() {
+        Growing grown = new Growing(1);
+        grown.mostArriving = 1024;
+        for (String site : List.of("a", "a", "b", "c", "b", "c", "b", "c", "a", "a", "b", "b", "c", "c")) {
+            CopyRule before = grown.seats.copyRule();
+            assertThat(grown.join(site, 1, 1).settle().seats.copyRule().implies(before))
+                    .isTrue();
+        }
+        assertThat(grown.seats.copyRule().isFullSize()).isTrue();
+        assertEven(grown, 2);
+        assertAtThreeSites(grown);
+    }
+
+    @Test
+    void aThousandNodesSettleWithinATenthOfTheirShares() {
+        Growing grown =
+                new Growing(303, 303, 303).join("a", 30, 1).join("b", 30, 1).join("c", 30, 1);
+        grown.mostArriving = 4;
+        grown.settle();
+
+        assertThat(grown.copies).isLessThanOrEqualTo(COPIES * 30 / 333);
+        assertEven(grown, 10);
+        assertThat(grown.twinsOf("a333")).hasSizeGreaterThan(20);
+    }
+
+    @Test
+    void anyHistoryOfChangesSettlesWithoutDrainingNodes() {
+        Random random = RandomSearch.random();
+        Growing changing = new Growing(5, 5, 5);
+        changing.mostArriving = 512;
+        for (int change = 0; change < RandomSearch.tries(25); change++) {
+            TileMap before = changing.map;
+            List<Member> nodes = changing.federation().members();
+            String name = nodes.get(random.nextInt(nodes.size())).name();
+            switch (random.nextInt(3)) {
+                case 0 -> changing.join(String.valueOf((char) ('a' + random.nextInt(5))), 1 + random.nextInt(3), 1);
+                case 1 -> changing.restand(name, random.nextDouble(0.2, 4), false);
+                default -> changing.drain(name);
+            }
+            if (!changing.seats.canBeKeptBy(changing.federation())) {
+                changing.map = before;
+            }
+            assertThat(changing.settle().table().flatMap(List::stream)).allMatch(changing.federation()::isActive);
+            assertThat(changing.table()).allMatch(changing.seats.copyRule()::isMet);
+        }
+    }
+
+    private static void assertEven(Growing settled, int percent) {
+        int mean = COPIES / settled.loads().size();
+        assertThat(settled.loads().values())
+                .allSatisfy(load -> assertThat(load).isCloseTo(mean, withinPercentage(percent)));
+    }
+
+    private static void assertAtThreeSites(Growing settled) {
+        assertThat(settled.table())
+                .allMatch(holders -> holders.size() == 6
+                        && holders.stream().map(Member::site).distinct().count() == 3);
+    }
+
+    /** Plans with no limit on a round. Limited rounds must make no more copies than that. */
+    private static int copiesOfAllRounds(TileMap map, SeatPlan seats) {
+        int copies = 0;
+        TileMap later = map;
+        Map<Integer, List<Member>> moves = map.moves();
+        do {
+            for (Map.Entry<Integer, List<Member>> move : moves.entrySet()) {
+                copies += RebalanceRound.absentFrom(later.holdersOfSlot(move.getKey()), move.getValue())
+                        .size();
+            }
+            later = later.withHolders(moves).withMoves(Map.of(), moves.keySet());
+            moves = RebalancePlanner.nextRound(later, new RebalancePlanner.Terms(seats, _ -> true, TileMap.SLOTS));
+        } while (!moves.isEmpty());
+        return copies;
+    }
+}

@@ -1,0 +1,27 @@
+package org.trixel.disk;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** A new file or folder survives a power loss only once the folder that names it has been synced. */
+final class FolderSync {
+    private FolderSync() {}
+
+    static void create(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            create(folder.toAbsolutePath().getParent());
+            Files.createDirectories(folder);
+            sync(folder.toAbsolutePath().getParent());
+        }
+    }
+
+    /** Also syncs a file. */
+    static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package org.trixel.disk;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Brings the index up to date with the segments, after a crash, a power loss or the loss of the index itself. */
+record IndexRecovery(SegmentFiles segments, PieceIndex index) {
+
+    /** Returns the highest segment number ever used. It must not be used again, even if its file is gone. */
+    int run() throws IOException {
+        Optional<RecordLocation> last = index.lastIndexed();
+        int first = last.map(RecordLocation::segment).orElse(0);
+        int highest = first;
+        for (Map.Entry<Integer, Long> segment :
+                segments.lengths().tailMap(first, true).entrySet()) {
+            highest = segment.getKey();
+            recover(highest, highest == first ? last.map(RecordLocation::end).orElse(0L) : 0, segment.getValue());
+        }
+        index.beginSaving();
+        return highest;
+    }
+
+    private void recover(int segment, long from, long length) throws IOException {
+        List<RecordHeader> records = new ArrayList<>();
+        new SegmentScanner(segments, segment, length).scan(from, _ -> true, (record, _) -> records.add(record));
+        if (!records.isEmpty()) {
+            // A killed process leaves records that are whole but only in the page cache, and these now count as kept.
+            FolderSync.sync(segments.path(segment));
+            FolderSync.sync(segments.folder());
+            index.add(records);
+        }
+    }
+}

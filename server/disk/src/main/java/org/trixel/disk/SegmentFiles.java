@@ -1,0 +1,209 @@
+package org.trixel.disk;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.cache.RemovalNotification;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.MoreExecutors;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Collections;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segment files of a folder, and reading from them. Thread-safe.
+ *
+ * <p>Interrupting a thread that reads a {@code FileChannel} closes it for everyone, and jobs are cancelled by
+ * interruption. An asynchronous channel ignores interrupts; with a direct executor it reads on the calling thread.
+ */
+final class SegmentFiles implements AutoCloseable {
+    private static final Pattern NAME = Pattern.compile("(\\d{9})\\.segment");
+
+    /** The JDK keeps a native buffer for each thread, as large as its largest read. */
+    private static final int MAX_READ_BYTES = 256 << 10;
+
+    /** Where reads go that are only to fill the page cache. Nothing looks at it. */
+    private static final ByteBuffer WASTE = ByteBuffer.allocateDirect(1 << 20);
+
+    private final Path folder;
+    private final NavigableMap<Integer, Long> lengths = new ConcurrentSkipListMap<>();
+    private final LoadingCache<Integer, AsynchronousFileChannel> channels;
+    private final SegmentMappings mappings = new SegmentMappings();
+    private volatile boolean isClosed;
+
+    SegmentFiles(Path folder, int maxOpenFiles) throws IOException {
+        this.folder = folder;
+        this.channels = CacheBuilder.newBuilder()
+                .maximumSize(maxOpenFiles)
+                .removalListener(SegmentFiles::closeRemoved)
+                .build(new CacheLoader<>() {
+                    @Override
+                    public AsynchronousFileChannel load(Integer segment) throws IOException {
+                        return AsynchronousFileChannel.open(
+                                path(segment),
+                                Set.of(StandardOpenOption.READ),
+                                MoreExecutors.newDirectExecutorService());
+                    }
+                });
+        FolderSync.create(folder);
+        try (Stream<Path> files = Files.list(folder)) {
+            for (Path file : files.toList()) {
+                Matcher name = NAME.matcher(file.getFileName().toString());
+                if (name.matches()) {
+                    lengths.put(Integer.parseInt(name.group(1)), Files.size(file));
+                }
+            }
+        }
+    }
+
+    Path folder() {
+        return folder;
+    }
+
+    Path path(int segment) {
+        return folder.resolve(String.format(Locale.ROOT, "%09d.segment", segment));
+    }
+
+    /** By number. */
+    NavigableMap<Integer, Long> lengths() {
+        return Collections.unmodifiableNavigableMap(lengths);
+    }
+
+    void noteLength(int segment, long length) {
+        lengths.put(segment, length);
+    }
+
+    /** Asks the disk for a segment's length, which is 0 if its file is gone. */
+    long measure(int segment) {
+        long length = path(segment).toFile().length();
+        lengths.computeIfPresent(segment, (_, known) -> Math.min(known, length));
+        return length;
+    }
+
+    /** As far as is known: a file that shrinks behind our back is noticed when a read of it fails. */
+    boolean holds(RecordLocation location) {
+        return location.end() <= lengths.getOrDefault(location.segment(), 0L);
+    }
+
+    /** Readers that are under way either finish or fail, and then see that it {@link #wasDeleted}. */
+    void delete(int segment) throws IOException {
+        lengths.remove(segment);
+        Files.deleteIfExists(path(segment));
+        channels.invalidate(segment);
+        mappings.forget(segment);
+    }
+
+    /** Of a segment that once was here: whether it is gone by {@link #delete}, rather than behind our back. */
+    boolean wasDeleted(int segment) {
+        return !lengths.containsKey(segment);
+    }
+
+    /** Waits until some bytes are in the page cache, and returns a mapping through which to read them, if there is one. */
+    @Nullable
+    SegmentMapping fetch(int segment, long offset, long length) {
+        long known = lengths.getOrDefault(segment, 0L);
+        SegmentMapping mapping = mappings.find(segment, known);
+        if (mapping == null && known > 0) {
+            mapping = mappings.open(segment, known, path(segment));
+        }
+        if (mapping == null || mapping.isInMemory(offset, length)) {
+            return mapping;
+        }
+        DiskWaits.note();
+        cache(segment, offset, length);
+        return mapping.isInMemory(offset, length) ? mapping : null;
+    }
+
+    /** Only for a segment that is being scanned, since it takes a mapping. */
+    private void request(int segment, long offset, long length) {
+        SegmentMapping mapping = mappings.find(segment, 0);
+        if (mapping != null) {
+            mapping.request(offset, length);
+        }
+    }
+
+    private void cache(int segment, long offset, long length) {
+        request(segment, offset, length);
+        try {
+            for (long done = 0; done < length; ) {
+                int count = readSome(
+                        segment, WASTE.slice(0, (int) Math.min(length - done, WASTE.capacity())), offset + done);
+                if (count <= 0) {
+                    return;
+                }
+                done += count;
+            }
+        } catch (IOException _) {
+            // Whoever needs those bytes reads them next, and learns what is the matter.
+        }
+    }
+
+    byte[] read(int segment, long offset, int length) throws IOException {
+        return read(segment, offset, length, new byte[length]);
+    }
+
+    /** Fills the start of an array, and returns that array. */
+    byte[] read(int segment, long offset, int length, byte[] bytes) throws IOException {
+        request(segment, offset, length);
+        for (int done = 0; done < length; ) {
+            ByteBuffer slice = ByteBuffer.wrap(bytes, done, Math.min(length - done, MAX_READ_BYTES));
+            int count = readSome(segment, slice, offset + done);
+            if (count < 0) {
+                throw new EOFException("it ends at byte " + measure(segment));
+            }
+            done += count;
+        }
+        return bytes;
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        channels.invalidateAll();
+        mappings.close();
+    }
+
+    /** Returns 0 if the file was closed to make room for another, so that the caller tries again. */
+    private int readSome(int segment, ByteBuffer buffer, long offset) throws IOException {
+        if (isClosed) {
+            throw DiskPieceStore.closed();
+        }
+        try {
+            return Futures.getDone(channels.get(segment).read(buffer, offset));
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof ClosedChannelException) {
+                return 0;
+            }
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+        } finally {
+            if (wasDeleted(segment)) {
+                // This read may have opened it just before it went, and an open file keeps its space.
+                channels.invalidate(segment);
+            }
+        }
+    }
+
+    private static void closeRemoved(RemovalNotification<Integer, AsynchronousFileChannel> removed) {
+        try {
+            removed.getValue().close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,198 @@
+package org.trixel.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.PieceKey;
+
+/**
+ * The index, kept in working order, and how much of each segment it points to. Any thread may read it; only the store's
+ * writing thread may change it.
+ */
+final class SegmentInventory implements AutoCloseable {
+    /** Opening the index writes a few files, and one that fails for want of space answers no more reads. */
+    private static final long BYTES_TO_REOPEN = 2 << 20;
+
+    private final Path folder;
+    private final SegmentFiles segments;
+    private final FreeSpace freeSpace;
+    private final Map<Integer, Long> liveBytes = new ConcurrentHashMap<>();
+    private final TileSizes sizes = new TileSizes();
+
+    /** Null while it is being mended. */
+    private volatile @Nullable PieceIndex index;
+
+    private volatile @Nullable IndexFailure failure;
+
+    SegmentInventory(Path folder, SegmentFiles segments, FreeSpace freeSpace) {
+        this.folder = folder;
+        this.segments = segments;
+        this.freeSpace = freeSpace;
+    }
+
+    /**
+     * Opens the index anew, and catches up with the segments: all of them, if it proves damaged. Returns the highest
+     * segment number ever used.
+     */
+    int load() throws IOException {
+        close();
+        PieceIndex opened = PieceIndex.open(folder);
+        try {
+            int highest = new IndexRecovery(segments, opened).run();
+            liveBytes.clear();
+            sizes.clear();
+            opened.scan(new byte[0], (key, location) -> {
+                count(key, location, 1);
+                return true;
+            });
+            index = opened;
+            failure = null;
+            return highest;
+        } catch (IOException | RuntimeException e) {
+            opened.close();
+            throw e;
+        }
+    }
+
+    boolean shouldReload() {
+        IndexFailure last = failure;
+        return last != null
+                && (!last.isForWantOfSpace() || freeSpace.freeBytes().getAsLong() >= BYTES_TO_REOPEN);
+    }
+
+    /** So that writers go elsewhere rather than queue behind a reload. */
+    void checkWritable() {
+        IndexFailure last = failure;
+        if (last != null) {
+            throw unavailable(last);
+        }
+    }
+
+    /** After a load that failed, live segments would look dead. */
+    void checkLoaded() {
+        loaded();
+    }
+
+    /** Empty too if its segment is gone. */
+    Optional<RecordLocation> find(byte[] key) {
+        Optional<RecordLocation> found = entry(key);
+        while (found.isPresent() && !segments.holds(found.get())) {
+            // A rewrite may have moved the piece, and deleted its segment, between the two looks.
+            Optional<RecordLocation> again = entry(key);
+            found = again.equals(found) ? Optional.empty() : again;
+        }
+        return found;
+    }
+
+    boolean pointsTo(RecordHeader record) {
+        return entry(record.key()).equals(Optional.of(record.location()));
+    }
+
+    /** The first few keys from a bound on that pass a test, up to one that fails it. */
+    List<PieceKey> keysFrom(byte[] bound, int limit, Predicate<PieceKey> test) {
+        List<PieceKey> keys = new ArrayList<>();
+        run(open -> open.scan(bound, (name, _) -> {
+            PieceKey key = PieceKeyCodec.decode(name);
+            return test.test(key) && keys.add(key) && keys.size() < limit;
+        }));
+        return keys;
+    }
+
+    TileSizes sizes() {
+        return sizes;
+    }
+
+    long liveBytes(int segment) {
+        return liveBytes.getOrDefault(segment, 0L);
+    }
+
+    /** The records must be synced, and later than all that came before. */
+    void add(List<RecordHeader> records) {
+        Map<ByteBuffer, RecordLocation> latest = new HashMap<>();
+        records.forEach(record -> latest.put(ByteBuffer.wrap(record.key()), record.location()));
+        Map<ByteBuffer, RecordLocation> replaced = new HashMap<>();
+        latest.keySet().forEach(key -> entry(key.array()).ifPresent(old -> replaced.put(key, old)));
+        run(open -> open.add(records));
+        latest.forEach((key, location) -> count(key.array(), location, 1));
+        replaced.forEach((key, location) -> count(key.array(), location, -1));
+    }
+
+    void remove(byte[] key) {
+        entry(key).ifPresent(location -> {
+            run(open -> open.remove(key));
+            count(key, location, -1);
+        });
+    }
+
+    void beginSaving() {
+        run(PieceIndex::beginSaving);
+    }
+
+    void save() {
+        run(PieceIndex::save);
+    }
+
+    @Override
+    public void close() {
+        PieceIndex open = index;
+        index = null;
+        if (open != null) {
+            open.close();
+        }
+    }
+
+    private Optional<RecordLocation> entry(byte[] key) {
+        return call(open -> open.find(key));
+    }
+
+    private void count(byte[] key, RecordLocation location, int sign) {
+        long bytes = sign * (location.end() - location.offset());
+        sizes.add(PieceKeyCodec.decode(key).tile(), bytes);
+        liveBytes.merge(location.segment(), bytes, (old, more) -> old + more == 0 ? null : old + more);
+    }
+
+    private void run(Consumer<PieceIndex> action) {
+        call(open -> {
+            action.accept(open);
+            return true;
+        });
+    }
+
+    private <T> T call(Function<PieceIndex, T> action) {
+        try {
+            return action.apply(loaded());
+        } catch (IndexFailure e) {
+            failure = e;
+            throw unavailable(e);
+        }
+    }
+
+    private PieceIndex loaded() {
+        PieceIndex open = index;
+        if (open == null) {
+            checkWritable();
+            throw DiskPieceStore.closed();
+        }
+        return open;
+    }
+
+    private static TrixelException unavailable(IndexFailure cause) {
+        return new TrixelException(
+                        cause.isForWantOfSpace() ? ErrorCode.DISK_FULL : ErrorCode.DATA_UNAVAILABLE,
+                        "The index of pieces failed, and the node is mending it: %s.",
+                        cause.getMessage())
+                .causedBy(cause);
+    }
+}

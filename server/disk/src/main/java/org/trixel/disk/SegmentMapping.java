@@ -1,0 +1,70 @@
+package org.trixel.disk;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/**
+ * The start of a segment file, mapped into memory. It is only ever a shortcut: whatever goes wrong, the caller reads the
+ * file, which says what is the matter. Thread-safe, closing included.
+ *
+ * <p>Bytes are copied out rather than scanned in place. So the bytes that are checked are those that are used, and a page
+ * that the disk has lost faults in a copy, which the JVM survives, and not in its checksum, which it does not.
+ */
+final class SegmentMapping implements AutoCloseable {
+    private final Arena arena = Arena.ofShared();
+    private final MemorySegment bytes;
+
+    SegmentMapping(Path file, long length) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, length, arena);
+        }
+    }
+
+    long length() {
+        return bytes.byteSize();
+    }
+
+    /** Whether some bytes are in the page cache. A fault on any other would read megabytes around it. */
+    boolean isInMemory(long offset, long length) {
+        try {
+            return offset + length <= length() && bytes.asSlice(offset, length).isLoaded();
+        } catch (IllegalStateException closed) {
+            return false;
+        }
+    }
+
+    /** See {@link PageRequests}. */
+    void request(long offset, long length) {
+        PageRequests.request(bytes, offset, length);
+    }
+
+    /** Fills the start of an array, or returns false. */
+    boolean copy(long offset, int length, byte[] into) {
+        try {
+            MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, into, 0, length);
+            // The JVM reports a fault some time after it, but no later than on the return from a native method.
+            return Runtime.getRuntime().maxMemory() > 0;
+        } catch (IllegalStateException | InternalError closedOrFaulted) {
+            return false;
+        }
+    }
+
+    @Override
+    public void close() {
+        while (true) {
+            try {
+                arena.close();
+                return;
+            } catch (IllegalStateException inUse) {
+                if (!arena.scope().isAlive()) {
+                    return;
+                }
+                Thread.yield();
+            }
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package org.trixel.disk;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Gives back dead space: appends a segment's live records to the newest segment, and then deletes it. A crash at any
+ * step leaves each piece in one place or in both. For one thread at a time.
+ */
+final class SegmentRewriter {
+    /** A segment is rewritten once this share of it is dead, so at most three bytes are copied for each one freed. */
+    private static final int DEAD_SHARE = 4;
+
+    private static final int DEAD_SHARE_WHEN_FULL = 32;
+
+    /** Puts take their turns in between. */
+    private static final int BYTES_A_STEP = 4 << 20;
+
+    private final SegmentFiles segments;
+    private final SegmentInventory inventory;
+    private final FreeSpace freeSpace;
+    private final PutQueue queue;
+    private final PieceAppender appender;
+    private final Runnable onLoss;
+
+    SegmentRewriter(
+            SegmentFiles segments,
+            SegmentInventory inventory,
+            FreeSpace freeSpace,
+            PutQueue queue,
+            PieceAppender appender,
+            Runnable onLoss) {
+        this.segments = segments;
+        this.inventory = inventory;
+        this.freeSpace = freeSpace;
+        this.queue = queue;
+        this.appender = appender;
+        this.onLoss = onLoss;
+    }
+
+    /** A segment is rewritten once one part in {@code deadShare} is dead; or any, if at most {@code cheapBytes} are live. */
+    private record Threshold(int deadShare, long cheapBytes) {}
+
+    /**
+     * The emptiest first, since it makes room for the others. One that cannot be read does not hold up the rest.
+     *
+     * @param isThorough whether a small segment is rewritten for a single dead byte
+     */
+    void run(boolean isThorough) throws IOException {
+        Threshold threshold = freeSpace.fitsPieces(0)
+                ? new Threshold(DEAD_SHARE, isThorough ? freeSpace.cheapRewriteBytes() : 0)
+                : new Threshold(DEAD_SHARE_WHEN_FULL, freeSpace.cheapRewriteBytes());
+        Map<Integer, Long> wasteful = new TreeMap<>();
+        segments.lengths().keySet().stream()
+                .filter(segment -> isWasteful(segment, threshold))
+                .forEach(segment -> wasteful.put(segment, inventory.liveBytes(segment)));
+        IOException failure = null;
+        for (int segment : wasteful.keySet().stream()
+                .sorted(Comparator.comparing(wasteful::get))
+                .toList()) {
+            try {
+                rewriteIfWasteful(segment, threshold);
+            } catch (IOException e) {
+                failure = e;
+            }
+        }
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    private boolean isWasteful(int segment, Threshold threshold) {
+        long live = inventory.liveBytes(segment);
+        long dead = segments.lengths().getOrDefault(segment, 0L) - live;
+        boolean isWorthIt = dead * threshold.deadShare() >= dead + live || (dead > 0 && live <= threshold.cheapBytes());
+        return live == 0 || (isWorthIt && freeSpace.fitsRewrite(live));
+    }
+
+    private void rewriteIfWasteful(int segment, Threshold threshold) throws IOException {
+        if (!queue.call(() -> sealIfWasteful(segment, threshold))) {
+            return;
+        }
+        if (inventory.liveBytes(segment) > 0) {
+            moveLiveRecords(segment);
+        }
+        boolean hadDamage = inventory.liveBytes(segment) > 0;
+        segments.delete(segment);
+        if (hadDamage) {
+            onLoss.run();
+        }
+    }
+
+    /** On the writing thread, since to any other the records that are synced but not yet indexed look dead. */
+    private boolean sealIfWasteful(int segment, Threshold threshold) throws IOException {
+        inventory.checkLoaded();
+        boolean wasteful = isWasteful(segment, threshold);
+        if (wasteful) {
+            appender.leave(segment);
+        }
+        return wasteful;
+    }
+
+    private void moveLiveRecords(int segment) throws IOException {
+        Map<RecordHeader, byte[]> step = new LinkedHashMap<>();
+        AtomicLong bytes = new AtomicLong();
+        new SegmentScanner(segments, segment, lengthOf(segment)).scan(0, inventory::pointsTo, (record, piece) -> {
+            step.put(record, piece);
+            if (bytes.addAndGet(piece.length) >= BYTES_A_STEP) {
+                move(Map.copyOf(step));
+                step.clear();
+                bytes.set(0);
+            }
+        });
+        move(step);
+    }
+
+    private void move(Map<RecordHeader, byte[]> records) throws IOException {
+        queue.run(() -> appender.append(records.entrySet().stream()
+                // One that was removed or put again since it was read must not come back.
+                .filter(record -> inventory.pointsTo(record.getKey()))
+                .sorted(Comparator.comparingLong(
+                        record -> record.getKey().location().offset()))
+                .map(record -> Map.entry(PieceKeyCodec.decode(record.getKey().key()), record.getValue()))
+                .toList()));
+    }
+
+    private long lengthOf(int segment) throws IOException {
+        try {
+            return Files.size(segments.path(segment));
+        } catch (NoSuchFileException _) {
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package org.trixel.node.admin;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.state.MemberWriter;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.federation.MemberSettings;
+import org.trixel.node.maintenance.rebalance.CompletenessCollector;
+import org.trixel.node.maintenance.rebalance.Rebalancer;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.MemberList;
+import org.trixel.protocol.v1.MembersRequest;
+import org.trixel.protocol.v1.NodeStatus;
+
+/** Takes the operator's requests about members. They only change the catalog; the {@link Rebalancer} does the rest. */
+public record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollector completenessCollector) {
+    public MemberList change(MembersRequest request) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        catalog.sync(timeout);
+        List<Member> nodes = request.getNamesList().stream()
+                .flatMap(name -> named(name).stream())
+                .distinct()
+                .toList();
+        MemberWriter memberWriter = catalog.enrolment();
+        switch (request.getChangeCase()) {
+            case WEIGHT ->
+                memberWriter.restand(nodes, old -> new MemberSettings(request.getWeight(), old.draining()), timeout);
+            case DRAINING -> {
+                // A drain is repeated to wait for it, and then needs no second write.
+                if (!request.getDraining()
+                        || nodes.stream().anyMatch(catalog.view().federation()::isActive)) {
+                    memberWriter.restand(
+                            nodes, old -> new MemberSettings(old.weight(), request.getDraining()), timeout);
+                }
+            }
+            case LEAVE -> {
+                // Leaving is final, so a repeat needs no proofs.
+                if (!nodes.stream().allMatch(catalog.view().federation()::hasLeft)) {
+                    memberWriter.leave(
+                            nodes,
+                            completenessCollector
+                                    .ask(catalog.view().federation().active())
+                                    .set(),
+                            timeout);
+                }
+            }
+            case CHANGE_NOT_SET -> {}
+        }
+        TileMap map = catalog.view().tileMap();
+        Map<String, Long> awaited = request.getChangeCase() == MembersRequest.ChangeCase.CHANGE_NOT_SET
+                ? completenessCollector.piecesAwaited(takersFrom(nodes, map))
+                : Map.of();
+        NodeAssignments nodeAssignments = new NodeAssignments(catalog);
+        return MemberList.newBuilder()
+                .setMapIndex(map.index())
+                .putAllPiecesAwaited(awaited)
+                .addAllNodes(nodes.stream()
+                        .map(node -> nodeAssignments.describe(
+                                node, NodeStatus.newBuilder().setUp(isUp(node))))
+                        .toList())
+                .build();
+    }
+
+    private static List<Member> takersFrom(List<Member> givers, TileMap map) {
+        return map.moves().keySet().stream()
+                .filter(slot -> !Collections.disjoint(map.holdersOfSlot(slot), givers))
+                .flatMap(slot -> map.moves().get(slot).stream()
+                        .filter(node -> !map.holdersOfSlot(slot).contains(node)))
+                .distinct()
+                .toList();
+    }
+
+    /** A site whose nodes have all left still names them, so that a removal can be repeated. */
+    private List<Member> named(String name) {
+        Federation federation = catalog.view().federation();
+        return Stream.of(
+                        federation.find(name).stream().toList(),
+                        federation.membersAt(name),
+                        federation.gone().stream()
+                                .filter(node -> node.site().equals(name))
+                                .toList())
+                .filter(nodes -> !nodes.isEmpty())
+                .findFirst()
+                .orElseThrow(() -> new TrixelException(
+                        ErrorCode.BAD_ARGUMENT,
+                        "The federation has no node or site '%s'. 'trixel status' lists them.",
+                        name));
+    }
+
+    private boolean isUp(Member node) {
+        try {
+            return !network.isSuspect(node)
+                    && network.call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance())
+                            .getReady();
+        } catch (TrixelException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package org.trixel.node.admin;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.v1.NodeStatus;
+import org.trixel.protocol.v1.Risk;
+
+/**
+ * How much of the tile map is at risk, judged from what each holder says it lacks. Copies at stand-ins are left out,
+ * so this errs towards alarm.
+ */
+final class ReplicationRisk {
+    private ReplicationRisk() {}
+
+    static Risk of(CatalogView catalog, Map<Member, NodeStatus> nodes) {
+        Map<Member, BitSet> lacking = new HashMap<>();
+        nodes.forEach((node, status) -> {
+            if (status.getCaughtUp()) {
+                lacking.put(node, BitSet.valueOf(status.getIncompleteSlots().toByteArray()));
+            }
+        });
+        List<List<Member>> whole = IntStream.range(0, TileMap.SLOTS)
+                .mapToObj(slot -> catalog.tileMap().holdersOfSlot(slot).stream()
+                        .filter(node ->
+                                lacking.containsKey(node) && !lacking.get(node).get(slot))
+                        .toList())
+                .toList();
+        return Risk.newBuilder()
+                .setFewestCopies(whole.stream().mapToInt(List::size).min().orElseThrow())
+                .setBelowCopyRule(share(whole, copies -> !catalog.copyRule().isMet(copies)))
+                .setWithoutCopy(share(whole, List::isEmpty))
+                .build();
+    }
+
+    private static double share(List<List<Member>> slots, Predicate<List<Member>> test) {
+        return (double) slots.stream().filter(test).count() / slots.size();
+    }
+}

@@ -1,0 +1,51 @@
+package org.trixel.node.admin;
+
+import java.time.Duration;
+import java.util.UUID;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.state.RetentionRegistry;
+import org.trixel.model.time.RetentionPolicy;
+import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Committed;
+import org.trixel.protocol.v1.DropRequest;
+import org.trixel.protocol.v1.RetainRequest;
+import org.trixel.protocol.v1.RetentionStatus;
+
+/** Answers clients that drop a dataset, or look at or change how long things are kept. */
+public record RetentionService(Catalog catalog) {
+    public void route(RpcRoutes routes) {
+        routes.unary(ClientsGrpc.getDropDatasetMethod(), this::drop);
+        routes.unary(ClientsGrpc.getRetainMethod(), this::retain);
+    }
+
+    private Committed drop(DropRequest request) {
+        long version = catalog.keeping()
+                .drop(
+                        UUID.fromString(request.getId()),
+                        request.getDataset(),
+                        request.getSeenVersion(),
+                        Duration.ofMillis(request.getTimeoutMillis()));
+        return Committed.newBuilder().setVersion(version).build();
+    }
+
+    private RetentionStatus retain(RetainRequest request) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        if (request.hasWanted()) {
+            RetentionStatus wanted = request.getWanted();
+            RetentionPolicy policy = new RetentionPolicy(
+                    Duration.ofMillis(wanted.getVersionsMillis()), Duration.ofMillis(wanted.getJobsMillis()));
+            catalog.keeping().retain(policy, wanted.getChanges(), timeout);
+        } else {
+            catalog.sync(timeout);
+        }
+        RetentionRegistry.State state = catalog.keeping().state();
+        return RetentionStatus.newBuilder()
+                .setVersionsMillis(state.policy().versions().toMillis())
+                .setJobsMillis(state.policy().jobs().toMillis())
+                .setChanges(state.changes())
+                .setOldestVersion(state.oldestVersion())
+                .setNewestVersion(state.newestVersion())
+                .build();
+    }
+}

@@ -1,0 +1,128 @@
+package org.trixel.node.admin;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.rebalance.RebalancePlanner;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.node.maintenance.repair.MissingPieces;
+import org.trixel.node.maintenance.repair.PieceFetcher;
+import org.trixel.node.maintenance.repair.RepairService;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.FederationStatus;
+import org.trixel.protocol.v1.HealthRequest;
+import org.trixel.protocol.v1.NodeStatus;
+import org.trixel.protocol.v1.PeersGrpc;
+
+/** Answers {@code status} by asking every node now, rather than from what it last heard. */
+public final class StatusService {
+    private static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
+    private static final Duration SURVEY_WAIT = Duration.ofSeconds(2);
+
+    private final PeerNetwork network;
+    private final Catalog catalog;
+    private final RepairService repairService;
+    private final PieceFetcher pieceFetcher;
+    private final LocalPieces pieces;
+    private final LoadingCache<TileMap, Integer> copiesToMake;
+
+    public StatusService(
+            PeerNetwork network,
+            Catalog catalog,
+            RepairService repairService,
+            PieceFetcher pieceFetcher,
+            LocalPieces pieces) {
+        this.network = network;
+        this.catalog = catalog;
+        this.repairService = repairService;
+        this.pieceFetcher = pieceFetcher;
+        this.pieces = pieces;
+        copiesToMake = CacheBuilder.newBuilder()
+                .maximumSize(1)
+                .build(CacheLoader.from(
+                        map -> RebalancePlanner.copiesToMake(map, catalog.view().seatPlan())));
+    }
+
+    public FederationStatus status() {
+        boolean current = catchUp();
+        HealthRequest request =
+                HealthRequest.newBuilder().setVersion(catalog.view().version()).build();
+        Map<Member, NodeStatus> nodes = new ConcurrentHashMap<>();
+        Federation federation = catalog.view().federation();
+        TaskGroup.forEach(federation.members(), member -> nodes.put(member, ask(member, request)));
+        NodeAssignments nodeAssignments = new NodeAssignments(catalog);
+        List<NodeStatus> rows = federation.members().stream()
+                .map(node -> nodeAssignments.describe(
+                        node, nodes.get(node).toBuilder().clearIncompleteSlots()))
+                .toList();
+        boolean allWhole =
+                rows.stream().allMatch(node -> isDrained(node) || (node.getCaughtUp() && node.getMissingPieces() == 0));
+        TileMap map = catalog.view().tileMap();
+        return FederationStatus.newBuilder()
+                .setVersion(request.getVersion())
+                .setCatalogAvailable(current)
+                .setFullyReplicated(current && allWhole && catalog.votersHealthy())
+                .setSurvives(catalog.view().copyRule().description())
+                .setRisk(ReplicationRisk.of(catalog.view(), nodes))
+                .addAllNodes(rows)
+                .setCopiesToMake(copiesToMake.getUnchecked(map))
+                .setCopies(IntStream.range(0, TileMap.SLOTS)
+                        .map(slot -> map.holdersOfSlot(slot).size())
+                        .sum())
+                .build();
+    }
+
+    public NodeStatus health(HealthRequest request) {
+        Optional<MissingPieces.Total> missing = repairService.missingAt(request.getVersion(), SURVEY_WAIT);
+        BitSet slots = missing.map(MissingPieces.Total::slots).orElseGet(BitSet::new);
+        NodeStatus.Builder status = named(network.self());
+        pieceFetcher.report(status);
+        return status.setUp(true)
+                .setCaughtUp(catalog.isReady() && missing.isPresent())
+                .setMissingPieces(missing.map(MissingPieces.Total::pieces).orElse(0L))
+                .setIncompleteSlots(ByteString.copyFrom(slots.toByteArray()))
+                .setBytesStored(pieces.bytesStored())
+                .setDiskFull(!pieces.hasRoom())
+                .setLeader(catalog.leads())
+                .build();
+    }
+
+    private static boolean isDrained(NodeStatus node) {
+        return node.getDraining() && node.getSlots() == 0 && !node.getVoter();
+    }
+
+    private boolean catchUp() {
+        try {
+            catalog.sync(network.health().stretch(CATALOG_WAIT));
+            return true;
+        } catch (TrixelException _) {
+            return false;
+        }
+    }
+
+    private NodeStatus ask(Member member, HealthRequest request) {
+        try {
+            return network.call(member, PeersGrpc.getHealthMethod(), request);
+        } catch (TrixelException _) {
+            return named(member).build();
+        }
+    }
+
+    private static NodeStatus.Builder named(Member member) {
+        return NodeStatus.newBuilder().setName(member.name()).setSite(member.site());
+    }
+}

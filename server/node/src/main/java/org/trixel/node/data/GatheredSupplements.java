@@ -1,0 +1,75 @@
+package org.trixel.node.data;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+
+/** What a {@link HaloExchange} has fetched for one tile. Not thread-safe. */
+public final class GatheredSupplements {
+    /** Its array's header and its place in a list, and the objects of its header once it is opened. */
+    static final int BYTES_PER_PART = 1024;
+
+    private final Dataset dataset;
+    private final Tile target;
+    private final Halo halo;
+    private final Map<BatchId, List<byte[]>> parts = new HashMap<>();
+    private long bytes;
+    private @Nullable Tile lacking;
+
+    public GatheredSupplements(Dataset dataset, Tile target, Halo halo) {
+        this.dataset = dataset;
+        this.target = target;
+        this.halo = halo;
+    }
+
+    void add(BatchId batch, ByteString part, MemoryAccount account) {
+        if (part.isEmpty()) {
+            return;
+        }
+        bytes += part.size();
+        if (bytes > HaloExchange.LARGEST_RIM_BYTES) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "Looking %s into '%s' would fetch over %d MiB for a single tile. Reduce the join's reach.",
+                    halo,
+                    dataset.name(),
+                    HaloExchange.LARGEST_RIM_BYTES >> 20);
+        }
+        account.add(MemoryUse.HALOS, part.size() + BYTES_PER_PART);
+        parts.computeIfAbsent(batch, _ -> new ArrayList<>()).add(part.toByteArray());
+    }
+
+    void noteLacking(Tile source) {
+        lacking = source;
+    }
+
+    /** As much as was charged for it. */
+    public long heapBytes() {
+        return bytes
+                + BYTES_PER_PART * parts.values().stream().mapToLong(List::size).sum();
+    }
+
+    public boolean isWhole() {
+        return lacking == null;
+    }
+
+    /** Each batch's rim in parts. Fails with {@link ErrorCode#DATA_UNAVAILABLE} unless all sources have answered. */
+    public Map<BatchId, List<byte[]>> parts() {
+        if (lacking != null) {
+            throw new TrixelException(
+                    ErrorCode.DATA_UNAVAILABLE, "No node has %s, for the halo of %s.", lacking, target);
+        }
+        return parts;
+    }
+}

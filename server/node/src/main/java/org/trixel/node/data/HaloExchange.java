@@ -1,0 +1,242 @@
+package org.trixel.node.data;
+
+import com.google.common.collect.Iterators;
+import com.google.protobuf.UnsafeByteOperations;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.ScatterGather;
+import org.trixel.node.rpc.TileReplicaLocator;
+import org.trixel.node.scheduler.memory.PieceTaskRunner;
+import org.trixel.piece.cut.HaloSupplements;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.v1.Answer;
+import org.trixel.protocol.v1.Answers;
+import org.trixel.protocol.v1.ExtractRequest;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.PeersGrpc;
+
+/**
+ * Gathers the halo cells that a batch was not cut with, from the tiles that own them. A job with {@code halo:
+ * exchange} uses the rim once; a widening stores it.
+ */
+public final class HaloExchange {
+    /** A rim is held in memory, and several are gathered at once. */
+    public static final long LARGEST_RIM_BYTES = 64L << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(HaloExchange.class);
+
+    /** A long reach in time may draw on millions of pieces, and each takes about a kilobyte while it is asked for. */
+    private static final int MAX_SOURCES_AT_ONCE = 2048;
+
+    private static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
+
+    private final PeerNetwork network;
+    private final CatalogView catalog;
+    private final DatasetLookup datasets;
+    private final LocalPieces pieces;
+    private final PieceTaskRunner work;
+
+    /** A tile, and the batches whose rims it needs. */
+    public record Target(Tile tile, List<StoredBatch> batches) {}
+
+    private record Source(StoredBatch batch, Tile tile, Tile target) {}
+
+    private record Extraction(PieceKey source, Tile target) {}
+
+    public HaloExchange(
+            PeerNetwork network,
+            CatalogView catalog,
+            DatasetLookup datasets,
+            LocalPieces pieces,
+            PieceTaskRunner work) {
+        this.network = network;
+        this.catalog = catalog;
+        this.datasets = datasets;
+        this.pieces = pieces;
+        this.work = work;
+    }
+
+    /**
+     * The batch's base tiles that may own cells within the halo of a target: the target's own too, if it was split from
+     * that. With none, its rim is empty.
+     */
+    public static Stream<Tile> sources(Dataset dataset, StoredBatch batch, Tile target, Halo halo, Tiling tiling) {
+        Trixel base = tiling.baseOf(target).trixel();
+        List<Trixel> ofBase = HaloSupplements.neighbours(dataset, base, halo);
+        List<Trixel> neighbours = base.equals(target.trixel())
+                ? ofBase
+                : ofBase.stream()
+                        .filter(trixel -> HaloSupplements.areNeighbours(dataset, trixel, target.trixel(), halo))
+                        .toList();
+        return batch.ownedTimes().stream()
+                .filter(owned -> owned.mayReach(target.period(), halo))
+                .flatMap(owned -> neighbours.stream().map(trixel -> new Tile(trixel, owned.period())))
+                .filter(tile -> !tile.equals(target) && batch.has(tile));
+    }
+
+    /** A step's bounds may reach far from the period that owns it. Nothing else reaches further than the halo. */
+    private static boolean mayGive(Dataset dataset, Tile source, Tile target, Halo halo) {
+        return !target.contains(source)
+                && HaloSupplements.areNeighbours(dataset, source.trixel(), target.trixel(), halo)
+                && (dataset.schema().timing() == Schema.Timing.BOUNDED
+                        || source.period().widenedBy(halo.millis()).overlaps(target.period()));
+    }
+
+    /**
+     * As {@link #gatherAll}, for a job. It fails with {@link ErrorCode#DATA_UNAVAILABLE} if the rims are too large to hold
+     * together but are within the dataset's halo: repair is storing them, and another holder may have them.
+     */
+    public Map<Tile, GatheredSupplements> gather(
+            Dataset dataset, List<Target> targets, Halo halo, JobTrafficCounter jobTrafficCounter) {
+        try {
+            return gatherAll(dataset, targets, halo, jobTrafficCounter);
+        } catch (TrixelException e) {
+            if (e.code() == ErrorCode.LIMIT_EXCEEDED && dataset.halo().covers(halo)) {
+                throw new TrixelException(
+                                ErrorCode.DATA_UNAVAILABLE,
+                                "This node has yet to store the rims of %s.",
+                                targets.getFirst().tile())
+                        .causedBy(e);
+            }
+            throw e;
+        }
+    }
+
+    /** What a target's rims are expected to take at most: the whole of every piece that they draw on. */
+    public long maxHeapBytes(Dataset dataset, Target target, Halo halo) {
+        Tiling tiling = catalog.tileMap().tiling();
+        return target.batches().stream()
+                .mapToLong(batch ->
+                        sources(dataset, batch, target.tile(), halo, tiling).count()
+                                * (batch.largestPiece() + GatheredSupplements.BYTES_PER_PART))
+                .sum();
+    }
+
+    /** The targets, whose tiles must differ, share their calls. One whose cells cannot be had does not fail the others. */
+    public Map<Tile, GatheredSupplements> gatherAll(
+            Dataset dataset, List<Target> targets, Halo halo, JobTrafficCounter jobTrafficCounter) {
+        Map<Tile, GatheredSupplements> rims = new HashMap<>();
+        targets.forEach(target -> rims.put(target.tile(), new GatheredSupplements(dataset, target.tile(), halo)));
+        Tiling tiling = catalog.tileMap().tiling();
+        Iterator<Source> sources = Iterators.concat(Iterators.transform(
+                targets.iterator(),
+                target -> target.batches().stream()
+                        .flatMap(batch -> sources(dataset, batch, target.tile(), halo, tiling)
+                                .map(tile -> new Source(batch, tile, target.tile())))
+                        .iterator()));
+        MemoryAccount account = MemoryAccount.current();
+        ScatterGather.Task<Source> task = (node, items, answers) ->
+                jobTrafficCounter.ask(node, PeersGrpc.getExtractMethod(), request(dataset, halo, items), frame -> {
+                    for (Answer answer : frame.getHalo().getAnswersList()) {
+                        answers.accept(answer.getItemsList(), () -> {
+                            Source source = items.get(answer.getItems(0));
+                            rims.get(source.target()).add(source.batch().id(), answer.getContent(), account);
+                        });
+                    }
+                });
+        Iterator<Source> needed =
+                Iterators.filter(sources, source -> rims.get(source.target()).isWhole());
+        Iterators.partition(needed, MAX_SOURCES_AT_ONCE)
+                .forEachRemaining(some -> askForAll(some, task, dataset, halo, jobTrafficCounter)
+                        .forEach(lacking -> rims.get(lacking.target()).noteLacking(lacking.tile())));
+        return rims;
+    }
+
+    /** Returns those that no node has. */
+    private List<Source> askForAll(
+            List<Source> sources,
+            ScatterGather.Task<Source> task,
+            Dataset dataset,
+            Halo halo,
+            JobTrafficCounter jobTrafficCounter) {
+        TileReplicaLocator<Source> replicas =
+                new TileReplicaLocator<>(catalog, Source::tile, source -> List.of(source.batch()));
+        return new ScatterGather<>(
+                        network, replicas, task, new IdleTimeout(Duration.ZERO), jobTrafficCounter::countRetry)
+                .dividedBy(source ->
+                        catalog
+                                .tileMap()
+                                .leaves(source.tile(), tile -> mayGive(dataset, tile, source.target(), halo))
+                                .stream()
+                                .map(leaf -> new Source(source.batch(), leaf, source.target()))
+                                .toList())
+                .run(sources);
+    }
+
+    private static ExtractRequest request(Dataset dataset, Halo halo, List<Source> sources) {
+        ExtractRequest.Builder request =
+                ExtractRequest.newBuilder().setDataset(dataset.id()).setHalo(ModelWire.encode(halo));
+        Tile previous = null;
+        for (Source source : sources) {
+            if (!source.target().equals(previous)) {
+                previous = source.target();
+                request.addTargetsBuilder().setTile(ModelWire.encode(previous));
+            }
+            request.getTargetsBuilder(request.getTargetsCount() - 1)
+                    .addSources(ModelWire.encode(new PieceKey(source.batch().id(), source.tile())));
+        }
+        return request.build();
+    }
+
+    /** Answers for each source piece that this node can read; with no content if none of its cells are in reach. */
+    public void extract(Member caller, ExtractRequest request, Consumer<JobFrame> replies) {
+        Consumer<JobFrame.Builder> out = new JobTrafficCounter(network).replyingTo(caller, replies);
+        Dataset dataset = datasets.requireById(request.getDataset(), CATALOG_WAIT);
+        Halo halo = ModelWire.decode(request.getHalo());
+        Tiling tiling = catalog.tileMap().tiling();
+        List<Extraction> items = request.getTargetsList().stream()
+                .flatMap(target -> target.getSourcesList().stream()
+                        .map(source -> new Extraction(ModelWire.decode(source), ModelWire.decode(target.getTile()))))
+                .toList();
+        ReplyBatcher<Answer> answers = new ReplyBatcher<>(some ->
+                out.accept(JobFrame.newBuilder().setHalo(Answers.newBuilder().addAllAnswers(some))));
+        work.runEach(
+                items.size(),
+                item -> tryToExtract(items.get(item), dataset, halo, tiling),
+                (rim, item) -> rim.ifPresent(bytes -> answers.add(Answer.newBuilder()
+                        .addItems(item)
+                        .setContent(UnsafeByteOperations.unsafeWrap(bytes))
+                        .build())));
+        answers.flush();
+    }
+
+    /** A piece that the disk cannot read is left to another holder, and does not end the answers for the others. */
+    private Optional<byte[]> tryToExtract(Extraction item, Dataset dataset, Halo halo, Tiling tiling) {
+        try {
+            return pieces.read(
+                    item.source(),
+                    source -> HaloSupplements.extract(source, dataset, item.target(), halo, tiling)
+                            .orElse(new byte[0]));
+        } catch (TrixelException e) {
+            if (e.code() != ErrorCode.IO_FAILURE || Thread.currentThread().isInterrupted()) {
+                throw e;
+            }
+            LOG.warn("Cannot read {} for a halo: {}", item.source(), e.getMessage());
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package org.trixel.node.ingest;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.Catalog;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.IngestManifest;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Receipt;
+import org.trixel.protocol.v1.VouchRequest;
+
+/**
+ * Commits an ingest. The catalog honours no receipt from before its node's latest start, since the disk may have been
+ * restored from a copy in between. So that a restart does not void a long ingest, such nodes are asked what they still have.
+ */
+public final class IngestCommitter {
+    private static final Logger LOG = LoggerFactory.getLogger(IngestCommitter.class);
+
+    private record Place(int batch, int receipt) {}
+
+    private final PeerNetwork network;
+    private final Catalog catalog;
+
+    public IngestCommitter(PeerNetwork network, Catalog catalog) {
+        this.network = network;
+        this.catalog = catalog;
+    }
+
+    public long commit(IngestManifest manifest, Duration timeout) {
+        IngestManifest sent = renew(manifest);
+        while (true) {
+            try {
+                return catalog.commit(sent, timeout);
+            } catch (TrixelException e) {
+                // The refusal has brought this node's view up to date, which may show further restarts.
+                IngestManifest renewed = e.code() == ErrorCode.STALE_INGEST ? renew(sent) : sent;
+                if (renewed.equals(sent)) {
+                    throw e;
+                }
+                sent = renewed;
+            }
+        }
+    }
+
+    private IngestManifest renew(IngestManifest manifest) {
+        Map<Place, Receipt> fresh = new ConcurrentHashMap<>();
+        TaskGroup.forEach(outdated(manifest).entrySet(), node -> {
+            List<Receipt> receipts = askToVouch(node.getKey(), manifest, node.getValue());
+            for (int index = 0; index < receipts.size(); index++) {
+                fresh.put(node.getValue().get(index), receipts.get(index));
+            }
+        });
+        IngestManifest.Builder renewed = manifest.toBuilder();
+        fresh.forEach(
+                (place, receipt) -> renewed.getBatchesBuilder(place.batch()).setReceipts(place.receipt(), receipt));
+        return renewed.build();
+    }
+
+    private Map<Member, List<Place>> outdated(IngestManifest manifest) {
+        Map<String, Optional<Receipt>> current = new LinkedHashMap<>();
+        Map<Member, List<Place>> places = new LinkedHashMap<>();
+        for (int batch = 0; batch < manifest.getBatchesCount(); batch++) {
+            List<Receipt> receipts = manifest.getBatches(batch).getReceiptsList();
+            for (int index = 0; index < receipts.size(); index++) {
+                Receipt receipt = receipts.get(index);
+                if (current.computeIfAbsent(receipt.getNode(), this::blankReceipt)
+                        .filter(blank ->
+                                !blank.equals(receipt.toBuilder().clearTiles().build()))
+                        .isPresent()) {
+                    places.computeIfAbsent(
+                                    catalog.view().federation().member(receipt.getNode()), _ -> new ArrayList<>())
+                            .add(new Place(batch, index));
+                }
+            }
+        }
+        return places;
+    }
+
+    /** As the node would sign one now. Empty for a name that the catalog does not know. */
+    private Optional<Receipt> blankReceipt(String name) {
+        return catalog.view().federation().members().stream()
+                .filter(member -> member.name().equals(name))
+                .findFirst()
+                .flatMap(member -> catalog.view()
+                        .diskOf(member)
+                        .map(disk -> catalog.view().blankReceipt(member, disk).build()));
+    }
+
+    /** Nothing if the node does not answer. The catalog judges whether the other copies are enough. */
+    private List<Receipt> askToVouch(Member node, IngestManifest manifest, List<Place> places) {
+        UUID ingest = UUID.fromString(manifest.getIngest());
+        VouchRequest.Builder request = VouchRequest.newBuilder();
+        for (Place place : places) {
+            request.addBatchesBuilder()
+                    .setId(ModelWire.encode(new BatchId(ingest, place.batch())))
+                    .setTiles(manifest.getBatches(place.batch())
+                            .getReceipts(place.receipt())
+                            .getTiles());
+        }
+        try {
+            return network.call(node, PeersGrpc.getVouchMethod(), request.build())
+                    .getReceiptsList();
+        } catch (TrixelException e) {
+            LOG.info("Node {} did not renew its receipts: {}", node, e.getMessage());
+            return List.of();
+        }
+    }
+}

@@ -1,0 +1,214 @@
+package org.trixel.node.ingest;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.data.DatasetLookup;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.scheduler.memory.PieceTaskRunner;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.Parcel;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Receipts;
+import org.trixel.protocol.v1.RelayRequest;
+import org.trixel.protocol.v1.ReplicateRequest;
+import org.trixel.protocol.v1.TilePiece;
+
+/**
+ * Takes a parcel of sound pieces, and has it copied until the copy rule holds for every piece. Each site gets the bytes
+ * once, through a {@link SiteRelay}. If a site fails, the others are asked for a third copy.
+ */
+public final class ParcelReplicator {
+    private static final Logger LOG = LoggerFactory.getLogger(ParcelReplicator.class);
+    /** What the copy rule can ask of one site. */
+    private static final int MOST_COPIES_AT_A_SITE = 3;
+
+    /** Each node keeps to a few, since a far connection that is seldom used starts slowly every time. */
+    private static final int RELAYS_AT_A_SITE = 3;
+
+    /** In one round. Each try may serialise the parcel again, and a site may have 60 nodes. */
+    private static final int MAX_RELAYS_TRIED = 3;
+
+    /** Between rounds, each of which sends again the pieces that lack copies. It doubles. */
+    private static final Duration MIN_PAUSE = Duration.ofMillis(500);
+
+    private static final Duration MAX_PAUSE = Duration.ofSeconds(4);
+    private static final Duration OVERLOAD_PAUSE = Duration.ofMillis(200);
+
+    private final PeerNetwork network;
+    private final CatalogView catalog;
+    private final DatasetLookup datasets;
+    private final PieceTaskRunner work;
+    private final AtomicInteger relayTurn = new AtomicInteger();
+
+    public ParcelReplicator(PeerNetwork network, CatalogView catalog, DatasetLookup datasets, PieceTaskRunner work) {
+        this.datasets = datasets;
+        this.network = network;
+        this.catalog = catalog;
+        this.work = work;
+    }
+
+    public Receipts replicate(ReplicateRequest request) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        ParcelReceipts parcelReceipts = new ParcelReceipts(catalog);
+        new LeafParcels(catalog.tileMap(), work, request)
+                .forEach(
+                        () -> datasets.requireById(request.getCut().getDataset(), timeout),
+                        parcel -> replicate(parcel, parcelReceipts, new IdleTimeout(timeout)));
+        return parcelReceipts.receipts();
+    }
+
+    private void replicate(Parcel parcel, ParcelReceipts parcelReceipts, IdleTimeout idleTimeout) {
+        List<TilePiece> lacking = parcel.getPiecesList();
+        Duration pause = Duration.ZERO;
+        for (int round = 0; ; round++) {
+            List<TilePiece> pieces = lacking;
+            Set<String> failing =
+                    round == 0 ? silentSites() : Set.copyOf(catalog.federation().sites());
+            int turn = catalog.federation().members().indexOf(network.self())
+                    + Math.floorMod(relayTurn.incrementAndGet(), RELAYS_AT_A_SITE);
+            Queue<TrixelException> overloads = new ConcurrentLinkedQueue<>();
+            TaskGroup.forEach(
+                    catalog.federation().sites(),
+                    site -> relay(
+                                    site,
+                                    turn,
+                                    request(parcel, pieces, site, failing, parcelReceipts),
+                                    parcelReceipts,
+                                    idleTimeout)
+                            .ifPresent(overloads::add));
+            lacking = pieces.stream()
+                    .filter(piece -> !catalog.copyRule().isMet(parcelReceipts.of(tileOf(piece))))
+                    .toList();
+            if (lacking.isEmpty()) {
+                return;
+            }
+            if (round > 0 && idleTimeout.isOver()) {
+                throw !overloads.isEmpty()
+                        ? overloads.remove()
+                        : tooFew(
+                                parcelReceipts.of(tileOf(lacking.getFirst())),
+                                parcelReceipts.receipts().getFullNodesList());
+            }
+            InterruptibleWaits.sleep(Comparators.min(pause, idleTimeout.left()));
+            pause = pause.isZero() ? MIN_PAUSE : Comparators.min(pause.multipliedBy(2), MAX_PAUSE);
+        }
+    }
+
+    private Set<String> silentSites() {
+        return catalog.federation().sites().stream()
+                .filter(site -> catalog.federation().membersAt(site).stream().allMatch(network::isSuspect))
+                .collect(Collectors.toSet());
+    }
+
+    private RelayRequest request(
+            Parcel parcel, List<TilePiece> pieces, String site, Set<String> failing, ParcelReceipts parcelReceipts) {
+        RelayRequest.Builder request =
+                RelayRequest.newBuilder().setParcel(parcel.toBuilder().clearPieces());
+        for (TilePiece piece : pieces) {
+            int wanted = wantedAt(site, tileOf(piece), failing);
+            if (parcelReceipts.of(tileOf(piece)).stream()
+                            .filter(node -> node.site().equals(site))
+                            .count()
+                    < wanted) {
+                request.addCopies(wanted).getParcelBuilder().addPieces(piece);
+            }
+        }
+        return request.build();
+    }
+
+    private int wantedAt(String site, Tile tile, Set<String> failing) {
+        int nodes = catalog.federation().membersAt(site).size();
+        if (tile.isTimeless()) {
+            // Any tile may be joined with it.
+            return nodes;
+        }
+        List<Member> holders = catalog.tileMap().holders(tile);
+        return holders.stream().anyMatch(holder -> failing.contains(holder.site()))
+                ? Math.min(nodes, MOST_COPIES_AT_A_SITE)
+                : (int) holders.stream()
+                        .filter(holder -> holder.site().equals(site))
+                        .count();
+    }
+
+    /** A site that is only busy is waited for, since a third copy elsewhere would add to the load. */
+    private Optional<TrixelException> relay(
+            String site, int turn, RelayRequest request, ParcelReceipts parcelReceipts, IdleTimeout idleTimeout) {
+        Optional<TrixelException> overload = tryRelays(site, turn, request, parcelReceipts);
+        while (overload.isPresent() && !idleTimeout.isOver()) {
+            InterruptibleWaits.sleep(OVERLOAD_PAUSE);
+            overload = tryRelays(site, turn, request, parcelReceipts);
+        }
+        return overload;
+    }
+
+    /** Returns a relay's refusal, if none took the parcel and one was overloaded. */
+    private Optional<TrixelException> tryRelays(
+            String site, int turn, RelayRequest request, ParcelReceipts parcelReceipts) {
+        if (request.getCopiesCount() == 0) {
+            return Optional.empty();
+        }
+        List<Member> relays = new ArrayList<>(
+                site.equals(network.self().site())
+                        ? List.of(network.self())
+                        : catalog.federation().membersAt(site));
+        Collections.rotate(relays, turn);
+        Optional<TrixelException> overload = Optional.empty();
+        int tries = 0;
+        for (Member relay : relays) {
+            try {
+                if (!network.isSuspect(relay) && ++tries <= MAX_RELAYS_TRIED) {
+                    network.linkBudget().note(site, request.getSerializedSize());
+                    parcelReceipts.add(network.call(relay, PeersGrpc.getRelayMethod(), request));
+                    return Optional.empty();
+                }
+            } catch (TrixelException e) {
+                if (e.code() == ErrorCode.BAD_PIECE) {
+                    throw e;
+                }
+                TrixelException.throwIfInterrupted();
+                if (e.code() == ErrorCode.OVERLOADED) {
+                    overload = Optional.of(e);
+                } else {
+                    LOG.info("Node {} did not relay a parcel: {}", relay, e.getMessage());
+                }
+            }
+        }
+        return overload;
+    }
+
+    private TrixelException tooFew(Set<Member> copies, List<String> fullNodes) {
+        return new TrixelException(
+                ErrorCode.TOO_FEW_COPIES,
+                "Only the nodes %s could store some of the cells, too few to survive %s. Nothing was ingested. %s, and"
+                        + " repeat the ingest.",
+                copies,
+                catalog.copyRule().description(),
+                fullNodes.isEmpty()
+                        ? "See 'trixel status', bring nodes back"
+                        : "The disks of %s are full. Make room on them".formatted(new TreeSet<>(fullNodes)));
+    }
+
+    private static Tile tileOf(TilePiece piece) {
+        return ModelWire.decode(piece.getTile());
+    }
+}

@@ -1,0 +1,102 @@
+package org.trixel.node.maintenance.compaction;
+
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.trixel.catalog.Catalog;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.node.scheduler.memory.PieceTaskRunner;
+import org.trixel.piece.PieceBytes;
+import org.trixel.piece.PieceMerger;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.v1.BuildRequest;
+import org.trixel.protocol.v1.MergeSource;
+import org.trixel.protocol.v1.Receipt;
+import org.trixel.protocol.v1.TileSetProto;
+
+/** Makes this node's pieces of a merged batch from its own pieces of the sources, so that no cell leaves the node. */
+public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pieces, PieceTaskRunner work) {
+    private static final int BYTES_A_SYNC = 4 << 20;
+
+    /** @param first the index, in the merged batch, of the first unit that is kept */
+    private record Source(BatchId id, TileSetProto footprint, int[] kept, int first) {
+        int newIndex(int unit) {
+            int place = Arrays.binarySearch(kept, unit);
+            return place < 0 ? PieceMerger.LEFT_OUT : first + place;
+        }
+    }
+
+    /** The receipt leaves out the tiles for which a source's piece is absent or damaged. Fails if a result is too large. */
+    public Receipt build(BuildRequest request) {
+        if (!catalog.isReady()) {
+            throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "Node %s is still catching up.", self);
+        }
+        // Named before any piece is stored: if the disk is renewed meanwhile, the catalog ignores the receipt.
+        Receipt.Builder receipt = catalog.view().blankReceipt(self, catalog.disk());
+        return receipt.setTiles(TileSetWire.encode(buildAll(request))).build();
+    }
+
+    private List<Tile> buildAll(BuildRequest request) {
+        BatchId merged = ModelWire.decode(request.getMerged());
+        List<Source> sources = sourcesOf(request);
+        List<Tile> built = new ArrayList<>();
+        Map<PieceKey, byte[]> unsynced = new LinkedHashMap<>();
+        AtomicLong bytes = new AtomicLong();
+        for (Tile tile : TileSetWire.decode(request.getTiles())) {
+            work.run(
+                    () -> merge(sources, tile),
+                    made -> made.ifPresent(piece -> {
+                        built.add(tile);
+                        unsynced.put(new PieceKey(merged, tile), piece);
+                        if (bytes.addAndGet(piece.length) >= BYTES_A_SYNC) {
+                            pieces.put(unsynced);
+                            unsynced.clear();
+                            bytes.set(0);
+                        }
+                    }));
+        }
+        pieces.put(unsynced);
+        return built;
+    }
+
+    private Optional<byte[]> merge(List<Source> sources, Tile tile) {
+        Tile base = catalog.view().tileMap().tiling().baseOf(tile);
+        PieceMerger merger = new PieceMerger();
+        for (Source source : sources) {
+            if (TileSetWire.contains(source.footprint(), base)) {
+                Optional<byte[]> piece = pieces.readCharged(new PieceKey(source.id(), tile));
+                if (piece.isEmpty()) {
+                    return Optional.empty();
+                }
+                merger.add(PieceBytes.of(piece.get()), source::newIndex);
+            }
+        }
+        return Optional.of(merger.toBytes());
+    }
+
+    private static List<Source> sourcesOf(BuildRequest request) {
+        List<Source> sources = new ArrayList<>();
+        int first = 0;
+        for (MergeSource source : request.getSourcesList()) {
+            sources.add(new Source(
+                    ModelWire.decode(source.getId()),
+                    source.getFootprint(),
+                    Ints.toArray(source.getUnitsList()),
+                    first));
+            first += source.getUnitsCount();
+        }
+        return sources;
+    }
+}

@@ -1,0 +1,130 @@
+package org.trixel.node.maintenance.compaction;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.scheduler.PeriodicTask;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.BuildRequest;
+import org.trixel.protocol.v1.MergeSource;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Receipt;
+
+/**
+ * One attempt to replace some batches by one. It is an ingest whose pieces the holders make themselves: it has a fresh id
+ * and a lease, and shows nothing until it commits. If it dies at any step, its pieces are swept like any others.
+ */
+final class CompactionAttempt {
+    private static final Logger LOG = LoggerFactory.getLogger(CompactionAttempt.class);
+    private static final Duration CATALOG_WAIT = Duration.ofSeconds(10);
+
+    private final PeerNetwork network;
+    private final Catalog catalog;
+    private final List<StoredBatch> batches;
+    private final Optional<Halo> ingestHalo;
+    private final UUID id = UUID.randomUUID();
+
+    /**
+     * @param batches of one dataset and halo
+     * @param ingestHalo the dataset's when they were chosen, if that bore on the choice
+     */
+    CompactionAttempt(PeerNetwork network, Catalog catalog, List<StoredBatch> batches, Optional<Halo> ingestHalo) {
+        this.ingestHalo = ingestHalo;
+        this.network = network;
+        this.catalog = catalog;
+        this.batches = batches;
+    }
+
+    void run(Duration renewalPeriod) {
+        List<MergeSource> sources = batches.stream().map(this::sourceOf).toList();
+        Map<Member, List<Tile>> shares = shares();
+        try (var _ = new PeriodicTask("merge-lease", renewalPeriod, this::renew)) {
+            catalog.compactions().commit(id, ingestHalo, sources, build(sources, shares), CATALOG_WAIT);
+        } catch (TrixelException e) {
+            // Harmless if the commit went through after all. If this fails too, the lease runs out.
+            catalog.custody().abandon(id, CATALOG_WAIT);
+            throw e;
+        }
+    }
+
+    private void renew() {
+        catalog.custody().renew(id, CATALOG_WAIT);
+    }
+
+    private MergeSource sourceOf(StoredBatch batch) {
+        return MergeSource.newBuilder()
+                .setSerial(batch.serial())
+                .setId(ModelWire.encode(batch.id()))
+                .addAllUnits(batch.unitsNeededFrom(catalog.view().horizon()))
+                .setFootprint(TileSetWire.encode(batch.footprint()))
+                .build();
+    }
+
+    /** Fails before anything is written if too few holders are up. Those that are down copy the result later. */
+    private Map<Member, List<Tile>> shares() {
+        TileMap map = catalog.view().tileMap();
+        Map<Member, List<Tile>> shares = new LinkedHashMap<>();
+        for (Tile leaf : leaves(map)) {
+            List<Member> builders = (leaf.isTimeless() ? map.federation().members() : map.holders(leaf))
+                    .stream().filter(node -> !network.isSuspect(node)).toList();
+            if (!catalog.view().copyRule().isMet(builders)) {
+                throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "Too few holders of %s are up.", leaf);
+            }
+            builders.forEach(
+                    node -> shares.computeIfAbsent(node, _ -> new ArrayList<>()).add(leaf));
+        }
+        return shares;
+    }
+
+    private List<Tile> leaves(TileMap map) {
+        List<Tile> leaves = batches.stream()
+                .flatMap(batch -> batch.footprint().stream())
+                .distinct()
+                .flatMap(base -> map.leaves(base).stream())
+                .limit(StoredBatch.MAX_TILES + 1)
+                .toList();
+        if (leaves.size() > StoredBatch.MAX_TILES) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED, "The merged batch would have over %d tiles.", StoredBatch.MAX_TILES);
+        }
+        return leaves;
+    }
+
+    private List<Receipt> build(List<MergeSource> sources, Map<Member, List<Tile>> shares) {
+        BuildRequest common = BuildRequest.newBuilder()
+                .setMerged(ModelWire.encode(new BatchId(id, 0)))
+                .addAllSources(sources)
+                .build();
+        List<Receipt> receipts = new CopyOnWriteArrayList<>();
+        TaskGroup.forEach(shares.entrySet(), share -> {
+            BuildRequest request = common.toBuilder()
+                    .setTiles(TileSetWire.encode(share.getValue()))
+                    .build();
+            try {
+                receipts.add(network.call(share.getKey(), PeersGrpc.getBuildMethod(), request));
+            } catch (TrixelException e) {
+                LOG.info("Node {} did not build its merged pieces: {}", share.getKey(), e.getMessage());
+            }
+        });
+        return receipts;
+    }
+}

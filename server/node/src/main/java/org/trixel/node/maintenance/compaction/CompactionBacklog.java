@@ -1,0 +1,142 @@
+package org.trixel.node.maintenance.compaction;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.v1.CompactionSettings;
+
+/**
+ * The buckets that have had small batches since they were last compacted. It follows the catalog from its first batch, so
+ * nothing is lost with it. For one thread.
+ */
+final class CompactionBacklog {
+    private static final int INGESTS_A_ROUND = 4096;
+    private static final int MOST_GROUPS = 10_000;
+    /** Of the records that are looked at together, which no budget charges: some 8,000 usual ones. */
+    static final long MAX_CANDIDATE_BYTES = 4 << 20;
+
+    /** A dataset's newest bucket is likely to get more, so it waits this many times as long. */
+    private static final int NEWEST_WAITS = 12;
+
+    /** Batches that may be merged with each other. One that straddles two buckets goes with the first. */
+    record Group(String dataset, TimeRange bucket, Halo halo) {}
+
+    /** @param isPartial whether the group may have more */
+    record Candidates(List<StoredBatch> batches, boolean isPartial) {}
+
+    record Due(Group group, boolean isQuiet) {}
+
+    private static final class Arrivals {
+        private final Stopwatch sinceLast = new Stopwatch();
+        private int count;
+    }
+
+    private final CatalogView catalog;
+    private final SequencedMap<Group, Arrivals> groups = new LinkedHashMap<>();
+    private final Map<String, Long> newestBuckets = new HashMap<>();
+    private long serial;
+
+    CompactionBacklog(CatalogView catalog) {
+        this.catalog = catalog;
+    }
+
+    /** Reads on in the catalog, and returns the groups that are to be looked at now. */
+    List<Due> due(CompactionSettings settings) {
+        if (groups.size() < MOST_GROUPS) {
+            catalog.ingestsAfter(serial, INGESTS_A_ROUND).forEach(this::note);
+        }
+        forgetDropped();
+        List<Due> due = new ArrayList<>();
+        groups.forEach((group, arrivals) -> {
+            boolean isNewest =
+                    newestBuckets.get(group.dataset()) == group.bucket().start();
+            long quietMillis = settings.getQuietMillis() * (isNewest ? NEWEST_WAITS : 1);
+            boolean isQuiet = arrivals.sinceLast.elapsed().toMillis() >= quietMillis;
+            if (isQuiet || arrivals.count >= settings.getMany()) {
+                due.add(new Due(group, isQuiet));
+            }
+        });
+        return due;
+    }
+
+    /** Small batches that have a live unit, in order of time. Those without one are left to be collected. */
+    Candidates candidatesOf(Group group) {
+        List<StoredBatch> batches = new ArrayList<>();
+        AtomicLong heapBytes = new AtomicLong();
+        if (catalog.datasets().stream().anyMatch(dataset -> dataset.id().equals(group.dataset()))) {
+            catalog.visitBatches(group.dataset(), group.bucket(), batch -> {
+                if (SizeTieredPolicy.Size.of(batch).isSmall()
+                        && groupOf(group.dataset(), batch).equals(Optional.of(group))) {
+                    batches.add(batch);
+                    heapBytes.addAndGet(batch.heapBytes());
+                }
+                return heapBytes.get() < MAX_CANDIDATE_BYTES;
+            });
+        }
+        batches.sort(
+                Comparator.comparingLong((StoredBatch batch) -> batch.times().start())
+                        .thenComparingLong(StoredBatch::serial)
+                        .thenComparingInt(batch -> batch.id().number()));
+        return new Candidates(batches, heapBytes.get() >= MAX_CANDIDATE_BYTES);
+    }
+
+    void done(Due due) {
+        if (due.isQuiet()) {
+            groups.remove(due.group());
+        } else {
+            groups.get(due.group()).count = 0;
+        }
+    }
+
+    /** So that a group which keeps failing does not hold up the others. */
+    void postpone(Due due) {
+        groups.putLast(due.group(), groups.get(due.group()));
+    }
+
+    private void forgetDropped() {
+        Set<String> current = catalog.datasets().stream().map(Dataset::id).collect(Collectors.toSet());
+        newestBuckets.keySet().retainAll(current);
+        groups.keySet().removeIf(group -> !current.contains(group.dataset()));
+    }
+
+    private void note(CatalogView.Ingest ingest) {
+        for (StoredBatch batch : ingest.batches()) {
+            groupOf(ingest.dataset(), batch).ifPresent(group -> {
+                newestBuckets.merge(group.dataset(), group.bucket().start(), Math::max);
+                if (SizeTieredPolicy.Size.of(batch).isSmall()) {
+                    Arrivals arrivals = groups.computeIfAbsent(group, _ -> new Arrivals());
+                    arrivals.sinceLast.restart();
+                    arrivals.count++;
+                }
+            });
+        }
+        serial = ingest.serial();
+    }
+
+    /** A batch that reaches beyond the next bucket has none: it would make every search in between find the others. */
+    private Optional<Group> groupOf(String dataset, StoredBatch batch) {
+        Tiling tiling = catalog.tileMap().tiling();
+        // By its cells, since a step's bounds may begin in the bucket before.
+        TimeRange bucket = batch.ownedTimes().isEmpty()
+                ? tiling.bucketOf(batch.times().start())
+                : batch.ownedTimes().getFirst().period();
+        boolean isShort = !bucket.equals(TimeRange.ALWAYS)
+                && bucket.widenedBy(tiling.bucketMillis()).contains(batch.times());
+        return isShort ? Optional.of(new Group(dataset, bucket, batch.halo())) : Optional.empty();
+    }
+}

@@ -1,0 +1,93 @@
+package org.trixel.node.maintenance.compaction;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.Halo;
+import org.trixel.node.data.HaloExchange;
+
+/**
+ * Chooses which of a bucket's batches to merge. A batch is only rewritten together with enough others to grow by a good
+ * factor, which bounds how often any byte is.
+ */
+final class SizeTieredPolicy {
+    /** Half of what an ingest allows, which leaves room for blocks that compress less well once joined. */
+    private static final long PIECE_BYTES = 8 << 20;
+
+    private static final long BATCH_BYTES = 1 << 30;
+
+    /** One rim may take every cell of its batch, encoded again, and must stay small enough to be gathered. */
+    private static final long MAX_BYTES_WITH_RIMS = HaloExchange.LARGEST_RIM_BYTES / 2;
+    /** A batch's record lists its units, and is written again whenever one is hidden. */
+    private static final int UNITS = 4096;
+    /** Such a batch is what a bulk ingest makes. */
+    private static final long LARGE_BATCH_BYTES = 32 << 20;
+
+    /** How many times the bytes of all the others a batch may have, and still be merged with them. */
+    private static final double WHILE_BUSY = 0.25;
+
+    private static final double ONCE_QUIET = 8;
+
+    /** What is known of a batch. Its largest piece may be an overestimate. */
+    record Size(long bytes, long largestPiece, int units) {
+        static final Size NOTHING = new Size(0, 0, 0);
+
+        static Size of(StoredBatch batch) {
+            return new Size(batch.bytes(), batch.largestPiece(), batch.unitCount());
+        }
+
+        boolean isSmall() {
+            return bytes < LARGE_BATCH_BYTES && largestPiece < PIECE_BYTES / 2 && units < UNITS / 2;
+        }
+
+        Size plus(Size other) {
+            return new Size(bytes + other.bytes, largestPiece + other.largestPiece, units + other.units);
+        }
+
+        private boolean fits(long maxBytes) {
+            return bytes <= maxBytes && largestPiece <= PIECE_BYTES && units <= UNITS;
+        }
+    }
+
+    private SizeTieredPolicy() {}
+
+    /** For a merge of batches that were cut with one halo, in a dataset whose ingests now store another. */
+    static long maxMergedBytes(Halo cutWith, Halo ingestHalo) {
+        return cutWith.covers(ingestHalo) ? BATCH_BYTES : MAX_BYTES_WITH_RIMS;
+    }
+
+    /** Each merge has two or more of the batches, in the order in which they are given. */
+    static <T> List<List<T>> merges(List<T> batches, Function<T, Size> sizeOf, long maxBytes, boolean isQuiet) {
+        List<T> small =
+                batches.stream().filter(batch -> sizeOf.apply(batch).isSmall()).toList();
+        long mostBytes = mostBytes(small.stream().map(sizeOf).toList(), isQuiet ? ONCE_QUIET : WHILE_BUSY);
+        List<List<T>> merges = new ArrayList<>();
+        Size sum = Size.NOTHING;
+        for (T batch : small) {
+            Size size = sizeOf.apply(batch);
+            if (size.bytes() <= mostBytes) {
+                if (merges.isEmpty() || !sum.plus(size).fits(maxBytes)) {
+                    merges.add(new ArrayList<>());
+                    sum = Size.NOTHING;
+                }
+                merges.getLast().add(batch);
+                sum = sum.plus(size);
+            }
+        }
+        return merges.stream().filter(merge -> merge.size() > 1).toList();
+    }
+
+    /** The size of the largest batch that the smaller ones outweigh enough; -1 if there is none. */
+    private static long mostBytes(List<Size> sizes, double ratio) {
+        long most = -1;
+        long smaller = 0;
+        for (long bytes : sizes.stream().mapToLong(Size::bytes).sorted().toArray()) {
+            if (bytes <= ratio * smaller) {
+                most = bytes;
+            }
+            smaller += bytes;
+        }
+        return most;
+    }
+}

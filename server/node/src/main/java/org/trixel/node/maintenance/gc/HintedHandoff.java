@@ -1,0 +1,150 @@
+package org.trixel.node.maintenance.gc;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Receipt;
+import org.trixel.protocol.v1.VouchRequest;
+
+/** Ends this node's loans: asks the holders whether they have the pieces by now, and tells the catalog. For one thread. */
+final class HintedHandoff {
+    private static final Logger LOG = LoggerFactory.getLogger(HintedHandoff.class);
+    private static final int TILES_AN_ENTRY = 2048;
+
+    /** As many as one tile can be split into. A loan may have far more tiles, and each may have been split since. */
+    static final int MAX_LEAVES_AT_ONCE = 1 << 14;
+
+    private final PeerNetwork network;
+    private final CatalogView catalog;
+    private final IngestRegistry ingestRegistry;
+    private TileMap tileMap;
+
+    HintedHandoff(PeerNetwork network, CatalogView catalog, IngestRegistry ingestRegistry) {
+        this.network = network;
+        this.catalog = catalog;
+        this.tileMap = catalog.tileMap();
+        this.ingestRegistry = ingestRegistry;
+    }
+
+    void run() {
+        for (List<IngestRegistry.Loan> loans = ingestRegistry.loansTo(network.self(), Optional.empty(), TILES_AN_ENTRY);
+                !loans.isEmpty();
+                loans = ingestRegistry.loansTo(network.self(), Optional.of(loans.getLast()), TILES_AN_ENTRY)) {
+            handBackInParts(loans);
+        }
+    }
+
+    private void handBackInParts(List<IngestRegistry.Loan> loans) {
+        tileMap = catalog.tileMap();
+        List<IngestRegistry.Loan> part = new ArrayList<>();
+        int leaves = 0;
+        for (IngestRegistry.Loan loan : loans) {
+            List<Tile> tiles = new ArrayList<>();
+            for (Tile tile : loan.tiles()) {
+                int more = tileMap.leaves(tile).size();
+                if (leaves + more > MAX_LEAVES_AT_ONCE) {
+                    part.add(new IngestRegistry.Loan(loan.serial(), loan.batch(), tiles));
+                    handBack(part);
+                    part = new ArrayList<>();
+                    tiles = new ArrayList<>();
+                    leaves = 0;
+                }
+                tiles.add(tile);
+                leaves += more;
+            }
+            part.add(new IngestRegistry.Loan(loan.serial(), loan.batch(), tiles));
+        }
+        handBack(part);
+    }
+
+    private void handBack(List<IngestRegistry.Loan> loans) {
+        List<IngestRegistry.Loan> reachable =
+                narrow(loans, (_, leaf) -> tileMap.holders(leaf).stream().noneMatch(network::isSuspect));
+        // Holders read a piece only once all are known to have it: one of them may lack it for days.
+        List<IngestRegistry.Loan> present = withAllReceipts(reachable, ask(reachable, false));
+        Map<IngestRegistry.Loan, List<Receipt>> receipts = ask(present, true);
+        if (!withAllReceipts(present, receipts).isEmpty()) {
+            ingestRegistry.handBack(network.self(), tileMap, receipts, SweepService.CATALOG_WAIT);
+        }
+    }
+
+    private Map<IngestRegistry.Loan, List<Receipt>> ask(List<IngestRegistry.Loan> loans, boolean verify) {
+        Map<IngestRegistry.Loan, List<Receipt>> receipts = new LinkedHashMap<>();
+        loans.forEach(loan -> receipts.put(loan, new CopyOnWriteArrayList<>()));
+        Map<Member, Map<IngestRegistry.Loan, List<Tile>>> shares = new LinkedHashMap<>();
+        for (IngestRegistry.Loan loan : loans) {
+            for (Tile tile : loan.tiles().stream()
+                    .flatMap(lent -> tileMap.leaves(lent).stream())
+                    .toList()) {
+                tileMap.holders(tile)
+                        .forEach(holder -> shares.computeIfAbsent(holder, _ -> new LinkedHashMap<>())
+                                .computeIfAbsent(loan, _ -> new ArrayList<>())
+                                .add(tile));
+            }
+        }
+        TaskGroup.forEach(shares.entrySet(), share -> ask(share.getKey(), share.getValue(), verify, receipts));
+        return receipts;
+    }
+
+    private void ask(
+            Member holder,
+            Map<IngestRegistry.Loan, List<Tile>> share,
+            boolean verify,
+            Map<IngestRegistry.Loan, List<Receipt>> receipts) {
+        VouchRequest.Builder request =
+                VouchRequest.newBuilder().setVerify(verify).setMapIndex(tileMap.index());
+        share.forEach((loan, tiles) -> request.addBatchesBuilder()
+                .setId(ModelWire.encode(loan.batch()))
+                .setTiles(TileSetWire.encode(tiles)));
+        try {
+            Iterator<Receipt> given = network.call(holder, PeersGrpc.getVouchMethod(), request.build())
+                    .getReceiptsList()
+                    .iterator();
+            share.keySet().forEach(loan -> receipts.get(loan).add(given.next()));
+        } catch (TrixelException e) {
+            LOG.debug("Node {} did not vouch for its pieces: {}", holder, e.getMessage());
+        }
+    }
+
+    private List<IngestRegistry.Loan> withAllReceipts(
+            List<IngestRegistry.Loan> loans, Map<IngestRegistry.Loan, List<Receipt>> receipts) {
+        return narrow(
+                loans,
+                (loan, tile) -> receipts.get(loan).stream()
+                                .filter(receipt -> TileSetWire.contains(receipt.getTiles(), tile))
+                                .count()
+                        == tileMap.holders(tile).size());
+    }
+
+    /** To the tiles whose every leaf passes a test. */
+    private List<IngestRegistry.Loan> narrow(
+            List<IngestRegistry.Loan> loans, BiPredicate<IngestRegistry.Loan, Tile> test) {
+        return loans.stream()
+                .map(loan -> new IngestRegistry.Loan(
+                        loan.serial(),
+                        loan.batch(),
+                        loan.tiles().stream()
+                                .filter(tile -> tileMap.leaves(tile).stream().allMatch(leaf -> test.test(loan, leaf)))
+                                .toList()))
+                .filter(loan -> !loan.tiles().isEmpty())
+                .toList();
+    }
+}

@@ -1,0 +1,29 @@
+package org.trixel.node.maintenance.gc;
+
+import java.time.Duration;
+import org.trixel.catalog.Catalog;
+import org.trixel.model.time.RetentionPolicy;
+import org.trixel.node.maintenance.MaintenanceController;
+import org.trixel.node.scheduler.PeriodicTask;
+
+/** Puts a configured retention into a catalog that has none yet. Once it has one, no node's file counts any more. */
+public final class InitialRetention implements AutoCloseable {
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+
+    private final PeriodicTask periodicTask;
+
+    public InitialRetention(Catalog catalog, RetentionPolicy configured) {
+        periodicTask = new PeriodicTask("first-retention", PAUSE, () -> {
+            if (!configured.equals(RetentionPolicy.DEFAULT)
+                    && catalog.leads()
+                    && catalog.keeping().state().changes() == 0) {
+                catalog.keeping().retain(configured, 0, MaintenanceController.CATALOG_WAIT);
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        periodicTask.close();
+    }
+}

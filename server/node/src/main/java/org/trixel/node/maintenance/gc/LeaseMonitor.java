@@ -1,0 +1,88 @@
+package org.trixel.node.maintenance.gc;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.IdleTimeout;
+
+/**
+ * Decides when to propose that an ingest be barred: when its lease has not changed for a long while. The while is
+ * counted in looks at a working catalog, so neither an outage, a pause of this node nor a jump of its clock uses it up.
+ * For one thread.
+ */
+final class LeaseMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaseMonitor.class);
+    private static final int LOOKS = 4;
+
+    private final IngestRegistry ingestRegistry;
+    private final Consumer<Duration> catchUp;
+    private final Duration betweenLooks;
+    private final IdleTimeout untilNextLook;
+    private final Map<UUID, Watch> watches = new LinkedHashMap<>();
+    private boolean catalogWasDown;
+
+    /** @param looks how many have found the lease unchanged; the first comes early, and does not count */
+    private record Watch(IngestRegistry.Open seen, int looks) {}
+
+    /** @param catchUp as {@link Catalog#sync} */
+    LeaseMonitor(IngestRegistry ingestRegistry, Consumer<Duration> catchUp, Duration sweepAfter) {
+        this.ingestRegistry = ingestRegistry;
+        this.catchUp = catchUp;
+        this.betweenLooks = sweepAfter.dividedBy(LOOKS);
+        this.untilNextLook = new IdleTimeout(betweenLooks);
+    }
+
+    void note(UUID ingest, IngestRegistry.Fate fate) {
+        if (!(fate instanceof IngestRegistry.Open open)) {
+            watches.remove(ingest);
+        } else if (watches.size() < PieceSweeper.MAX_NOTED || watches.containsKey(ingest)) {
+            // The others get their turn as these end, since every sweep notes all that are open.
+            watches.compute(
+                    ingest, (_, watch) -> watch != null && watch.seen().equals(open) ? watch : new Watch(open, -1));
+        }
+    }
+
+    void lookIfDue() {
+        if (untilNextLook.isOver()) {
+            try {
+                look();
+            } finally {
+                untilNextLook.progressed();
+            }
+        }
+    }
+
+    void look() {
+        try {
+            // While clients renew their leases, no look costs a write.
+            if (catalogWasDown || watches.values().stream().anyMatch(watch -> watch.looks() >= 0)) {
+                catchUp.accept(SweepService.CATALOG_WAIT);
+                catalogWasDown = false;
+                List.copyOf(watches.keySet()).forEach(ingest -> note(ingest, ingestRegistry.fateOf(ingest)));
+            }
+            watches.replaceAll((_, watch) -> new Watch(watch.seen(), watch.looks() + 1));
+            watches.forEach((ingest, watch) -> {
+                if (watch.looks() >= LOOKS) {
+                    LOG.info("Proposing to bar the ingest {}, whose client has gone silent", ingest);
+                    ingestRegistry.barIfStill(ingest, watch.seen(), SweepService.CATALOG_WAIT);
+                }
+            });
+        } catch (TrixelException e) {
+            if (e.code() != ErrorCode.CATALOG_UNAVAILABLE) {
+                throw e;
+            }
+            // Clients could not renew either.
+            catalogWasDown = true;
+            watches.replaceAll((_, watch) -> new Watch(watch.seen(), -1));
+        }
+    }
+}

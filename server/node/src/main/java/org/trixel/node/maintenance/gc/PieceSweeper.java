@@ -1,0 +1,265 @@
+package org.trixel.node.maintenance.gc;
+
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.MapDifference;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.disk.PieceStore;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.data.PieceRemovalGuard;
+
+/**
+ * Removes the pieces that the catalog has released: all of a barred ingest or of a batch that has gone, a committed one's
+ * copies for which this node is neither holder nor stand-in, and rims of a halo that was widened since or cancelled. It looks at
+ * every ingest after the start and when its slots change, and else at those that change or lie around a split.
+ *
+ * <p>A view that is behind only keeps a piece longer, unless it is behind the disk: after a loss of power it may lack
+ * the very change that brought a piece here. So the tile map and the halos count only once the view has caught up since the start.
+ */
+final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(PieceSweeper.class);
+    private static final int REMOVED_AT_ONCE = 16_384;
+
+    /** Of ingests to look at, and of loans to watch. Beyond it, all ingests are looked at instead. */
+    static final int MAX_NOTED = 1 << 16;
+
+    private final Member self;
+    private final CatalogView catalog;
+    private final IngestRegistry ingestRegistry;
+    private final PieceStore store;
+    private final PieceRemovalGuard removals;
+    private final LeaseMonitor leaseMonitor;
+    private final BooleanSupplier isReady;
+    private final Set<UUID> due = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean allAreDue = new AtomicBoolean(true);
+
+    private Map<String, Halos> halos = Map.of();
+    private TileMap map;
+    private boolean hasCaughtUp;
+
+    /** The loans for whose sake pieces were kept. */
+    private final Set<WatchedLoan> loans = ConcurrentHashMap.newKeySet();
+
+    private final AtomicBoolean hasUnwatchedLoans = new AtomicBoolean();
+
+    /** A change that leaves the hash as it was only keeps pieces until all ingests are next looked at. */
+    private record WatchedLoan(IngestRegistry.Committed ingest, BatchId batch, int tilesHash) {}
+
+    /** A dataset's halos, and what tells them from the same two after a cancellation. */
+    private record Halos(Halo usable, Halo pending, int cancelledWidenings) {
+        static Halos of(Dataset dataset) {
+            return new Halos(dataset.halo(), dataset.ingestHalo(), dataset.cancelledWidenings());
+        }
+
+        boolean need(Halo rim) {
+            return rim.covers(usable) && pending.covers(rim);
+        }
+    }
+
+    /** @param isReady as {@link Catalog#isReady} */
+    PieceSweeper(
+            Member self,
+            CatalogView catalog,
+            BooleanSupplier isReady,
+            IngestRegistry ingestRegistry,
+            PieceStore store,
+            PieceRemovalGuard removals,
+            LeaseMonitor leaseMonitor) {
+        this.isReady = isReady;
+        this.removals = removals;
+        this.map = catalog.tileMap();
+        this.self = self;
+        this.catalog = catalog;
+        this.ingestRegistry = ingestRegistry;
+        this.store = store;
+        this.leaseMonitor = leaseMonitor;
+    }
+
+    @Override
+    public void added(UUID ingest) {
+        markDue(ingest);
+    }
+
+    @Override
+    public void rebuilt() {
+        allAreDue.set(true);
+    }
+
+    @Override
+    public void released(UUID ingest) {
+        markDue(ingest);
+    }
+
+    @Override
+    public void leapt() {
+        allAreDue.set(true);
+    }
+
+    /** For one thread. */
+    void sweep() {
+        noteMap();
+        noteHalos();
+        Stream<UUID> ingests = allAreDue.getAndSet(false) ? allIngests() : List.copyOf(due).stream();
+        List<PieceKey> unwanted = new ArrayList<>();
+        try {
+            ingests.forEach(ingest -> releasedOf(ingest).forEach(key -> {
+                if (unwanted.add(key) && unwanted.size() == REMOVED_AT_ONCE) {
+                    remove(unwanted);
+                }
+            }));
+            remove(unwanted);
+        } catch (RuntimeException e) {
+            allAreDue.set(true);
+            throw e;
+        }
+    }
+
+    private Stream<UUID> allIngests() {
+        due.clear();
+        return store.ingests();
+    }
+
+    private void markDue(UUID ingest) {
+        if (due.size() < MAX_NOTED) {
+            due.add(ingest);
+        } else {
+            allAreDue.set(true);
+        }
+    }
+
+    /** A loan may end at any time, by a hand-back that timed out or that was proposed before a restart. */
+    void recheckLoans() {
+        loans.removeIf(loan -> {
+            boolean hasChanged = lentTiles(loan.ingest(), loan.batch()).hashCode() != loan.tilesHash();
+            if (hasChanged) {
+                markDue(loan.batch().ingest());
+            }
+            return hasChanged;
+        });
+        if (loans.size() < MAX_NOTED && hasUnwatchedLoans.getAndSet(false)) {
+            allAreDue.set(true);
+        }
+    }
+
+    private void noteMap() {
+        if (!hasCaughtUp && isReady.getAsBoolean()) {
+            hasCaughtUp = true;
+            allAreDue.set(true);
+        }
+        TileMap now = catalog.tileMap();
+        MapDifference difference = now.differenceFor(self, map);
+        if (difference.hasMoves()) {
+            allAreDue.set(true);
+        } else if (!allAreDue.get()) {
+            catalog.ingestsAround(difference.splitTiles())
+                    .forEach(ingest ->
+                            markDue(ingest.batches().iterator().next().id().ingest()));
+        }
+        map = now;
+    }
+
+    private void noteHalos() {
+        Map<String, Halos> now = currentHalos();
+        if (differFromNoted(now)) {
+            allAreDue.set(true);
+        }
+        halos = now;
+    }
+
+    private Map<String, Halos> currentHalos() {
+        return catalog.datasets().stream().collect(Collectors.toMap(Dataset::id, Halos::of));
+    }
+
+    private boolean differFromNoted(Map<String, Halos> now) {
+        return !Maps.difference(halos, now).entriesDiffering().isEmpty();
+    }
+
+    private Stream<PieceKey> releasedOf(UUID ingest) {
+        // First, so that a piece which arrives from now on makes it due again.
+        due.remove(ingest);
+        IngestRegistry.Fate fate = ingestRegistry.fateOf(ingest);
+        leaseMonitor.note(ingest, fate);
+        // The store may be ahead of the view, whose tile map may then be older than the commit.
+        if (fate instanceof IngestRegistry.Open
+                || (fate instanceof IngestRegistry.Committed(long serial) && serial > catalog.index())) {
+            markDue(ingest);
+            return Stream.empty();
+        }
+        return store.keysOf(ingest)
+                .filter(fate instanceof IngestRegistry.Committed committed ? spareOf(committed) : _ -> true);
+    }
+
+    private Predicate<PieceKey> spareOf(IngestRegistry.Committed ingest) {
+        Map<BatchId, Optional<String>> datasets = new HashMap<>();
+        Map<BatchId, Set<Tile>> lent = new HashMap<>();
+        return key -> {
+            // Keys come batch by batch, and an ingest may have lent millions of tiles.
+            if (!datasets.containsKey(key.batch())) {
+                datasets.clear();
+                lent.clear();
+            }
+            Optional<String> dataset =
+                    datasets.computeIfAbsent(key.batch(), batch -> ingestRegistry.datasetOf(ingest, batch.number()));
+            if (dataset.isEmpty()) {
+                return true;
+            }
+            boolean isKept = !hasCaughtUp || key.tile().isTimeless() || map.keeps(self, key.tile());
+            if (!key.rim().equals(Halo.NONE)) {
+                Halos current = halos.get(dataset.get());
+                return !isKept || (hasCaughtUp && current != null && !current.need(key.rim()));
+            }
+            return !isKept
+                    && !lent.computeIfAbsent(key.batch(), batch -> watchLoan(ingest, batch))
+                            .contains(key.tile());
+        };
+    }
+
+    private Set<Tile> watchLoan(IngestRegistry.Committed ingest, BatchId batch) {
+        List<Tile> tiles = lentTiles(ingest, batch);
+        if (!tiles.isEmpty() && loans.size() < MAX_NOTED) {
+            loans.add(new WatchedLoan(ingest, batch, tiles.hashCode()));
+        } else if (!tiles.isEmpty()) {
+            hasUnwatchedLoans.set(true);
+        }
+        return Set.copyOf(tiles);
+    }
+
+    private List<Tile> lentTiles(IngestRegistry.Committed ingest, BatchId batch) {
+        return ingestRegistry.lentTo(self, ingest, batch.number());
+    }
+
+    private void remove(List<PieceKey> keys) {
+        if (keys.isEmpty()) {
+            return;
+        }
+        // A widening that has begun since the halos were noted may have stored some of these.
+        if (!differFromNoted(currentHalos()) && removals.runIfStill(map, () -> store.remove(keys))) {
+            LOG.info("Removed {} pieces that are no longer needed here", keys.size());
+        } else {
+            keys.forEach(key -> markDue(key.batch().ingest()));
+        }
+        keys.clear();
+    }
+}

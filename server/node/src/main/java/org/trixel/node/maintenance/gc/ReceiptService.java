@@ -1,0 +1,54 @@
+package org.trixel.node.maintenance.gc;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.node.data.PieceRemovalGuard;
+import org.trixel.node.scheduler.CpuScheduler;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.v1.Receipt;
+import org.trixel.protocol.v1.VouchReply;
+import org.trixel.protocol.v1.VouchRequest;
+
+/**
+ * Gives a holder's receipts for pieces that it already has.
+ *
+ * @param disk this node's incarnation, as {@link Catalog#disk}
+ */
+public record ReceiptService(
+        Member self,
+        Supplier<String> disk,
+        CatalogView catalog,
+        LocalPieces pieces,
+        PieceRemovalGuard removals,
+        CpuScheduler cpu) {
+    public VouchReply vouch(VouchRequest request) {
+        if (removals.settledMap().index() < request.getMapIndex()) {
+            throw new TrixelException(ErrorCode.STALE_MAP, "Node %s does not know that tile map yet.", self);
+        }
+        // Named before any piece is looked at: if the disk is renewed meanwhile, the catalog ignores the receipts.
+        Receipt blank = catalog.blankReceipt(self, disk.get()).build();
+        Predicate<PieceKey> isHere = request.getVerify()
+                ? key -> cpu.compute(cpu.upkeep(), () -> pieces.verify(key)).isPresent()
+                : pieces::has;
+        VouchReply.Builder reply = VouchReply.newBuilder();
+        for (VouchRequest.Batch batch : request.getBatchesList()) {
+            BatchId id = ModelWire.decode(batch.getId());
+            List<Tile> tiles = TileSetWire.decode(batch.getTiles()).stream()
+                    .filter(tile -> isHere.test(new PieceKey(id, tile)))
+                    .toList();
+            reply.addReceipts(blank.toBuilder().setTiles(TileSetWire.encode(tiles)));
+        }
+        return reply.build();
+    }
+}

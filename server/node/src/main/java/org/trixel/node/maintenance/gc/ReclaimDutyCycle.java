@@ -1,0 +1,33 @@
+package org.trixel.node.maintenance.gc;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import org.trixel.disk.PieceStore;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.Stopwatch;
+
+/**
+ * A duty cycle for thorough tidying, which would otherwise copy thousands of small pieces each time that a split frees
+ * four. Segments that are largely dead never wait. For one thread.
+ */
+final class ReclaimDutyCycle {
+    private static final int REST_TO_WORK = 30;
+    private static final Duration MAX_REST = Duration.ofSeconds(30);
+
+    private final PieceStore store;
+    private IdleTimeout rest = new IdleTimeout(Duration.ZERO);
+
+    ReclaimDutyCycle(PieceStore store) {
+        this.store = store;
+    }
+
+    void tidy() {
+        if (rest.isOver()) {
+            Stopwatch work = new Stopwatch();
+            store.tidy();
+            rest = new IdleTimeout(Comparators.min(MAX_REST, work.elapsed().multipliedBy(REST_TO_WORK)));
+        } else {
+            store.tidyIfWasteful();
+        }
+    }
+}

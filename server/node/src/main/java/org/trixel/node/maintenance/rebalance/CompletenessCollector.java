@@ -1,0 +1,77 @@
+package org.trixel.node.maintenance.rebalance;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.state.commands.CompletenessProofs;
+import org.trixel.catalog.v1.ProofSet;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Proof;
+import org.trixel.protocol.v1.ProveReply;
+import org.trixel.protocol.v1.ProveRequest;
+
+/** Gathers nodes' proofs of what they have, all as of one log entry. */
+public record CompletenessCollector(PeerNetwork network, Catalog catalog) {
+    /**
+     * @param set for the catalog
+     * @param proofs the same, to look at
+     * @param able the nodes that answered and have room, and so can be expected to fetch what they lack
+     */
+    public record Findings(ProofSet set, CompletenessProofs proofs, Set<Member> able) {
+        /** Whether waiting would bring a slot no further copies. */
+        public boolean isSettled(int slot, List<Member> nodes) {
+            return nodes.stream().allMatch(node -> !able.contains(node) || proofs.isComplete(node, slot));
+        }
+    }
+
+    public Findings ask(Collection<Member> nodes) {
+        ProveRequest request =
+                ProveRequest.newBuilder().setLogIndex(catalog.view().index()).build();
+        Map<Member, ProveReply> replies = new ConcurrentHashMap<>();
+        TaskGroup.forEach(nodes, node -> ask(node, request).ifPresent(reply -> replies.put(node, reply)));
+        List<Proof> proofs = nodes.stream()
+                .map(node -> replies.getOrDefault(node, ProveReply.getDefaultInstance()))
+                .filter(ProveReply::hasProof)
+                .map(ProveReply::getProof)
+                .toList();
+        replies.values().removeIf(reply -> !reply.getHasRoom());
+        return new Findings(
+                ProofSet.newBuilder()
+                        .setLogIndex(request.getLogIndex())
+                        .addAllProofs(proofs)
+                        .build(),
+                new CompletenessProofs(proofs, catalog.view().copyRule()),
+                replies.keySet());
+    }
+
+    /** By name, for those that can tell: the pieces that each still lacks for pending changes. */
+    public Map<String, Long> piecesAwaited(Collection<Member> nodes) {
+        ProveRequest request =
+                ProveRequest.newBuilder().setLogIndex(catalog.view().index()).build();
+        Map<String, Long> awaited = new ConcurrentHashMap<>();
+        TaskGroup.forEach(
+                nodes,
+                node -> ask(node, request)
+                        .filter(ProveReply::hasProof)
+                        .ifPresent(reply -> awaited.put(node.name(), reply.getPiecesAwaited())));
+        return awaited;
+    }
+
+    private Optional<ProveReply> ask(Member node, ProveRequest request) {
+        try {
+            return network.isSuspect(node)
+                    ? Optional.empty()
+                    : Optional.of(network.call(node, PeersGrpc.getProveMethod(), request));
+        } catch (TrixelException _) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package org.trixel.node.maintenance.rebalance;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.placement.TileSplit;
+import org.trixel.catalog.state.commands.CompletenessProofs;
+import org.trixel.model.federation.Member;
+import org.trixel.node.maintenance.MaintenanceController;
+import org.trixel.node.maintenance.MaintenancePlanner;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.v1.Proof;
+import org.trixel.protocol.v1.Receipt;
+
+/** Switches the tile map's pending changes once their new places are filled, and cancels those that cannot be. */
+public final class MapSwitchover implements MaintenancePlanner {
+    private static final Logger LOG = LoggerFactory.getLogger(MapSwitchover.class);
+
+    /** Longer than a restart takes. A cancelled change loses only the copying done for it. */
+    private static final Duration LONGEST_ABSENCE = Duration.ofMinutes(2);
+
+    private final Catalog catalog;
+    private final CompletenessCollector completenessCollector;
+
+    /** The nodes that are down or full, and since when. */
+    private final Map<Member, Stopwatch> absences = new HashMap<>();
+
+    public MapSwitchover(Catalog catalog, CompletenessCollector completenessCollector) {
+        this.catalog = catalog;
+        this.completenessCollector = completenessCollector;
+    }
+
+    @Override
+    public void plan() {
+        TileMap map = catalog.view().tileMap();
+        Set<Member> concerned = new LinkedHashSet<>();
+        map.moves().values().forEach(concerned::addAll);
+        map.pendingSplits().forEach(split -> holdersOf(map, split).forEach(concerned::add));
+        absences.keySet().retainAll(concerned);
+        if (concerned.isEmpty()) {
+            return;
+        }
+        CompletenessCollector.Findings findings = completenessCollector.ask(concerned);
+        concerned.forEach(node -> absences.compute(
+                node,
+                (_, since) ->
+                        findings.able().contains(node) ? null : Objects.requireNonNullElseGet(since, Stopwatch::new)));
+        if (!switchFilled(map, findings)) {
+            cancelHopeless(map, concerned);
+        }
+    }
+
+    private boolean switchFilled(TileMap map, CompletenessCollector.Findings findings) {
+        List<Integer> slots = map.moves().keySet().stream()
+                .filter(slot -> findings.proofs().allowMove(map, slot)
+                        && findings.isSettled(slot, map.moves().get(slot)))
+                .toList();
+        List<TileSplit> splits = map.pendingSplits().stream()
+                .filter(split -> findings.proofs().allowSplit(map, split)
+                        && split.slots().stream().allMatch(slot -> findings.isSettled(slot, map.holdersOfSlot(slot))))
+                .toList();
+        if (slots.isEmpty() && splits.isEmpty()) {
+            return false;
+        }
+        LOG.info("Switching {} moves and {} splits", slots.size(), splits.size());
+        catalog.reshaping().switchOver(slots, splits, findings.set(), MaintenanceController.CATALOG_WAIT);
+        return true;
+    }
+
+    /** Those that would fall short even if every node that is not long gone had all that it should. */
+    private void cancelHopeless(TileMap map, Set<Member> concerned) {
+        List<Proof> hoped = concerned.stream()
+                .filter(node -> !absences.containsKey(node)
+                        || absences.get(node).elapsed().compareTo(LONGEST_ABSENCE) < 0)
+                .map(node -> Proof.newBuilder()
+                        .setSignature(Receipt.newBuilder().setNode(node.name()))
+                        .build())
+                .toList();
+        CompletenessProofs atBest = new CompletenessProofs(hoped, catalog.view().copyRule());
+        List<Integer> slots = map.moves().keySet().stream()
+                .filter(slot -> !atBest.allowMove(map, slot))
+                .toList();
+        List<TileSplit> splits = map.pendingSplits().stream()
+                .filter(split -> !atBest.allowSplit(map, split))
+                .toList();
+        if (!slots.isEmpty() || !splits.isEmpty()) {
+            LOG.warn(
+                    "Cancelling {} moves and {} splits, as some of {} are down or full",
+                    slots.size(),
+                    splits.size(),
+                    absences.keySet());
+            catalog.reshaping().cancel(slots, splits, MaintenanceController.CATALOG_WAIT);
+        }
+    }
+
+    private static Stream<Member> holdersOf(TileMap map, TileSplit split) {
+        return split.slots().stream().flatMap(slot -> map.holdersOfSlot(slot).stream());
+    }
+}

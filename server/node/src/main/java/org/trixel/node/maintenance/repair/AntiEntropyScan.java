@@ -1,0 +1,137 @@
+package org.trixel.node.maintenance.repair;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.trixel.catalog.placement.MapDifference;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.data.PieceRemovalGuard;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+
+/** Has every batch reviewed whose duties may have changed since the last time. One thread runs it. */
+final class AntiEntropyScan {
+    private static final Duration POLL = Duration.ofMillis(20);
+
+    /** What a survey took for granted. If its losses or halos change, the next one starts from the beginning. */
+    record Basis(long version, long index, long losses, Map<String, Halo> halos) {
+        private boolean extendsTo(Basis later) {
+            return losses == later.losses
+                    && Maps.difference(halos, later.halos).entriesDiffering().isEmpty();
+        }
+    }
+
+    private final Member self;
+    private final CatalogView catalog;
+    private final ExpectedPieces expectedPieces;
+    private final PieceRemovalGuard removals;
+    private final BiConsumer<String, StoredBatch> review;
+    private final Semaphore due = new Semaphore(1);
+    private final AtomicLong losses = new AtomicLong();
+
+    /** How the tile map has changed since the last survey that came to an end. */
+    private final List<MapDifference> differences = new ArrayList<>();
+
+    private TileMap map;
+    private volatile long surveyedMapIndex = -1;
+    private volatile Basis surveyed = new Basis(0, 0, 0, Map.of());
+
+    AntiEntropyScan(
+            Member self,
+            CatalogView catalog,
+            ExpectedPieces expectedPieces,
+            PieceRemovalGuard removals,
+            BiConsumer<String, StoredBatch> review) {
+        this.self = self;
+        this.catalog = catalog;
+        this.expectedPieces = expectedPieces;
+        this.removals = removals;
+        this.review = review;
+        map = removals.mapToSurvey();
+    }
+
+    Semaphore due() {
+        return due;
+    }
+
+    void request() {
+        due.release();
+    }
+
+    void noteLoss() {
+        losses.incrementAndGet();
+        request();
+    }
+
+    /** Returns whether, in time, a survey has come far enough and nothing has called it into question since. */
+    boolean await(Predicate<Basis> isEnough, Duration timeout) {
+        IdleTimeout idleTimeout = new IdleTimeout(timeout);
+        while (surveyedMapIndex != catalog.tileMap().index()
+                || !isEnough.test(surveyed)
+                || !surveyed.extendsTo(basis())) {
+            if (idleTimeout.isOver()) {
+                return false;
+            }
+            request();
+            InterruptibleWaits.sleep(POLL);
+        }
+        return true;
+    }
+
+    void run() {
+        // In this order, so that the map is no older than the index.
+        Basis basis = basis();
+        TileMap before = map;
+        map = removals.mapToSurvey();
+        MapDifference difference = map.differenceFor(self, before);
+        if (!difference.isEmpty()) {
+            differences.add(difference);
+        }
+        long done = surveyed.extendsTo(basis) ? surveyed.index() : 0;
+        // A move may concern any batch.
+        long from = differences.stream().anyMatch(MapDifference::hasMoves) ? 0 : done;
+        if (from > 0) {
+            reviewSplitTiles(from);
+        }
+        expectedPieces.forEachBatchAfter(from, review);
+        differences.clear();
+        surveyed = basis;
+        surveyedMapIndex = map.index();
+    }
+
+    /** A batch that is merged away meanwhile may be missed, but the one that replaces it has a later serial. */
+    private void reviewSplitTiles(long throughSerial) {
+        List<Tile> split = differences.stream()
+                .flatMap(difference -> difference.splitTiles().stream())
+                .toList();
+        catalog.ingestsAround(split)
+                .filter(ingest -> ingest.serial() <= throughSerial)
+                .forEach(ingest -> Streams.stream(ingest.batches())
+                        // A batch's rims may lie outside its footprint.
+                        .filter(batch -> expectedPieces.hasRims(ingest.dataset(), batch)
+                                || split.stream().anyMatch(batch::has))
+                        .forEach(batch -> review.accept(ingest.dataset(), batch)));
+    }
+
+    private Basis basis() {
+        return new Basis(
+                catalog.version(),
+                catalog.index(),
+                losses.get(),
+                catalog.datasets().stream().collect(Collectors.toMap(Dataset::id, Dataset::halo)));
+    }
+}

@@ -1,0 +1,164 @@
+package org.trixel.node.maintenance.repair;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.TimeRange;
+import org.trixel.node.data.HaloExchange;
+import org.trixel.piece.cut.HaloSupplements;
+
+/** What a node should have on its disk, according to the catalog. */
+final class ExpectedPieces {
+    private static final int INGESTS_AT_ONCE = 256;
+
+    /**
+     * A piece or a rim.
+     *
+     * @param isAhead whether only a pending change needs it here, so that lacking it puts nothing at risk
+     */
+    record Duty(Dataset dataset, StoredBatch batch, PieceKey key, int slot, boolean isAhead) {
+        boolean isRim() {
+            return !key.rim().equals(Halo.NONE);
+        }
+    }
+
+    private final Member self;
+    private final Supplier<TileMap> maps;
+    private final CatalogView catalog;
+    private @Nullable OwnLeaves ownLeaves;
+
+    ExpectedPieces(Member self, CatalogView catalog, Supplier<TileMap> maps) {
+        this.self = self;
+        this.maps = maps;
+        this.catalog = catalog;
+    }
+
+    /** Replaced batches are included: older snapshots still read them. */
+    void forEachBatchAfter(long serial, BiConsumer<String, StoredBatch> action) {
+        forEachBatchBetween(serial + 1, Long.MAX_VALUE, action);
+    }
+
+    /** Both serials are included. */
+    void forEachBatchBetween(long first, long last, BiConsumer<String, StoredBatch> action) {
+        for (var page = catalog.ingestsAfter(first - 1, INGESTS_AT_ONCE);
+                !page.isEmpty() && page.getFirst().serial() <= last;
+                page = catalog.ingestsAfter(page.getLast().serial(), INGESTS_AT_ONCE)) {
+            page.stream().filter(ingest -> ingest.serial() <= last).forEach(ingest -> forEachBatch(ingest, action));
+        }
+    }
+
+    /**
+     * Of one dataset, replaced ones too. Those that are made meanwhile come last, since a merge may have taken the place
+     * of some that were still to come.
+     */
+    void forEachBatchOf(String dataset, Consumer<StoredBatch> action) {
+        long listedThrough = catalog.index();
+        catalog.ingestsOf(dataset, listedThrough)
+                .forEach(ingest -> forEachBatch(ingest, (_, batch) -> action.accept(batch)));
+        forEachBatchAfter(listedThrough, (its, batch) -> {
+            if (its.equals(dataset)) {
+                action.accept(batch);
+            }
+        });
+    }
+
+    /** Those that have not been removed since. */
+    void forEachBatchAt(long serial, BiConsumer<String, StoredBatch> action) {
+        catalog.ingestsAfter(serial - 1, 1).stream()
+                .filter(ingest -> ingest.serial() == serial)
+                .forEach(ingest -> forEachBatch(ingest, action));
+    }
+
+    private static void forEachBatch(CatalogView.Ingest ingest, BiConsumer<String, StoredBatch> action) {
+        for (StoredBatch batch : ingest.batches()) {
+            // A walk may never block, and so never learn that it was cancelled.
+            TrixelException.throwIfInterrupted();
+            action.accept(ingest.dataset(), batch);
+        }
+    }
+
+    /** By the dataset's halo as it is now. None if it was dropped, and no job reads it any more. */
+    Stream<Duty> all(String id, StoredBatch batch) {
+        return Stream.concat(pieces(id, batch), rims(id, batch));
+    }
+
+    Stream<Duty> pieces(String id, StoredBatch batch) {
+        return catalog.datasetById(id).stream()
+                .flatMap(dataset -> mine(batch.footprint().stream(), dataset, batch, Halo.NONE));
+    }
+
+    Stream<Duty> rims(String id, StoredBatch batch) {
+        return catalog.datasetById(id).stream().flatMap(dataset -> rims(dataset, batch, dataset.halo()));
+    }
+
+    boolean hasRims(String dataset, StoredBatch batch) {
+        return catalog.datasetById(dataset)
+                .filter(its -> !batch.halo().covers(its.halo()))
+                .isPresent();
+    }
+
+    /** A wider halo may reach tiles for which the batch had no piece at all. */
+    Stream<Duty> rims(Dataset dataset, StoredBatch batch, Halo halo) {
+        if (batch.halo().covers(halo)) {
+            return Stream.empty();
+        }
+        List<Trixel> trixels = batch.footprint().stream()
+                .map(Tile::trixel)
+                .distinct()
+                .flatMap(trixel -> HaloSupplements.neighbours(dataset, trixel, halo).stream())
+                .distinct()
+                .toList();
+        Stream<Tile> reached =
+                periodsReached(batch, halo).flatMap(period -> trixels.stream().map(trixel -> new Tile(trixel, period)));
+        return mine(reached, dataset, batch, halo)
+                .filter(duty -> HaloExchange.sources(
+                                dataset,
+                                batch,
+                                duty.key().tile(),
+                                halo,
+                                maps.get().tiling())
+                        .findAny()
+                        .isPresent());
+    }
+
+    /** Each once, in order. There may be millions, so repeats are told by the order rather than by a set. */
+    private Stream<TimeRange> periodsReached(StoredBatch batch, Halo halo) {
+        Tiling tiling = maps.get().tiling();
+        AtomicLong lastEnd = new AtomicLong(Long.MIN_VALUE);
+        return batch.ownedTimes().stream()
+                .sorted(Comparator.comparingLong(owned -> owned.times().start()))
+                .flatMap(owned -> owned.periodsReached(halo, tiling).stream())
+                .filter(period -> lastEnd.getAndAccumulate(period.end(), Math::max) < period.end());
+    }
+
+    private Stream<Duty> mine(Stream<Tile> baseTiles, Dataset dataset, StoredBatch batch, Halo rim) {
+        OwnLeaves own = ownLeaves(maps.get());
+        return baseTiles
+                .<OwnLeaves.Leaf>mapMulti((base, leaves) -> own.within(base).forEach(leaves))
+                .map(leaf -> new Duty(
+                        dataset, batch, new PieceKey(batch.id(), leaf.tile(), rim), leaf.slot(), leaf.isAhead()));
+    }
+
+    private synchronized OwnLeaves ownLeaves(TileMap map) {
+        if (ownLeaves == null || !ownLeaves.isBy(map)) {
+            ownLeaves = new OwnLeaves(self, map);
+        }
+        return ownLeaves;
+    }
+}

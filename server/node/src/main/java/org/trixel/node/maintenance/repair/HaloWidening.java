@@ -1,0 +1,205 @@
+package org.trixel.node.maintenance.repair;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.Catalog;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.node.data.DatasetLookup;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.piece.cut.HaloCost;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.AlterRequest;
+import org.trixel.protocol.v1.BackfillRequest;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Progress;
+
+/**
+ * Widens a dataset's halo while jobs and ingests run: first for new ingests, then for the stored ones, and then for
+ * jobs. A node that misses its turn builds its rims later, and until then fetches them for each job that needs them.
+ *
+ * <p>A request makes usable only the distance or time that it names. It never finishes what another one left pending, which
+ * may have been mistyped; and if it names less than is pending, it cancels the rest.
+ */
+public final class HaloWidening {
+    private static final Logger LOG = LoggerFactory.getLogger(HaloWidening.class);
+    private static final Duration CATALOG_WAIT = Duration.ofSeconds(10);
+
+    /** A step is repeated when another request has changed the halo meanwhile. */
+    private static final int MAX_ATTEMPTS = 10;
+
+    private final PeerNetwork network;
+    private final Catalog catalog;
+    private final DatasetLookup datasets;
+    private final RepairService repairService;
+
+    public HaloWidening(PeerNetwork network, Catalog catalog, DatasetLookup datasets, RepairService repairService) {
+        this.network = network;
+        this.catalog = catalog;
+        this.datasets = datasets;
+        this.repairService = repairService;
+    }
+
+    /** Refuses a halo that costs too much. */
+    public void checkHalo(Dataset dataset, Halo halo, boolean force) {
+        HaloCost cost =
+                new HaloCost(dataset.schema(), halo, catalog.view().federation().tiling());
+        if (force) {
+            cost.checkStorable();
+        } else {
+            cost.checkUsual();
+        }
+    }
+
+    public void widen(AlterRequest request, Consumer<Progress> replies) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        catalog.sync(timeout);
+        String id = datasets.require(request.getDataset(), timeout).id();
+        int cancelled = withRetries(id, dataset -> begin(request, dataset, timeout));
+        withRetries(id, dataset -> {
+            Halo halo = wanted(request, dataset, dataset.halo());
+            if (!dataset.halo().covers(halo)) {
+                if (dataset.cancelledWidenings() != cancelled) {
+                    throw dataset.wideningCancelled();
+                }
+                backfillOrCancel(dataset, halo, replies, timeout);
+                catalog.finishWidening(dataset, halo, timeout);
+            }
+            return halo;
+        });
+    }
+
+    /** Returns the number of cancelled widenings, with any that this one has replaced. */
+    private int begin(AlterRequest request, Dataset dataset, Duration timeout) {
+        Halo ingestHalo = nextIngestHalo(request, dataset);
+        Halo halo = wanted(request, dataset, dataset.halo());
+        if (!dataset.halo().covers(halo)) {
+            checkHalo(dataset, halo, request.getForce());
+        }
+        if (!ingestHalo.equals(halo) && !dataset.ingestHalo().covers(ingestHalo)) {
+            checkWithPending(dataset, ingestHalo, request.getForce());
+        }
+        return catalog.beginWidening(dataset, ingestHalo, timeout);
+    }
+
+    /** A request takes back only what was pending when it was first made, and revives nothing that was cancelled since. */
+    private static Halo nextIngestHalo(AlterRequest request, Dataset dataset) {
+        Halo next = wanted(request, dataset, dataset.ingestHalo());
+        if (!request.hasSeen()) {
+            return next;
+        }
+        if (next.covers(ModelWire.decode(request.getSeen().getIngestHalo()))) {
+            next = next.union(dataset.ingestHalo());
+        }
+        if (request.getSeen().getCancelledWidenings() != dataset.cancelledWidenings()
+                && !next.equals(dataset.ingestHalo())) {
+            throw dataset.wideningCancelled();
+        }
+        return next;
+    }
+
+    private void checkWithPending(Dataset dataset, Halo ingestHalo, boolean force) {
+        try {
+            checkHalo(dataset, ingestHalo, force);
+        } catch (TrixelException e) {
+            throw new TrixelException(
+                    e.code(),
+                    "A widening to %s is pending, and adds to this one unless you cancel it with 'trixel dataset alter %s"
+                            + " --cancel'. %s",
+                    dataset.ingestHalo(),
+                    dataset.name(),
+                    e.getMessage());
+        }
+    }
+
+    /** @param rest gives what the request leaves out */
+    private static Halo wanted(AlterRequest request, Dataset dataset, Halo rest) {
+        return request.getCancel()
+                ? dataset.halo()
+                : new Halo(
+                        request.hasHaloMillimetres() ? request.getHaloMillimetres() : rest.millimetres(),
+                        request.hasHaloMillis() ? request.getHaloMillis() : rest.millis());
+    }
+
+    private <T> T withRetries(String id, Function<Dataset, T> step) {
+        for (int attempt = 1; ; attempt++) {
+            Dataset seen = datasets.requireById(id, CATALOG_WAIT);
+            try {
+                return step.apply(seen);
+            } catch (TrixelException e) {
+                boolean mayBeOvertaken = e.code() == ErrorCode.BAD_ARGUMENT || e.code() == ErrorCode.WIDENING_CANCELLED;
+                if (!mayBeOvertaken
+                        || attempt == MAX_ATTEMPTS
+                        || datasets.requireById(id, CATALOG_WAIT).equals(seen)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** A halo whose rims are too large to gather must not become usable, nor go on binding ingests. */
+    private void backfillOrCancel(Dataset dataset, Halo halo, Consumer<Progress> replies, Duration timeout) {
+        try {
+            backfillAll(dataset, halo, replies);
+        } catch (TrixelException e) {
+            if (e.code() == ErrorCode.LIMIT_EXCEEDED) {
+                catalog.beginWidening(dataset, dataset.halo(), timeout);
+            }
+            throw e;
+        }
+    }
+
+    private void backfillAll(Dataset dataset, Halo halo, Consumer<Progress> replies) {
+        BackfillRequest.Builder backfill =
+                BackfillRequest.newBuilder().setDataset(dataset.name()).setHalo(ModelWire.encode(halo));
+        AtomicInteger done = new AtomicInteger();
+        List<Member> members = catalog.view().federation().members();
+        Set<Member> failed = ConcurrentHashMap.newKeySet();
+        for (int round = 0; round < SupplementDonors.ROUNDS; round++) {
+            BackfillRequest request = backfill.setRound(round).build();
+            TaskGroup.forEach(members, member -> {
+                if (!failed.contains(member) && !askToBackfill(member, request)) {
+                    failed.add(member);
+                }
+                synchronized (done) {
+                    replies.accept(Progress.newBuilder()
+                            .setFraction((double) done.incrementAndGet() / members.size() / SupplementDonors.ROUNDS)
+                            .build());
+                }
+            });
+        }
+    }
+
+    private boolean askToBackfill(Member member, BackfillRequest request) {
+        try {
+            network.call(member, PeersGrpc.getBackfillMethod(), request);
+            return true;
+        } catch (TrixelException e) {
+            if (e.code() == ErrorCode.LIMIT_EXCEEDED || e.code() == ErrorCode.DATA_UNAVAILABLE) {
+                throw e;
+            }
+            LOG.info("Node {} will build its rims for '{}' later: {}", member, request.getDataset(), e.getMessage());
+            return false;
+        }
+    }
+
+    public Empty backfill(BackfillRequest request) {
+        if (request.getRound() == 0) {
+            catalog.sync(CATALOG_WAIT);
+        }
+        repairService.backfill(request.getDataset(), ModelWire.decode(request.getHalo()), request.getRound());
+        return Empty.getDefaultInstance();
+    }
+}

@@ -1,0 +1,212 @@
+package org.trixel.node.maintenance.repair;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.tile.PieceKey;
+
+/**
+ * The batches of which this node lacks something. A wiped node may lack many millions of pieces, so only their number
+ * and their slots are kept; which they are is worked out again when they are fetched. It may lack millions of batches too,
+ * so only some are listed, and the others are summed up by ranges of the log. Thread-safe.
+ */
+public final class MissingPieces {
+    /** Each takes 200 bytes, and up to 1 KiB for its slots. */
+    static final int MAX_LISTED = 1 << 14;
+
+    /** So 100 million entries of the log have 6,000 sums. */
+    private static final int SERIALS_A_RANGE = 1 << 14;
+
+    /** @param slots of the tile map, in which a piece is missing */
+    public record Total(long pieces, BitSet slots) {}
+
+    private record Place(long serial, int number) {
+        static Place of(StoredBatch batch) {
+            return new Place(batch.serial(), batch.id().number());
+        }
+    }
+
+    /** What is "ahead" is lacked only by a pending change. It is not changed once it is in a map. */
+    private static final class Gap {
+        private final BitSet slots = new BitSet(0);
+        private final BitSet slotsAhead = new BitSet(0);
+        private long pieces;
+        private long piecesAhead;
+
+        void add(ExpectedPieces.Duty duty) {
+            if (duty.isAhead()) {
+                piecesAhead++;
+            } else {
+                pieces++;
+            }
+            // A rim can be gathered again from any copies of its neighbours, so lacking one puts nothing at risk.
+            if (!duty.isRim()) {
+                (duty.isAhead() ? slotsAhead : slots).set(duty.slot());
+            }
+        }
+
+        Gap plus(Gap other) {
+            Gap sum = new Gap();
+            for (Gap part : List.of(this, other)) {
+                sum.slots.or(part.slots);
+                sum.slotsAhead.or(part.slotsAhead);
+                sum.pieces += part.pieces;
+                sum.piecesAhead += part.piecesAhead;
+            }
+            return sum;
+        }
+
+        boolean isEmpty() {
+            return pieces + piecesAhead == 0;
+        }
+    }
+
+    private final ExpectedPieces expectedPieces;
+    private final Predicate<PieceKey> isHere;
+
+    private final NavigableMap<Place, Gap> gaps =
+            new ConcurrentSkipListMap<>(Comparator.comparingLong(Place::serial).thenComparingInt(Place::number));
+
+    /** The size of {@link #gaps}, which that map would have to count. */
+    private int listed;
+
+    /**
+     * By the first serial of a range. A sum may be too high until its range is next walked, but never lacks a slot. Read
+     * it before the list, since a batch may move from here to there.
+     */
+    private final NavigableMap<Long, Gap> unlisted = new ConcurrentSkipListMap<>();
+
+    MissingPieces(ExpectedPieces expectedPieces, Predicate<PieceKey> isHere) {
+        this.expectedPieces = expectedPieces;
+        this.isHere = isHere;
+    }
+
+    /**
+     * Compares a batch with the disk, and tells whether anything is missing. One at a time, so that an older finding
+     * never replaces a newer one.
+     */
+    synchronized boolean review(String dataset, StoredBatch batch) {
+        Gap gap = gapOf(dataset, batch);
+        if (!tryToList(Place.of(batch), gap)) {
+            unlisted.merge(batch.serial() - batch.serial() % SERIALS_A_RANGE, gap, Gap::plus);
+        }
+        return !gap.isEmpty();
+    }
+
+    /** Counts duties without listing them: with its rims and split tiles, one batch can have tens of millions. */
+    private Gap gapOf(String dataset, StoredBatch batch) {
+        Gap gap = new Gap();
+        expectedPieces
+                .all(dataset, batch)
+                .filter(duty -> !isHere.test(duty.key()))
+                .forEach(gap::add);
+        return gap;
+    }
+
+    /** An empty gap strikes the batch off. False if there is no room. */
+    private synchronized boolean tryToList(Place place, Gap gap) {
+        if (gap.isEmpty()) {
+            listed -= gaps.remove(place) == null ? 0 : 1;
+        } else if (listed < MAX_LISTED || gaps.containsKey(place)) {
+            listed += gaps.put(place, gap) == null ? 1 : 0;
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    boolean isEmpty() {
+        return unlisted.isEmpty() && gaps.isEmpty();
+    }
+
+    /** The listed ones, oldest first, and then all the others in the ranges that lack something. */
+    void forEachBatch(BiConsumer<String, StoredBatch> action) {
+        forEachListed(action);
+        for (long first : List.copyOf(unlisted.keySet())) {
+            forEachUnlisted(first, action);
+            recount(first);
+        }
+    }
+
+    private void forEachUnlisted(long first, BiConsumer<String, StoredBatch> action) {
+        expectedPieces.forEachBatchBetween(first, first + SERIALS_A_RANGE - 1, (dataset, batch) -> {
+            if (!gaps.containsKey(Place.of(batch))) {
+                action.accept(dataset, batch);
+            }
+        });
+    }
+
+    private synchronized void recount(long first) {
+        AtomicReference<Gap> sum = new AtomicReference<>(new Gap());
+        forEachUnlisted(first, (dataset, batch) -> {
+            Gap gap = gapOf(dataset, batch);
+            if (!tryToList(Place.of(batch), gap)) {
+                sum.set(sum.get().plus(gap));
+            }
+        });
+        unlisted.compute(first, (_, _) -> sum.get().isEmpty() ? null : sum.get());
+    }
+
+    /** Forgets the gaps of batches that have been removed from the catalog. */
+    private void forEachListed(BiConsumer<String, StoredBatch> action) {
+        // Those that are found meanwhile wait for the next round, so that this one ends.
+        long last = Optional.ofNullable(gaps.lastEntry())
+                .map(gap -> gap.getKey().serial())
+                .orElse(-1L);
+        for (Place next = gaps.ceilingKey(new Place(0, 0));
+                next != null && next.serial() <= last;
+                next = gaps.ceilingKey(new Place(next.serial() + 1, 0))) {
+            Set<Place> unseen = new HashSet<>(
+                    gaps.subMap(next, new Place(next.serial() + 1, 0)).keySet());
+            expectedPieces.forEachBatchAt(next.serial(), (dataset, batch) -> {
+                if (unseen.remove(Place.of(batch))) {
+                    action.accept(dataset, batch);
+                }
+            });
+            unseen.forEach(place -> tryToList(place, new Gap()));
+        }
+    }
+
+    /** Leaves out what only pending changes need. */
+    Total total() {
+        long pieces = 0;
+        BitSet slots = new BitSet();
+        for (Gap gap : through(Long.MAX_VALUE)) {
+            pieces += gap.pieces;
+            slots.or(gap.slots);
+        }
+        return new Total(pieces, slots);
+    }
+
+    long piecesAhead() {
+        return through(Long.MAX_VALUE).stream()
+                .mapToLong(gap -> gap.piecesAhead)
+                .sum();
+    }
+
+    /** At least the slots in which anything is missing of the batches up to a serial. */
+    BitSet slotsThrough(long serial) {
+        BitSet slots = new BitSet();
+        for (Gap gap : through(serial)) {
+            slots.or(gap.slots);
+            slots.or(gap.slotsAhead);
+        }
+        return slots;
+    }
+
+    private List<Gap> through(long serial) {
+        List<Gap> all = new ArrayList<>(unlisted.headMap(serial, true).values());
+        all.addAll(gaps.headMap(new Place(serial, Integer.MAX_VALUE), true).values());
+        return all;
+    }
+}

@@ -1,0 +1,396 @@
+package org.trixel.node.maintenance.repair;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.UnsafeByteOperations;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.node.data.GatheredSupplements;
+import org.trixel.node.data.HaloExchange;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.node.data.ReplyBatcher;
+import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.ReplicaLocator;
+import org.trixel.node.rpc.ScatterGather;
+import org.trixel.node.scheduler.CpuScheduler;
+import org.trixel.node.scheduler.memory.MemoryBudget;
+import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.node.scheduler.memory.PieceTaskRunner;
+import org.trixel.piece.cut.Batch;
+import org.trixel.piece.cut.HaloSupplements;
+import org.trixel.piece.cut.PieceSplitter;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.CopiedPiece;
+import org.trixel.protocol.v1.CopiedPieces;
+import org.trixel.protocol.v1.CopyRequest;
+import org.trixel.protocol.v1.CutProto;
+import org.trixel.protocol.v1.NodeStatus;
+import org.trixel.protocol.v1.PeersGrpc;
+
+/** Brings pieces and rims onto this node from the others, from its own site where it can, and serves theirs. */
+public final class PieceFetcher {
+    private static final Logger LOG = LoggerFactory.getLogger(PieceFetcher.class);
+    private static final int RIMS_AT_ONCE = 4;
+    /** A larger rim is gathered within the site, to spare the link. */
+    private static final int LARGEST_CROSSING_RIM_BYTES = 8 << 10;
+
+    /** A larger rim is gathered by each holder, which charges its parts as they come. */
+    private static final int MAX_COPIED_RIM_BYTES = Batch.MAX_PIECE_BYTES;
+
+    /** Room for the largest rim, in parts and joined, with its headers. */
+    private static final long MIN_ARRIVING_BYTES = 5 * HaloExchange.LARGEST_RIM_BYTES / 2;
+
+    private static final int MAX_UNCUTTABLE_REMEMBERED = 4096;
+
+    private final PeerNetwork network;
+    private final CatalogView catalog;
+    private final LocalPieces pieces;
+    private final HaloExchange exchange;
+    private final CpuScheduler cpu;
+    private final PieceTaskRunner work;
+    private final Consumer<Tile> onUncuttable;
+    /** What this node is fetching from other sites now. A twin that started later must not fetch it too. */
+    private final Set<PieceKey> crossing = ConcurrentHashMap.newKeySet();
+
+    /**
+     * For the pieces and rims on their way here. They wait for the senders' {@link PieceTaskRunner}, this node's too, so they
+     * cannot share its budget.
+     */
+    private final MemoryBudget arriving;
+
+    /** Finding that out takes seconds, and they are asked for again and again. */
+    private final Cache<PieceKey, Boolean> uncuttable =
+            CacheBuilder.newBuilder().maximumSize(MAX_UNCUTTABLE_REMEMBERED).build();
+
+    private final AtomicLong copied = new AtomicLong();
+    private final AtomicLong bytesWithinSite = new AtomicLong();
+    private final AtomicLong bytesCrossSite = new AtomicLong();
+
+    /** @param onUncuttable is told of a tile whose piece would be too large to cut from a larger tile's */
+    public PieceFetcher(
+            PeerNetwork network,
+            CatalogView catalog,
+            LocalPieces pieces,
+            HaloExchange exchange,
+            CpuScheduler cpu,
+            PieceTaskRunner work,
+            ParentBudget parent,
+            Consumer<Tile> onUncuttable) {
+        this.network = network;
+        this.catalog = catalog;
+        this.pieces = pieces;
+        this.exchange = exchange;
+        this.cpu = cpu;
+        this.work = work;
+        this.arriving = MemoryBudget.forUpkeep(
+                Math.max(MIN_ARRIVING_BYTES, parent.heapBytes() / 6), parent, ParentBudget.Role.HOLDER);
+        this.onUncuttable = onUncuttable;
+    }
+
+    /**
+     * Stores those that can be had now, and leaves the rest. A rim is gathered only if no holder gives a copy of it, since
+     * that takes a cut and a reply for each of its neighbours.
+     *
+     * @param waitsForTwins whether to leave it to a tile's first holder at this site to bring a piece across a link,
+     *     or to gather a rim
+     */
+    void fetch(List<ExpectedPieces.Duty> duties, boolean waitsForTwins) {
+        if (!pieces.hasRoom()) {
+            return;
+        }
+        Predicate<Tile> mayCross = tile -> !waitsForTwins || crossesFor(tile);
+        List<ExpectedPieces.Duty> left = copyAll(duties, new PieceSources(network, catalog.tileMap(), mayCross));
+        gather(
+                left.stream()
+                        .filter(duty -> duty.isRim() && mayCross.test(duty.key().tile()))
+                        .toList(),
+                () -> {});
+    }
+
+    /**
+     * Stores those rims of a widening whose round has come: see {@link SupplementDonors}. What its donor does not give is gathered.
+     * Fails with {@link ErrorCode#DATA_UNAVAILABLE} if it cannot tell whether one is too large.
+     *
+     * @param onOversized as for {@link #gather}
+     */
+    void backfill(List<ExpectedPieces.Duty> rims, int round, Runnable onOversized) {
+        if (!pieces.hasRoom()) {
+            return;
+        }
+        SupplementDonors donors = new SupplementDonors(network, catalog.tileMap());
+        List<ExpectedPieces.Duty> due = rims.stream()
+                .filter(rim -> donors.roundOf(rim.key().tile()) <= round)
+                .toList();
+        gather(copyAll(due, donors), onOversized);
+        due.forEach(this::checkNotInDoubt);
+    }
+
+    /** Only gathering a rim of a large batch shows that it can be gathered, and a usable halo cannot be taken back. */
+    private void checkNotInDoubt(ExpectedPieces.Duty rim) {
+        if (rim.batch().bytes() > HaloExchange.LARGEST_RIM_BYTES
+                && !pieces.has(rim.key())
+                && pieces.hasRoom()
+                && isWanted(rim.dataset().id(), rim.key().rim())) {
+            throw new TrixelException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    "Node %s cannot gather the wider halo of a large batch of '%s' now: it is short of memory, or nodes are"
+                            + " down. The widening stays pending. Run the same 'alter' again later, or cancel it with --cancel.",
+                    network.self(),
+                    rim.dataset().name());
+        }
+    }
+
+    /** Returns those that no source gave. */
+    private List<ExpectedPieces.Duty> copyAll(
+            List<ExpectedPieces.Duty> duties, ReplicaLocator<ExpectedPieces.Duty> sources) {
+        return new ScatterGather<>(network, sources, this::copyFrom, new IdleTimeout(Duration.ZERO), () -> {})
+                .run(duties);
+    }
+
+    /**
+     * Makes rims from the pieces that own their cells, as far as those can be had now.
+     *
+     * @param onOversized is run for a rim that is too large ever to be gathered; if it throws, the rest are left
+     */
+    void gather(List<ExpectedPieces.Duty> rims, Runnable onOversized) {
+        if (!pieces.hasRoom()) {
+            return;
+        }
+        try (TaskGroup taskGroup = new TaskGroup(RIMS_AT_ONCE)) {
+            SupplementGroup.of(rims, this::maxRimBytes)
+                    .forEach(group -> taskGroup.start(() -> tryToBuildRims(group, onOversized)));
+            taskGroup.awaitAll();
+        }
+    }
+
+    /** False once the widening to that halo has been cancelled. */
+    boolean isWanted(String dataset, Halo rim) {
+        return catalog.datasetById(dataset)
+                .filter(current -> current.ingestHalo().covers(rim))
+                .isPresent();
+    }
+
+    private void copyFrom(Member node, List<ExpectedPieces.Duty> duties, ScatterGather.Answers answers) {
+        List<PieceKey> fromAfar = network.isAtThisSite(node)
+                ? List.of()
+                : duties.stream().map(ExpectedPieces.Duty::key).toList();
+        CopyWindow window =
+                CopyWindow.of(duties.stream().mapToLong(this::maxCopyBytes).summaryStatistics());
+        crossing.addAll(fromAfar);
+        try {
+            arriving.with(cpu.upkeep(), window.heapBytes(), () -> copy(node, duties, window, answers));
+        } finally {
+            fromAfar.forEach(crossing::remove);
+        }
+    }
+
+    private long maxCopyBytes(ExpectedPieces.Duty duty) {
+        return duty.isRim()
+                ? Math.min(maxRimBytes(duty), MAX_COPIED_RIM_BYTES)
+                : duty.batch().largestPiece();
+    }
+
+    private void copy(Member node, List<ExpectedPieces.Duty> duties, CopyWindow window, ScatterGather.Answers answers) {
+        CopyRequest.Builder request = CopyRequest.newBuilder();
+        duties.forEach(duty -> request.addKeys(ModelWire.encode(duty.key()))
+                .addCutsBuilder()
+                .setDataset(duty.dataset().id())
+                .setHalo(ModelWire.encode(duty.batch().halo())));
+        Map<PieceKey, byte[]> unsynced = new LinkedHashMap<>();
+        AtomicLong bytes = new AtomicLong();
+        Consumer<CopiedPiece> receive = copy -> {
+            int index = copy.getItem();
+            if (copy.getOnItsWay()) {
+                answers.accept(List.of(index), () -> {});
+                return;
+            }
+            answers.accept(
+                    List.of(index),
+                    () -> unsynced.put(duties.get(index).key(), copy.getPiece().toByteArray()));
+            if (!node.equals(network.self())) {
+                (network.isAtThisSite(node) ? bytesWithinSite : bytesCrossSite)
+                        .addAndGet(copy.getPiece().size());
+            }
+            copied.incrementAndGet();
+            if (bytes.addAndGet(copy.getPiece().size()) >= CopyWindow.BYTES_A_SYNC) {
+                pieces.put(unsynced);
+                unsynced.clear();
+                bytes.set(0);
+            }
+        };
+        network.stream(
+                node,
+                PeersGrpc.getCopyMethod(),
+                request.build(),
+                window.repliesAhead(),
+                reply -> reply.getPiecesList().forEach(receive));
+        pieces.put(unsynced);
+    }
+
+    /** Whether this node is the one at its site to fetch a tile's pieces from afar, so that they cross only once. */
+    private boolean crossesFor(Tile tile) {
+        TileMap map = catalog.tileMap();
+        return Stream.concat(map.holders(tile).stream(), map.moves().getOrDefault(map.slotOf(tile), List.of()).stream())
+                .filter(node -> network.isAtThisSite(node) && !network.isSuspect(node))
+                .findFirst()
+                .orElse(network.self())
+                .equals(network.self());
+    }
+
+    public void report(NodeStatus.Builder status) {
+        status.setRepairedPieces(copied.get())
+                .setRepairBytesWithinSite(bytesWithinSite.get())
+                .setRepairBytesCrossSite(bytesCrossSite.get());
+    }
+
+    private void tryToBuildRims(SupplementGroup group, Runnable onOversized) {
+        PieceKey first = group.duties().getFirst().key();
+        if (!isWanted(group.dataset().id(), group.halo())) {
+            return;
+        }
+        // Most rims are far below their bound, and should not depend on the parent budget.
+        // A larger one's account grows.
+        long expected = Math.min(2 * group.maxBytes(), MemoryBudget.UPKEEP_GUARANTEED_BYTES);
+        try {
+            arriving.withAccount(cpu.upkeep(), expected, account -> account.run(() -> buildRims(group)));
+        } catch (TrixelException e) {
+            List<SupplementGroup> tiles = group.tileByTile();
+            if (tiles.size() > 1 && isLasting(e)) {
+                // One bad source would otherwise fail the same group in every round.
+                tiles.forEach(tile -> tryToBuildRims(tile, onOversized));
+                return;
+            }
+            LOG.info("Cannot build the rims of {} now: {}", first.tile(), e.getMessage());
+            if (e.code() == ErrorCode.LIMIT_EXCEEDED) {
+                onOversized.run();
+            }
+        }
+    }
+
+    private static boolean isLasting(TrixelException failure) {
+        return failure.code().isRefusal() || failure.code() == ErrorCode.INTERNAL;
+    }
+
+    /** As if it took the whole of every piece that it draws on. */
+    private long maxRimBytes(ExpectedPieces.Duty rim) {
+        long sources = HaloExchange.sources(
+                        rim.dataset(),
+                        rim.batch(),
+                        rim.key().tile(),
+                        rim.key().rim(),
+                        catalog.tileMap().tiling())
+                .count();
+        return Math.min(rim.batch().bytes(), sources * rim.batch().largestPiece());
+    }
+
+    private void buildRims(SupplementGroup group) {
+        Map<Tile, GatheredSupplements> gathered =
+                exchange.gatherAll(group.dataset(), group.targets(), group.halo(), new JobTrafficCounter(network));
+        List<PieceKey> whole = group.duties().stream()
+                .map(ExpectedPieces.Duty::key)
+                .filter(key -> gathered.get(key.tile()).isWhole())
+                .toList();
+        if (whole.size() < group.duties().size()) {
+            LOG.info(
+                    "Cannot build {} rims of '{}' now: no node has some of their cells",
+                    group.duties().size() - whole.size(),
+                    group.dataset().name());
+        }
+        Map<PieceKey, byte[]> rims = new LinkedHashMap<>();
+        MemoryAccount account = MemoryAccount.current();
+        cpu.run(
+                cpu.upkeep(),
+                () -> account.run(() -> whole.forEach(key -> rims.put(
+                        key,
+                        HaloSupplements.join(gathered.get(key.tile()).parts().getOrDefault(key.batch(), List.of()))))));
+        pieces.put(rims);
+    }
+
+    /** A tile that is being split from one of this node's has its piece cut from that one's. */
+    private Optional<byte[]> cut(PieceKey key, CutProto cut) {
+        TileMap map = catalog.tileMap();
+        if (uncuttable.getIfPresent(key) != null) {
+            return Optional.empty();
+        }
+        try {
+            return catalog.datasetById(cut.getDataset())
+                    .flatMap(dataset -> map.lineage(key.tile()).stream()
+                            .flatMap(larger -> pieces
+                                    .read(
+                                            new PieceKey(key.batch(), larger),
+                                            source -> PieceSplitter.to(
+                                                    key.tile(),
+                                                    source,
+                                                    dataset,
+                                                    ModelWire.decode(cut.getHalo()),
+                                                    map.tiling()))
+                                    .stream())
+                            .findFirst());
+        } catch (TrixelException e) {
+            if (e.code() != ErrorCode.LIMIT_EXCEEDED) {
+                throw e;
+            }
+            LOG.warn("Cannot cut {}: {}", key, e.getMessage());
+            uncuttable.put(key, true);
+            return Optional.empty();
+        }
+    }
+
+    public void serve(Member caller, CopyRequest request, Consumer<CopiedPieces> replies) {
+        boolean near = network.isAtThisSite(caller);
+        ReplyBatcher<CopiedPiece> copies = new ReplyBatcher<>(some -> {
+            if (!near) {
+                long bytes =
+                        some.stream().mapToLong(copy -> copy.getPiece().size()).sum();
+                InterruptibleWaits.sleep(network.linkBudget().reserve(caller.site(), bytes));
+            }
+            replies.accept(CopiedPieces.newBuilder().addAllPieces(some).build());
+        });
+        work.runEach(
+                request.getKeysCount(),
+                item -> offer(ModelWire.decode(request.getKeys(item)), request.getCuts(item), near),
+                (offer, item) ->
+                        offer.ifPresent(copy -> copies.add(copy.setItem(item).build())));
+        copies.flush();
+        request.getKeysList().stream()
+                .map(ModelWire::decode)
+                .filter(key -> uncuttable.getIfPresent(key) != null)
+                .map(PieceKey::tile)
+                .distinct()
+                .forEach(onUncuttable);
+    }
+
+    private Optional<CopiedPiece.Builder> offer(PieceKey key, CutProto cut, boolean near) {
+        // Before reading, since the piece may arrive in between.
+        boolean onItsWay = near && crossing.contains(key);
+        Optional<byte[]> held = key.rim().equals(Halo.NONE)
+                ? pieces.readCharged(key).or(() -> cut(key, cut))
+                : pieces.readCharged(key, near ? MAX_COPIED_RIM_BYTES : LARGEST_CROSSING_RIM_BYTES);
+        return held.map(piece -> CopiedPiece.newBuilder().setPiece(UnsafeByteOperations.unsafeWrap(piece)))
+                .or(() -> onItsWay ? Optional.of(CopiedPiece.newBuilder().setOnItsWay(true)) : Optional.empty());
+    }
+}

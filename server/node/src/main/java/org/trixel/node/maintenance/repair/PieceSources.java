@@ -1,0 +1,43 @@
+package org.trixel.node.maintenance.repair;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.ReplicaLocator;
+
+/**
+ * Where a missing piece may be had: from its tile's holders, or cut from a larger tile that is still being split.
+ *
+ * @param mayCross whether this node may fetch a tile's pieces from other sites
+ */
+record PieceSources(PeerNetwork network, TileMap map, Predicate<Tile> mayCross)
+        implements ReplicaLocator<ExpectedPieces.Duty> {
+    @Override
+    public List<Member> holders(ExpectedPieces.Duty duty) {
+        Tile tile = duty.key().tile();
+        List<Tile> lineage = map.lineage(tile);
+        Tile whole = lineage.isEmpty() || map.isLeaf(tile) ? tile : lineage.getFirst();
+        // When a slot moves to another site, the second holder there copies from the first.
+        Stream<Member> holders = Stream.concat(
+                        map.holders(whole).stream(), map.moves().getOrDefault(map.slotOf(tile), List.of()).stream())
+                .distinct();
+        // This node lacks the piece, so it is a source only if it can cut it.
+        boolean canBeCut = !duty.isRim() && !lineage.isEmpty();
+        return reachable(tile, holders.filter(node -> canBeCut || !node.equals(network.self())));
+    }
+
+    @Override
+    public Collection<Member> standIns(ExpectedPieces.Duty duty) {
+        Tile tile = duty.key().tile();
+        return reachable(tile, duty.batch().standIns(tile).stream());
+    }
+
+    private List<Member> reachable(Tile tile, Stream<Member> nodes) {
+        return (mayCross.test(tile) ? nodes : nodes.filter(network::isAtThisSite)).toList();
+    }
+}

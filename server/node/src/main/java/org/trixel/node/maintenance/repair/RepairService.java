@@ -1,0 +1,208 @@
+package org.trixel.node.maintenance.repair;
+
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.node.data.HaloExchange;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.node.data.PieceRemovalGuard;
+import org.trixel.node.scheduler.MaintenanceDelay;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+
+/**
+ * Keeps this node's disk in step with the catalog, unaided: after it was down, was wiped or found damage. One thread
+ * surveys what is missing, one fetches it, and one scrubs. Answers never depend on this; it only restores the copies.
+ */
+public final class RepairService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RepairService.class);
+    private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+
+    private final Catalog catalog;
+    private final LocalPieces pieces;
+    private final ExpectedPieces expectedPieces;
+    private final PieceFetcher pieceFetcher;
+    private final MissingPieces missingPieces;
+    private final HaloBackfills backfills;
+    private final AntiEntropyScan antiEntropyScan;
+    private final LogReplayBarrier replay;
+    private final Semaphore fetchDue = new Semaphore(0);
+
+    /** While pieces keep coming, this node leaves to its twins the pieces that they will fetch from other sites. */
+    private final IdleTimeout forTwins = new IdleTimeout(Duration.ofSeconds(15));
+
+    private final List<Thread> threads;
+
+    /** Being fetched. The gaps learn of them only when all have come, which may take minutes. */
+    private volatile List<ExpectedPieces.Duty> underWay = List.of();
+
+    public RepairService(
+            Member self,
+            Catalog catalog,
+            LocalPieces pieces,
+            PieceRemovalGuard removals,
+            PieceFetcher pieceFetcher,
+            MaintenanceDelay hold) {
+        this.catalog = catalog;
+        this.pieces = pieces;
+        this.pieceFetcher = pieceFetcher;
+        expectedPieces = new ExpectedPieces(self, catalog.view(), removals::surveyedMap);
+        missingPieces = new MissingPieces(expectedPieces, pieces::has);
+        backfills = new HaloBackfills(expectedPieces, pieces::has);
+        antiEntropyScan = new AntiEntropyScan(self, catalog.view(), expectedPieces, removals, this::review);
+        replay = new LogReplayBarrier(catalog::isReady, () -> catalog.view().index(), LogReplayBarrier.MAX_HOLD);
+        catalog.onChange(antiEntropyScan::request);
+        pieces.onLoss(antiEntropyScan::noteLoss);
+        Scrubber scrubber = new Scrubber(expectedPieces, pieces, replay, this::review);
+        threads = List.of(
+                loop("survey", hold, () -> whenDue(antiEntropyScan.due(), antiEntropyScan::run)),
+                loop("refill", hold, () -> whenDue(fetchDue, this::fetch)),
+                loop("scrub", hold, scrubber::restAndScrub));
+    }
+
+    /** The pieces that this node lacks at a version; empty if it cannot tell in time. */
+    public Optional<MissingPieces.Total> missingAt(long version, Duration timeout) {
+        return antiEntropyScan.await(basis -> basis.version() >= version, timeout)
+                ? Optional.of(missingPieces.total())
+                : Optional.empty();
+    }
+
+    /** The slots in which it lacks something, as of a log entry; empty if it cannot tell in time. */
+    public Optional<BitSet> incompleteSlotsAt(long index, Duration timeout) {
+        return antiEntropyScan.await(basis -> basis.index() >= index, timeout)
+                ? Optional.of(missingPieces.slotsThrough(index))
+                : Optional.empty();
+    }
+
+    /** How many it lacks that only pending changes of the map need. */
+    public long piecesAwaited() {
+        long reviewed = missingPieces.piecesAhead();
+        return reviewed
+                - underWay.stream()
+                        .filter(duty -> duty.isAhead() && pieces.has(duty.key()))
+                        .count();
+    }
+
+    /**
+     * Stores one round's rims of a halo that is being widened, as far as their cells can be had now. Stops if the widening or
+     * the call is cancelled, and fails with {@link ErrorCode#LIMIT_EXCEEDED} if a rim is too large to be gathered at all.
+     */
+    public void backfill(String name, Halo halo, int round) {
+        Dataset widened = catalog.view()
+                .dataset(name)
+                .orElseThrow(
+                        () -> new TrixelException(ErrorCode.UNKNOWN_DATASET, "Dataset '%s' has been dropped.", name));
+        backfills.run(
+                widened, halo, () -> pieceFetcher.isWanted(widened.id(), halo), rims -> store(rims, round, name, halo));
+    }
+
+    private void store(List<ExpectedPieces.Duty> rims, int round, String name, Halo halo) {
+        pieceFetcher.backfill(rims, round, () -> {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "A halo of %s cannot be added to the cells that '%s' holds, even with --force: a tile would need over"
+                            + " %d MiB from one batch. The widening is cancelled. Choose a narrower halo, or create a"
+                            + " dataset with this one and ingest into that.",
+                    halo,
+                    name,
+                    HaloExchange.LARGEST_RIM_BYTES >> 20);
+        });
+    }
+
+    private void review(String dataset, StoredBatch batch) {
+        if (missingPieces.isEmpty()) {
+            forTwins.progressed();
+        }
+        if (missingPieces.review(dataset, batch)) {
+            fetchDue.release();
+        }
+    }
+
+    private ExpectedPiecePages newOrder() {
+        boolean waitsForTwins = !forTwins.isOver();
+        return new ExpectedPiecePages(lacking -> fetch(lacking, waitsForTwins), missingPieces::review);
+    }
+
+    private void fetch(List<ExpectedPieces.Duty> lacking, boolean waitsForTwins) {
+        underWay = lacking;
+        pieceFetcher.fetch(lacking, waitsForTwins);
+        if (lacking.stream().anyMatch(duty -> pieces.has(duty.key()))) {
+            forTwins.progressed();
+        }
+        underWay = List.of();
+    }
+
+    private Stream<ExpectedPieces.Duty> lacking(Stream<ExpectedPieces.Duty> wanted) {
+        return wanted.filter(duty -> !pieces.has(duty.key()));
+    }
+
+    private void fetch() {
+        // All pieces come before any rim, since only they are at risk.
+        ExpectedPiecePages ofPieces = newOrder();
+        missingPieces.forEachBatch(
+                (dataset, batch) -> ofPieces.add(dataset, batch, lacking(expectedPieces.pieces(dataset, batch))));
+        ofPieces.flush();
+        ExpectedPiecePages ofRims = newOrder();
+        missingPieces.forEachBatch((dataset, batch) -> {
+            if (expectedPieces.hasRims(dataset, batch)) {
+                ofRims.add(dataset, batch, lacking(expectedPieces.rims(dataset, batch)));
+            }
+        });
+        ofRims.flush();
+        if (!missingPieces.isEmpty()) {
+            InterruptibleWaits.sleep(RETRY_PAUSE);
+            fetchDue.release();
+        }
+    }
+
+    private void whenDue(Semaphore due, Runnable round) {
+        InterruptibleWaits.acquire(due, 1);
+        replay.awaitOpen();
+        due.drainPermits();
+        try {
+            round.run();
+        } catch (RuntimeException e) {
+            due.release();
+            throw e;
+        }
+    }
+
+    private static Thread loop(String name, MaintenanceDelay hold, Runnable round) {
+        return Thread.ofPlatform().name(name).daemon().start(() -> {
+            while (!Thread.currentThread().isInterrupted()) {
+                try {
+                    hold.awaitLifted();
+                    round.run();
+                } catch (RuntimeException e) {
+                    pauseAfter(name, e);
+                }
+            }
+        });
+    }
+
+    private static void pauseAfter(String name, RuntimeException failure) {
+        try {
+            InterruptibleWaits.sleep(RETRY_PAUSE);
+            LOG.warn("The {} failed, and will be tried again", name, failure);
+        } catch (TrixelException _) {
+            // The node is stopping, which is also why the round failed.
+        }
+    }
+
+    @Override
+    public void close() {
+        threads.forEach(Thread::interrupt);
+    }
+}

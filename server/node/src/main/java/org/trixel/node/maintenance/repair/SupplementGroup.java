@@ -1,0 +1,105 @@
+package org.trixel.node.maintenance.repair;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.node.data.HaloExchange;
+
+/**
+ * Rims of one dataset and halo that are gathered in the same calls, and stored with one sync. A call costs more than
+ * cutting a small rim does.
+ *
+ * @param maxBytes what all of them are expected to take, at most
+ */
+record SupplementGroup(List<ExpectedPieces.Duty> duties, long maxBytes) {
+    /** Each may name a few hundred source tiles. */
+    private static final int MAX_RIMS = 256;
+
+    /** Larger rims gain nothing by sharing calls with other tiles', and are better gathered side by side. */
+    private static final long MAX_BYTES_OF_SEVERAL_TILES = 2 << 20;
+
+    static List<SupplementGroup> of(List<ExpectedPieces.Duty> rims, ToLongFunction<ExpectedPieces.Duty> maxBytesOf) {
+        List<SupplementGroup> groups = new ArrayList<>();
+        for (List<ExpectedPieces.Duty> alike :
+                grouped(rims, rim -> List.of(rim.dataset().id(), rim.key().rim()))) {
+            SupplementGroup open = new SupplementGroup(List.of(), 0);
+            for (List<ExpectedPieces.Duty> ofTile : byTile(alike)) {
+                SupplementGroup next = new SupplementGroup(
+                        ofTile, ofTile.stream().mapToLong(maxBytesOf).sum());
+                if (open.duties.isEmpty() || open.hasRoomFor(next)) {
+                    open = open.with(next);
+                } else {
+                    groups.add(open);
+                    open = next;
+                }
+            }
+            groups.add(open);
+        }
+        return groups;
+    }
+
+    /** A tile with many or large batches has several lists, so that each stays within the limit for one tile. */
+    private static List<List<ExpectedPieces.Duty>> byTile(List<ExpectedPieces.Duty> rims) {
+        List<List<ExpectedPieces.Duty>> lists = new ArrayList<>();
+        for (List<ExpectedPieces.Duty> ofTile : grouped(rims, rim -> rim.key().tile())) {
+            long largestBatch =
+                    ofTile.stream().mapToLong(rim -> rim.batch().bytes()).max().orElseThrow();
+            lists.addAll(Lists.partition(
+                    ofTile, Math.clamp(HaloExchange.LARGEST_RIM_BYTES / 2 / (largestBatch + 1), 1, MAX_RIMS)));
+        }
+        return lists;
+    }
+
+    private static Collection<List<ExpectedPieces.Duty>> grouped(
+            List<ExpectedPieces.Duty> rims, Function<ExpectedPieces.Duty, ?> key) {
+        return rims.stream()
+                .collect(groupingBy(key, LinkedHashMap::new, toList()))
+                .values();
+    }
+
+    private boolean hasRoomFor(SupplementGroup next) {
+        return duties.size() + next.duties.size() <= MAX_RIMS
+                && maxBytes + next.maxBytes <= MAX_BYTES_OF_SEVERAL_TILES
+                && !duties.getLast()
+                        .key()
+                        .tile()
+                        .equals(next.duties.getFirst().key().tile());
+    }
+
+    private SupplementGroup with(SupplementGroup next) {
+        return new SupplementGroup(
+                Stream.concat(duties.stream(), next.duties.stream()).toList(), maxBytes + next.maxBytes);
+    }
+
+    List<SupplementGroup> tileByTile() {
+        return grouped(duties, rim -> rim.key().tile()).stream()
+                .map(ofTile -> new SupplementGroup(ofTile, maxBytes))
+                .toList();
+    }
+
+    Dataset dataset() {
+        return duties.getFirst().dataset();
+    }
+
+    Halo halo() {
+        return duties.getFirst().key().rim();
+    }
+
+    List<HaloExchange.Target> targets() {
+        return grouped(duties, rim -> rim.key().tile()).stream()
+                .map(ofTile -> new HaloExchange.Target(
+                        ofTile.getFirst().key().tile(),
+                        ofTile.stream().map(ExpectedPieces.Duty::batch).toList()))
+                .toList();
+    }
+}

@@ -1,0 +1,126 @@
+package org.trixel.node.maintenance.split;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.SplitSettings;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.maintenance.MaintenancePlanner;
+import org.trixel.node.maintenance.split.HotTiles.Hot;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.v1.NodeHeat;
+
+/** Splits hot tiles, a round at a time. A round begins only when the one before has been switched. */
+public final class AutomaticSplitter implements MaintenancePlanner {
+    /** Parent and children are both stored until the switch. A round copies this much of all that is held, at most. */
+    private static final double ROOM_A_ROUND = 0.25;
+
+    private static final Duration BETWEEN_TRIES = Duration.ofMinutes(15);
+    private static final int MOST_REMEMBERED = 10_000;
+
+    private final CatalogView catalog;
+    private final SplitProposer splitProposer;
+    private final Stopwatch sinceRound = new Stopwatch();
+    /** The bytes that tiles had when no division helped. They are weighed again when they have grown by half. */
+    private final Cache<Tile, Long> indivisible =
+            CacheBuilder.newBuilder().maximumSize(MOST_REMEMBERED).build();
+
+    /** One of these that is hot again has had its split cancelled. Trying at once would copy in vain, round after round. */
+    private final Cache<Tile, Boolean> begun = CacheBuilder.newBuilder()
+            .maximumSize(MOST_REMEMBERED)
+            .expireAfterWrite(BETWEEN_TRIES)
+            .build();
+
+    private Activity seen = new Activity(-1, 0, 0);
+    private boolean isAtRest;
+
+    /** Every job and every ingest is an entry of the log, but their scans and repairs may go on after it. */
+    private record Activity(long logIndex, long bytes, double scanSeconds) {}
+
+    public AutomaticSplitter(PeerNetwork network, Catalog catalog) {
+        this.catalog = catalog.view();
+        this.splitProposer = new SplitProposer(network, catalog);
+    }
+
+    @Override
+    public void plan() {
+        SplitSettings settings = catalog.splitting();
+        TileMap map = catalog.tileMap();
+        if (!settings.isOn() || !map.pendingSplits().isEmpty()) {
+            sinceRound.restart();
+        } else if (sinceRound.elapsed().compareTo(settings.interval()) >= 0
+                && !(isAtRest && seen.logIndex() == catalog.index())) {
+            sinceRound.restart();
+            round(map, settings);
+        }
+    }
+
+    private void round(TileMap map, SplitSettings settings) {
+        long logIndex = catalog.index();
+        LoadSurvey survey = splitProposer.survey(map);
+        List<Hot> found = HotTiles.find(survey, settings);
+        List<Hot> hot = affordable(found, map, survey);
+        Activity now = new Activity(
+                logIndex,
+                bytesOf(survey),
+                survey.nodes().values().stream()
+                        .mapToDouble(NodeHeat::getScanSeconds)
+                        .sum());
+        isAtRest = now.equals(seen) && found.stream().allMatch(this::isIndivisible);
+        seen = now;
+        List<ChildPlacement.Plan> plans = plans(hot, map);
+        splitProposer.begin(plans, survey, (_, _) -> {});
+        plans.forEach(plan -> begun.put(plan.heat().tile(), true));
+    }
+
+    private List<Hot> affordable(List<Hot> all, TileMap map, LoadSurvey survey) {
+        List<Hot> chosen = new ArrayList<>();
+        double room = ROOM_A_ROUND * bytesOf(survey);
+        for (Hot hot : all) {
+            Tile tile = hot.heat().tile();
+            boolean isFree = begun.getIfPresent(tile) == null
+                    && map.isLeaf(tile)
+                    && !map.moves().containsKey(map.slotOf(tile));
+            if (isFree && !isIndivisible(hot)) {
+                room -= hot.heat().bytes() * map.holders(tile).size();
+                if (chosen.size() == SplitProposer.MOST_AT_ONCE || (room < 0 && !chosen.isEmpty())) {
+                    break;
+                }
+                chosen.add(hot);
+            }
+        }
+        return chosen;
+    }
+
+    private boolean isIndivisible(Hot hot) {
+        Long tried = indivisible.getIfPresent(hot.heat().tile());
+        return tried != null && hot.heat().bytes() <= 1.5 * tried;
+    }
+
+    private List<ChildPlacement.Plan> plans(List<Hot> tiles, TileMap map) {
+        Map<Tile, List<SplitForecast>> forecasts = splitProposer.weigh(
+                tiles.stream().map(hot -> hot.heat().tile()).toList(), SplitShape::possibleFor, map);
+        List<ChildPlacement.Plan> plans = new ArrayList<>();
+        for (Hot hot : tiles) {
+            Tile tile = hot.heat().tile();
+            SplitPolicy.best(forecasts.getOrDefault(tile, List.of()), hot.childBytes())
+                    .ifPresentOrElse(forecast -> plans.add(new ChildPlacement.Plan(hot.heat(), forecast)), () -> {
+                        if (forecasts.containsKey(tile)) {
+                            indivisible.put(tile, hot.heat().bytes());
+                        }
+                    });
+        }
+        return plans;
+    }
+
+    private static long bytesOf(LoadSurvey survey) {
+        return survey.nodes().values().stream().mapToLong(NodeHeat::getBytes).sum();
+    }
+}

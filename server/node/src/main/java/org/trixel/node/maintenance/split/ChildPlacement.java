@@ -1,0 +1,170 @@
+package org.trixel.node.maintenance.split;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.placement.TileSplit;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.maintenance.split.LoadSurvey.Heat;
+import org.trixel.protocol.v1.NodeHeat;
+
+/**
+ * Gives children their slots, the largest first, each where nodes are emptiest and idlest for their capacity. Only slots
+ * at the parent's sites will do, so that children are filled within each site. It reads nothing but its arguments.
+ */
+final class ChildPlacement {
+    /** One job tends to read all of a tile's children, so spreading them counts beside evening out the nodes. */
+    private static final double SPREAD = 1;
+
+    private static final double COST_OF_A_DOWN_NODE = 1e6;
+    /** Empty children are spread too, since they may yet fill. Each counts as this part of a mean one. */
+    private static final double LIGHTEST = 0.1;
+
+    private final TileMap map;
+    private final Map<Member, Account> accounts = new HashMap<>();
+    private final Map<Set<String>, int[]> slotsBySites = new HashMap<>();
+    private final Account[][] holders = new Account[TileMap.SLOTS][];
+    private final double capacity;
+    private final double fairBytes;
+    private final double fairLoad;
+
+    /** A tile, and how it is to be divided. */
+    record Plan(Heat heat, SplitForecast forecast) {}
+
+    private static final class Account {
+        final String site;
+        final double capacity;
+        final boolean isUp;
+        double bytes;
+        double load;
+        /** Its part of the tile that is being placed. */
+        double siblings;
+
+        Account(String site, double capacity, boolean isUp, NodeHeat heat) {
+            this.site = site;
+            this.capacity = capacity;
+            this.isUp = isUp;
+            bytes = heat.getBytes() + heat.getArrivingBytes();
+            load = heat.getLoad();
+        }
+    }
+
+    private ChildPlacement(TileMap map, LoadSurvey survey, ToDoubleFunction<Member> weight) {
+        this.map = map;
+        for (Member node : map.federation().members()) {
+            NodeHeat heat = survey.nodes().getOrDefault(node, NodeHeat.getDefaultInstance());
+            boolean isUp = survey.nodes().containsKey(node);
+            accounts.put(node, new Account(node.site(), Math.max(weight.applyAsDouble(node), 1e-9), isUp, heat));
+        }
+        Arrays.setAll(
+                holders,
+                slot -> map.holdersOfSlot(slot).stream().map(accounts::get).toArray(Account[]::new));
+        capacity = total(account -> account.capacity);
+        fairBytes = Math.max(total(account -> account.bytes) / capacity, 1e-9);
+        fairLoad = Math.max(total(account -> account.load) / capacity, 1e-9);
+    }
+
+    /** Returns a pending split for each plan. */
+    static List<TileSplit> place(List<Plan> plans, TileMap map, LoadSurvey survey, ToDoubleFunction<Member> weight) {
+        ChildPlacement placement = new ChildPlacement(map, survey, weight);
+        plans.forEach(plan -> placement.charge(map.slotOf(plan.heat().tile()), plan.heat(), -1));
+        return plans.stream().map(placement::place).toList();
+    }
+
+    private TileSplit place(Plan plan) {
+        Tile tile = plan.heat().tile();
+        SplitForecast forecast = plan.forecast();
+        double[] shares = sharesOf(forecast);
+        int[] allowed = slotsBySites.computeIfAbsent(sitesOf(map.slotOf(tile)), this::slotsAt);
+        ToDoubleFunction<Account> cost = costFor(plan.heat());
+        accounts.values().forEach(account -> account.siblings = 0);
+        Integer[] slots = new Integer[shares.length];
+        IntStream.range(0, shares.length)
+                .boxed()
+                .sorted(Comparator.comparingDouble(child -> -shares[child]))
+                .forEachOrdered(child -> {
+                    // Many slots have the same holders. Starting elsewhere each time spreads children over them.
+                    int first = Math.floorMod((tile.hashCode() + child) * 0x9E3779B1, allowed.length);
+                    slots[child] = cheapest(allowed, first, cost, shares[child] * SPREAD * fairSpread(tile));
+                    charge(slots[child], plan.heat(), shares[child]);
+                });
+        return new TileSplit(
+                tile, forecast.splitShape().levels(), forecast.splitShape().parts(), List.of(slots), true);
+    }
+
+    /** A node's fullness, as a multiple of what is fair. Bytes and load count as the tile is heavy in each. */
+    private ToDoubleFunction<Account> costFor(Heat heat) {
+        double byLoad = heat.load() / holders[map.slotOf(heat.tile())].length / fairLoad;
+        double loadPart = byLoad == 0 ? 0 : byLoad / (byLoad + heat.bytes() / fairBytes);
+        double spread = SPREAD * fairSpread(heat.tile());
+        return node ->
+                (1 - loadPart) * node.bytes / fairBytes + loadPart * node.load / fairLoad + spread * node.siblings;
+    }
+
+    private int cheapest(int[] allowed, int first, ToDoubleFunction<Account> cost, double added) {
+        int best = allowed[first];
+        double least = Double.MAX_VALUE;
+        for (int index = 0; index < allowed.length; index++) {
+            int slot = allowed[(first + index) % allowed.length];
+            double sum = 0;
+            for (Account node : holders[slot]) {
+                sum += node.isUp ? (cost.applyAsDouble(node) + added / 2) / node.capacity : COST_OF_A_DOWN_NODE;
+            }
+            if (sum < least) {
+                least = sum;
+                best = slot;
+            }
+        }
+        return best;
+    }
+
+    private void charge(int slot, Heat heat, double share) {
+        for (Account node : holders[slot]) {
+            long twins = Arrays.stream(holders[slot])
+                    .filter(other -> other.site.equals(node.site))
+                    .count();
+            node.bytes += share * heat.bytes();
+            node.load += share * heat.loadBySite().getOrDefault(node.site, 0.0) / twins;
+            node.siblings += share;
+        }
+    }
+
+    /** Scales a node's part of a tile so that an even spread over all nodes gives 1. */
+    private double fairSpread(Tile tile) {
+        return capacity / holders[map.slotOf(tile)].length;
+    }
+
+    private double total(ToDoubleFunction<Account> figure) {
+        return accounts.values().stream().mapToDouble(figure).sum();
+    }
+
+    private static double[] sharesOf(SplitForecast forecast) {
+        double lightest = LIGHTEST / forecast.children().size();
+        return forecast.children().stream()
+                .mapToDouble(bytes -> Math.max(lightest, (double) bytes / Math.max(forecast.bytes(), 1)))
+                .toArray();
+    }
+
+    /** Those that are not being moved, if there are any. */
+    private int[] slotsAt(Set<String> sites) {
+        int[] all = IntStream.range(0, TileMap.SLOTS)
+                .filter(slot -> sitesOf(slot).equals(sites))
+                .toArray();
+        int[] settled = Arrays.stream(all)
+                .filter(slot -> !map.moves().containsKey(slot))
+                .toArray();
+        return settled.length > 0 ? settled : all;
+    }
+
+    private Set<String> sitesOf(int slot) {
+        return map.holdersOfSlot(slot).stream().map(Member::site).collect(Collectors.toSet());
+    }
+}

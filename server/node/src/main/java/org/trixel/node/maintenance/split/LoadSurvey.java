@@ -1,0 +1,59 @@
+package org.trixel.node.maintenance.split;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.HeatRequest;
+import org.trixel.protocol.v1.NodeHeat;
+import org.trixel.protocol.v1.PeersGrpc;
+
+/** What the nodes that are up say of their heat. It is stored nowhere: whoever needs it asks again. */
+public record LoadSurvey(Map<Member, NodeHeat> nodes) {
+
+    /** One tile, by all its holders' words. */
+    public record Heat(Tile tile, long bytes, Map<String, Double> loadBySite) {
+        public double load() {
+            return loadBySite.values().stream().mapToDouble(Double::doubleValue).sum();
+        }
+
+        private Heat and(Heat other) {
+            Map<String, Double> loads = new HashMap<>(loadBySite);
+            other.loadBySite.forEach((site, load) -> loads.merge(site, load, Double::sum));
+            return new Heat(tile, Math.max(bytes, other.bytes), loads);
+        }
+    }
+
+    public static LoadSurvey take(PeerNetwork network, Collection<Member> members, HeatRequest request) {
+        Map<Member, NodeHeat> answers = new ConcurrentHashMap<>();
+        TaskGroup.forEach(members, member -> {
+            try {
+                answers.put(member, network.call(member, PeersGrpc.getHeatMethod(), request));
+            } catch (TrixelException _) {
+                // It is down. Its twins speak for its tiles.
+            }
+        });
+        Map<Member, NodeHeat> inOrder = new LinkedHashMap<>();
+        members.stream().filter(answers::containsKey).forEach(member -> inOrder.put(member, answers.get(member)));
+        return new LoadSurvey(inOrder);
+    }
+
+    /** The tiles that any node named. */
+    public List<Heat> tiles() {
+        Map<Tile, Heat> tiles = new TreeMap<>();
+        nodes.forEach((node, heat) -> heat.getHottestList().forEach(named -> {
+            Tile tile = ModelWire.decode(named.getTile());
+            tiles.merge(tile, new Heat(tile, named.getBytes(), Map.of(node.site(), named.getLoad())), Heat::and);
+        }));
+        return List.copyOf(tiles.values());
+    }
+}

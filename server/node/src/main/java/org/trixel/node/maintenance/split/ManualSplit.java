@@ -1,0 +1,191 @@
+package org.trixel.node.maintenance.split;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.placement.TileSplit;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.node.maintenance.split.LoadSurvey.Heat;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.piece.DerivedPiece;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.v1.HeatRequest;
+import org.trixel.protocol.v1.NodeHeat;
+import org.trixel.protocol.v1.Progress;
+import org.trixel.protocol.v1.SelectionProto;
+import org.trixel.protocol.v1.SplitRequest;
+
+/** One operator's request to split some tiles. It begins the splits and watches; the steward switches them. */
+public final class ManualSplit {
+    private static final Duration CATALOG_WAIT = Duration.ofSeconds(10);
+    private static final Duration PAUSE = Duration.ofMillis(300);
+
+    private final PeerNetwork network;
+    private final Catalog catalog;
+    private final SplitProposer splitProposer;
+    private final List<Tile> tiles;
+    private final SplitShape splitShape;
+    private final IdleTimeout idleTimeout;
+    /** The bytes of all copies of a tile's children. */
+    private final Map<Tile, Long> expected = new HashMap<>();
+
+    /** Those that were begun or seen pending. One that then has no split was cancelled, and would be again. */
+    private final Set<Tile> begun = new HashSet<>();
+
+    private record State(long switched, long arrivedBytes) {}
+
+    public ManualSplit(PeerNetwork network, Catalog catalog, SplitRequest request) {
+        this.network = network;
+        this.catalog = catalog;
+        splitProposer = new SplitProposer(network, catalog);
+        tiles = request.getTilesList().stream()
+                .map(ModelWire::decode)
+                .distinct()
+                .toList();
+        splitShape = SplitShape.of(request.getDivision());
+        idleTimeout = new IdleTimeout(Duration.ofMillis(request.getTimeoutMillis()));
+    }
+
+    public void run(Consumer<Progress> replies) {
+        catalog.sync(CATALOG_WAIT);
+        tiles.forEach(this::check);
+        SplitLimits.checkPeriods(tiles, splitShape, catalog.view());
+        State last = new State(0, 0);
+        double shown = 0;
+        while (last.switched() < tiles.size()) {
+            beginSome(catalog.view().tileMap());
+            InterruptibleWaits.sleep(PAUSE);
+            TileMap map = catalog.view().tileMap();
+            State now = new State(tiles.stream().filter(map::isSplit).count(), arrivedBytes(map));
+            // Only what the operator can see counts, since bytes may arrive for other reasons.
+            double fraction = fraction(now, map);
+            if (fraction > shown || now.switched() > last.switched()) {
+                shown = fraction;
+                idleTimeout.progressed();
+                replies.accept(Progress.newBuilder().setFraction(fraction).build());
+            } else if (idleTimeout.isOver()) {
+                throw stalled(now);
+            }
+            last = now;
+        }
+    }
+
+    private void check(Tile tile) {
+        TileMap map = catalog.view().tileMap();
+        splitShape.childrenOf(tile);
+        if (!map.isLeaf(tile) && !map.isSplit(tile)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "The map has no tile of trixel %d with that period. `trixel map` lists those that it has.",
+                    tile.trixel().id());
+        }
+    }
+
+    private void checkNoneCancelled(TileMap map) {
+        for (Tile tile : tiles) {
+            if (map.splitOf(tile).isPresent()) {
+                begun.add(tile);
+            } else if (begun.contains(tile) && hasNoSplit(tile)) {
+                throw new TrixelException(
+                        ErrorCode.DATA_UNAVAILABLE,
+                        "The split of %s was cancelled, and the tile is as it was. Either nodes were down or full (see"
+                                + " `trixel status`), or a child's piece would be over %d MiB (see the holders' logs):"
+                                + " then split it in another way.",
+                        tile,
+                        DerivedPiece.MAX_BYTES >> 20);
+            }
+        }
+    }
+
+    /** This node's view may lag behind its own proposal. */
+    private boolean hasNoSplit(Tile tile) {
+        catalog.sync(CATALOG_WAIT);
+        return catalog.view().tileMap().splitOf(tile).isEmpty();
+    }
+
+    private void beginSome(TileMap map) {
+        checkNoneCancelled(map);
+        List<Tile> next = tiles.stream()
+                .filter(tile -> map.splitOf(tile).isEmpty())
+                .limit(Math.max(0, SplitProposer.MOST_AT_ONCE - pending(map).size()))
+                .toList();
+        if (next.isEmpty()) {
+            return;
+        }
+        Map<Tile, List<SplitForecast>> forecasts = splitProposer.weigh(next, _ -> List.of(splitShape), map);
+        List<ChildPlacement.Plan> plans = next.stream()
+                .map(tile -> plan(tile, forecasts.getOrDefault(tile, List.of(SplitForecast.even(splitShape, 0))), map))
+                .toList();
+        try {
+            splitProposer.begin(plans, splitProposer.survey(map), SplitLimits::checkSmallLeaves);
+            begun.addAll(next);
+        } catch (TrixelException e) {
+            if (e.code() != ErrorCode.STALE_MAP) {
+                throw e;
+            }
+        }
+    }
+
+    private ChildPlacement.Plan plan(Tile tile, List<SplitForecast> forecasts, TileMap map) {
+        SplitForecast forecast = forecasts.getFirst();
+        SplitLimits.checkGrowth(tile, forecast);
+        expected.put(tile, forecast.total() * map.holders(tile).size());
+        return new ChildPlacement.Plan(new Heat(tile, forecast.bytes(), Map.of()), forecast);
+    }
+
+    private List<TileSplit> pending(TileMap map) {
+        return tiles.stream()
+                .flatMap(tile -> map.splitOf(tile).stream())
+                .filter(TileSplit::isPending)
+                .toList();
+    }
+
+    /** Other changes of the same times count too, which is near enough for showing progress. */
+    private long arrivedBytes(TileMap map) {
+        List<TileSplit> pending = pending(map);
+        List<Member> arriving = pending.stream()
+                .flatMap(split -> split.slots().stream())
+                .flatMap(slot -> map.holdersOfSlot(slot).stream())
+                .distinct()
+                .toList();
+        TimeRange times = pending.stream()
+                .map(split -> split.tile().period())
+                .reduce(TimeRange::span)
+                .orElse(TimeRange.ALWAYS);
+        HeatRequest request = HeatRequest.newBuilder()
+                .setSelection(SelectionProto.newBuilder().setTimes(ModelWire.encode(times)))
+                .build();
+        return LoadSurvey.take(network, arriving, request).nodes().values().stream()
+                .mapToLong(NodeHeat::getArrivingBytes)
+                .sum();
+    }
+
+    private double fraction(State state, TileMap map) {
+        List<TileSplit> pending = pending(map);
+        long toArrive = pending.stream()
+                .mapToLong(split -> expected.getOrDefault(split.tile(), 0L))
+                .sum();
+        double filled = toArrive == 0 ? 0 : Math.min(0.99, (double) state.arrivedBytes() / toArrive);
+        return (state.switched() + filled * pending.size()) / tiles.size();
+    }
+
+    private TrixelException stalled(State state) {
+        return new TrixelException(
+                ErrorCode.DATA_UNAVAILABLE,
+                "%d of %d tiles are split, and the others make no progress. Those that were begun stay pending, and end by themselves when enough nodes are up and have room. See `trixel status` and `trixel map`.",
+                state.switched(),
+                tiles.size());
+    }
+}

@@ -1,0 +1,91 @@
+package org.trixel.node.maintenance.split;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.trixel.model.tile.Tile;
+import org.trixel.protocol.rpc.Stopwatch;
+
+/**
+ * The processor time that this node's scans have lately spent on each tile. Only the busiest tiles are remembered, and
+ * nothing is done while nothing is scanned. Thread-safe.
+ */
+public final class ScanLoadTracker {
+    static final Duration HALF_LIFE = Duration.ofMinutes(2);
+    static final int MOST_TILES = 4096;
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    /** Seconds, as they stood at some time. */
+    private record Fading(double seconds, Duration since) {
+        static final Fading NONE = new Fading(0, Duration.ZERO);
+
+        double at(Duration now) {
+            return seconds * Math.pow(0.5, (double) now.minus(since).toMillis() / HALF_LIFE.toMillis());
+        }
+
+        Fading plus(Fading later) {
+            return new Fading(at(later.since) + later.seconds, later.since);
+        }
+    }
+
+    private final Supplier<Duration> clock;
+    private final Map<Tile, Fading> tiles = new HashMap<>();
+    private Fading forgotten = Fading.NONE;
+    private double totalSeconds;
+
+    public ScanLoadTracker() {
+        this(new Stopwatch()::elapsed);
+    }
+
+    ScanLoadTracker(Supplier<Duration> clock) {
+        this.clock = clock;
+    }
+
+    /** Runs a scan on this thread. Time in which other programs have the processor does not count. */
+    public void measure(Tile tile, Runnable scan) {
+        long start = THREADS.getCurrentThreadCpuTime();
+        scan.run();
+        add(tile, (THREADS.getCurrentThreadCpuTime() - start) / 1e9);
+    }
+
+    synchronized void add(Tile tile, double seconds) {
+        Duration now = clock.get();
+        totalSeconds += seconds;
+        tiles.merge(tile, new Fading(seconds, now), Fading::plus);
+        if (tiles.size() > MOST_TILES) {
+            forgetColderHalf(now);
+        }
+    }
+
+    synchronized Map<Tile, Double> byTile() {
+        Duration now = clock.get();
+        Map<Tile, Double> loads = new HashMap<>();
+        tiles.forEach((tile, load) -> loads.put(tile, load.at(now)));
+        return loads;
+    }
+
+    /** The load of the tiles that are not remembered one by one. */
+    synchronized double ofOtherTiles() {
+        return forgotten.at(clock.get());
+    }
+
+    /** Since the node started. It does not fade. */
+    synchronized double totalSeconds() {
+        return totalSeconds;
+    }
+
+    private void forgetColderHalf(Duration now) {
+        byTile().entrySet().stream()
+                .sorted(Comparator.comparingDouble(Map.Entry::getValue))
+                .limit(MOST_TILES / 2)
+                .forEach(cold -> {
+                    forgotten = forgotten.plus(new Fading(cold.getValue(), now));
+                    tiles.remove(cold.getKey());
+                });
+    }
+}

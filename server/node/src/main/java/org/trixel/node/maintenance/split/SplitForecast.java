@@ -1,0 +1,33 @@
+package org.trixel.node.maintenance.split;
+
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * What a division would make of a tile.
+ *
+ * @param bytes of the tile
+ * @param children the bytes of each, halos included
+ * @param slices among how many children a patch would be cut, on average
+ */
+record SplitForecast(SplitShape splitShape, long bytes, List<Long> children, double slices) {
+
+    /** For a tile that is empty, or whose holders do not say. */
+    static SplitForecast even(SplitShape splitShape, long bytes) {
+        int count = splitShape.parts() << 2 * splitShape.levels();
+        return new SplitForecast(splitShape, bytes, Collections.nCopies(count, bytes / count), 1);
+    }
+
+    long largest() {
+        return Collections.max(children);
+    }
+
+    long total() {
+        return children.stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** What the new halos and headers add, as a share of the tile. */
+    double growth() {
+        return (double) total() / bytes - 1;
+    }
+}

@@ -1,0 +1,108 @@
+package org.trixel.node.maintenance.split;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.placement.TileSplit;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.HeatRequest;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.WeighReply;
+import org.trixel.protocol.v1.WeighRequest;
+
+/** The steps that splits share, whether a planner or an operator asks for them: survey, weigh, place and begin. */
+final class SplitProposer {
+    private static final Logger LOG = LoggerFactory.getLogger(SplitProposer.class);
+
+    /** So many splits are begun together, at most. */
+    static final int MOST_AT_ONCE = 32;
+
+    /** Keeps a node's report under a kilobyte. Further hot tiles come up in later rounds. */
+    private static final int TILES_A_REPORT = 8;
+
+    private static final Duration CATALOG_WAIT = Duration.ofSeconds(10);
+
+    private final PeerNetwork network;
+    private final Catalog catalog;
+
+    SplitProposer(PeerNetwork network, Catalog catalog) {
+        this.network = network;
+        this.catalog = catalog;
+    }
+
+    LoadSurvey survey(TileMap map) {
+        HeatRequest request = HeatRequest.newBuilder().setLimit(TILES_A_REPORT).build();
+        return LoadSurvey.take(network, map.federation().members(), request);
+    }
+
+    /** A tile is left out if none of its holders has any of it, or answers. */
+    Map<Tile, List<SplitForecast>> weigh(List<Tile> tiles, Function<Tile, List<SplitShape>> divisions, TileMap map) {
+        Map<Tile, List<SplitForecast>> forecasts = new ConcurrentHashMap<>();
+        TaskGroup.forEach(
+                tiles,
+                tile -> map.holders(tile).stream()
+                        .sorted(Comparator.comparing(network::isSuspect))
+                        .flatMap(holder -> weighAt(holder, tile, divisions.apply(tile)).stream())
+                        .findFirst()
+                        .ifPresent(found -> forecasts.put(tile, found)));
+        return forecasts;
+    }
+
+    /**
+     * Weighing takes a while, so this goes by the newest map. It fails with {@code STALE_MAP} if that changes too.
+     *
+     * @param check may refuse the plans, given the very map that they would change
+     */
+    void begin(
+            List<ChildPlacement.Plan> plans, LoadSurvey survey, BiConsumer<List<ChildPlacement.Plan>, TileMap> check) {
+        TileMap map = catalog.view().tileMap();
+        List<ChildPlacement.Plan> open = plans.stream()
+                .filter(plan -> map.splitOf(plan.heat().tile()).isEmpty())
+                .toList();
+        if (!open.isEmpty()) {
+            check.accept(open, map);
+            Federation nodes = map.federation();
+            List<TileSplit> splits =
+                    ChildPlacement.place(open, map, survey, node -> nodes.isActive(node) ? nodes.weight(node) : 0);
+            catalog.reshaping().begin(map, Map.of(), splits, CATALOG_WAIT);
+            splits.forEach(split -> LOG.info(
+                    "Splitting {} by {} levels and into {} parts", split.tile(), split.levels(), split.parts()));
+        }
+    }
+
+    private Optional<List<SplitForecast>> weighAt(Member holder, Tile tile, List<SplitShape> divisions) {
+        WeighRequest request = WeighRequest.newBuilder()
+                .setTile(ModelWire.encode(tile))
+                .addAllDivisions(divisions.stream().map(SplitShape::encode).toList())
+                .build();
+        try {
+            WeighReply reply = network.call(holder, PeersGrpc.getWeighMethod(), request);
+            return Optional.of(IntStream.range(0, divisions.size())
+                            .mapToObj(index -> new SplitForecast(
+                                    divisions.get(index),
+                                    reply.getBytes(),
+                                    reply.getDivisions(index).getBytesList(),
+                                    reply.getDivisions(index).getSlices()))
+                            .toList())
+                    .filter(_ -> reply.getBytes() > 0);
+        } catch (TrixelException _) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package org.trixel.node.maintenance.split;
+
+import com.google.common.collect.MinMaxPriorityQueue;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Semaphore;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.disk.PieceStore;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.scheduler.CpuScheduler;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.v1.HeatRequest;
+import org.trixel.protocol.v1.NodeHeat;
+import org.trixel.protocol.v1.TileHeat;
+
+/** Says, when asked, how full and how busy this node's leaves are. It reads memory alone. */
+public final class TileLoadReporter {
+    /** Each lists the sizes of all the node's tiles, in up to 1/32 of the heap. */
+    private static final int MAX_AT_ONCE = 2;
+
+    private final Semaphore turns = new Semaphore(MAX_AT_ONCE, /* fair= */ true);
+    private final Member self;
+    private final CatalogView catalog;
+    private final PieceStore store;
+    private final ScanLoadTracker load;
+    private final CpuScheduler cpu;
+
+    private record Reading(Tile tile, long bytes, double load) {
+        TileHeat encode() {
+            return TileHeat.newBuilder()
+                    .setTile(ModelWire.encode(tile))
+                    .setBytes(bytes)
+                    .setLoad(load)
+                    .build();
+        }
+    }
+
+    public TileLoadReporter(
+            Member self, CatalogView catalog, PieceStore store, ScanLoadTracker load, CpuScheduler cpu) {
+        this.self = self;
+        this.catalog = catalog;
+        this.store = store;
+        this.load = load;
+        this.cpu = cpu;
+    }
+
+    public NodeHeat read(HeatRequest request) {
+        InterruptibleWaits.acquire(turns, 1);
+        try {
+            return read(TileSelection.of(request.getSelection()), request);
+        } finally {
+            turns.release();
+        }
+    }
+
+    private NodeHeat read(TileSelection selection, HeatRequest request) {
+        return cpu.compute(cpu.upkeep(), () -> {
+            Tally tally = new Tally(Math.max(request.getLimit(), 1));
+            store.sizes().forEach(selection.times(), (tile, bytes) -> {
+                if (selection.has(tile)) {
+                    tally.add(tile, bytes);
+                }
+            });
+            NodeHeat.Builder heat = tally.finish();
+            return heat.setLoad(heat.getLoad() + (request.hasSelection() ? 0 : load.ofOtherTiles()))
+                    .setBytesStored(store.bytesStored())
+                    .setScanSeconds(load.totalSeconds())
+                    .build();
+        });
+    }
+
+    private final class Tally {
+        private final TileMap map = catalog.tileMap();
+        private final Map<Tile, Double> loads = load.byTile();
+        private final NodeHeat.Builder totals = NodeHeat.newBuilder();
+        private final LongStream.Builder unsplitSizes = LongStream.builder();
+        private final Queue<Reading> largest;
+        private final Queue<Reading> busiest;
+
+        Tally(int limit) {
+            largest = top(limit, Comparator.comparingLong(Reading::bytes));
+            busiest = top(limit, Comparator.comparingDouble(Reading::load));
+        }
+
+        /** Copies that are on loan, or wait to be swept, say nothing of how the map should change. */
+        void add(Tile tile, long bytes) {
+            if (!map.holds(self, tile)) {
+                totals.setArrivingBytes(totals.getArrivingBytes() + (map.keeps(self, tile) ? bytes : 0));
+                return;
+            }
+            Reading reading = new Reading(tile, bytes, loads.getOrDefault(tile, 0.0));
+            totals.setTiles(totals.getTiles() + 1)
+                    .setBytes(totals.getBytes() + bytes)
+                    .setLoad(totals.getLoad() + reading.load());
+            largest.add(reading);
+            if (reading.load() > 0) {
+                busiest.add(reading);
+            }
+            // Children do not count: each split would lower the median, and so call for further splits.
+            if (map.tiling().baseOf(tile).equals(tile)) {
+                unsplitSizes.add(bytes);
+            }
+        }
+
+        NodeHeat.Builder finish() {
+            long[] sizes = unsplitSizes.build().sorted().toArray();
+            return totals.setMedianBytes(sizes.length == 0 ? 0 : sizes[sizes.length / 2])
+                    .addAllHottest(Stream.concat(largest.stream(), busiest.stream())
+                            .distinct()
+                            .map(Reading::encode)
+                            .toList());
+        }
+
+        private static Queue<Reading> top(int limit, Comparator<Reading> order) {
+            // Ties go by tile, so that a leaf's holders agree on whether to name it.
+            return MinMaxPriorityQueue.orderedBy(order.reversed().thenComparing(Reading::tile))
+                    .maximumSize(limit)
+                    .create();
+        }
+    }
+}

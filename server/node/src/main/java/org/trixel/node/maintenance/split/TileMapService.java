@@ -1,0 +1,144 @@
+package org.trixel.node.maintenance.split;
+
+import com.google.common.collect.Streams;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.node.maintenance.split.LoadSurvey.Heat;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.DivisionProto;
+import org.trixel.protocol.v1.HeatRequest;
+import org.trixel.protocol.v1.MapReply;
+import org.trixel.protocol.v1.MapRequest;
+import org.trixel.protocol.v1.TileHeat;
+
+/** Answers {@code map}: the leaves of some place and time, with what their holders say of them now. */
+public final class TileMapService {
+    private static final int MOST_LEAVES = 10_000;
+    private static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
+
+    private static final Comparator<Heat> LARGEST =
+            Comparator.comparingLong(Heat::bytes).reversed().thenComparing(Heat::tile);
+
+    private final PeerNetwork network;
+    private final Catalog catalog;
+
+    public TileMapService(PeerNetwork network, Catalog catalog) {
+        this.network = network;
+        this.catalog = catalog;
+    }
+
+    public MapReply show(MapRequest request) {
+        int limit = request.getLimit();
+        if (limit < 1 || limit > MOST_LEAVES) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "A map lists from 1 to %d tiles, not %d.", MOST_LEAVES, limit);
+        }
+        TileSelection selection = TileSelection.of(request.getSelection());
+        catalog.sync(CATALOG_WAIT);
+        TileMap map = catalog.view().tileMap();
+        List<Member> members = map.federation().members();
+        LoadSurvey survey = LoadSurvey.take(network, members, heatRequest(request));
+        List<Heat> leaves = leaves(map, survey, selection, request);
+        return MapReply.newBuilder()
+                .setIndex(map.index())
+                .setTileLevel(map.tiling().level())
+                .setBucketMillis(map.tiling().bucketMillis())
+                .setSplits(map.splits().filter(split -> !split.isPending()).count())
+                .setPendingSplits(map.pendingSplits().size())
+                .setPendingMoves(map.moves().size())
+                .setSplitting(catalog.view().splitting().encode())
+                .addAllLeaves(
+                        hottest(leaves, limit).map(leaf -> describe(leaf, map)).toList())
+                .setHasMoreLeaves(leaves.size() > limit)
+                .addAllNodes(
+                        members.stream().map(node -> describe(node, survey)).toList())
+                .build();
+    }
+
+    /** One more than the limit, to tell whether there are more. */
+    private static HeatRequest heatRequest(MapRequest request) {
+        HeatRequest.Builder heat = HeatRequest.newBuilder().setLimit(request.getLimit() + 1);
+        if (request.getSelection().hasTimes() || request.getSelection().hasTrixel()) {
+            heat.setSelection(request.getSelection());
+        }
+        return heat.build();
+    }
+
+    private static List<Heat> leaves(TileMap map, LoadSurvey survey, TileSelection selection, MapRequest request) {
+        Map<Tile, Heat> leaves = new LinkedHashMap<>();
+        survey.tiles().stream().filter(heat -> map.isLeaf(heat.tile())).forEach(heat -> leaves.put(heat.tile(), heat));
+        if (request.getSelection().hasTimes()) {
+            leavesOf(selection, map)
+                    .limit(request.getLimit() + 1L)
+                    .forEach(tile -> leaves.putIfAbsent(tile, new Heat(tile, 0, Map.of())));
+        }
+        return List.copyOf(leaves.values());
+    }
+
+    /** Lazy, since the times may span millions of buckets. */
+    private static Stream<Tile> leavesOf(TileSelection selection, TileMap map) {
+        Tiling tiling = map.tiling();
+        List<Trixel> trixels = selection.trixels(tiling.level());
+        return Stream.iterate(
+                        tiling.bucketOf(selection.times().start()),
+                        bucket -> bucket.start() < selection.times().end(),
+                        bucket -> tiling.bucketOf(bucket.end()))
+                .flatMap(bucket -> trixels.stream().map(trixel -> new Tile(trixel, bucket)))
+                .flatMap(base -> map.leaves(base).stream())
+                .filter(selection::has);
+    }
+
+    /** The busiest take up to half of the places, and the largest the rest. */
+    private static Stream<Heat> hottest(List<Heat> leaves, int limit) {
+        Stream<Heat> busiest = leaves.stream()
+                .filter(leaf -> leaf.load() > 0)
+                .sorted(Comparator.comparingDouble(Heat::load).reversed())
+                .limit(limit / 2);
+        return Streams.concat(busiest, leaves.stream().sorted(LARGEST))
+                .distinct()
+                .limit(limit)
+                .sorted(LARGEST);
+    }
+
+    private static MapReply.Leaf describe(Heat heat, TileMap map) {
+        int slot = map.slotOf(heat.tile());
+        MapReply.Leaf.Builder leaf = MapReply.Leaf.newBuilder()
+                .setHeat(TileHeat.newBuilder()
+                        .setTile(ModelWire.encode(heat.tile()))
+                        .setBytes(heat.bytes())
+                        .setLoad(heat.load()))
+                .setSlot(slot)
+                .addAllHolders(names(map.holdersOfSlot(slot)))
+                .addAllMovingTo(names(map.moves().getOrDefault(slot, List.of())));
+        map.splitOf(heat.tile())
+                .ifPresent(split -> leaf.setPendingSplit(
+                        DivisionProto.newBuilder().setLevels(split.levels()).setParts(split.parts())));
+        return leaf.build();
+    }
+
+    private static MapReply.Node describe(Member member, LoadSurvey survey) {
+        MapReply.Node.Builder node =
+                MapReply.Node.newBuilder().setName(member.name()).setSite(member.site());
+        if (survey.nodes().containsKey(member)) {
+            node.setHeat(survey.nodes().get(member).toBuilder().clearHottest());
+        }
+        return node.build();
+    }
+
+    private static List<String> names(List<Member> members) {
+        return members.stream().map(Member::name).toList();
+    }
+}

@@ -1,0 +1,41 @@
+package org.trixel.node.maintenance.split;
+
+import java.util.List;
+import java.util.Optional;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.SelectionProto;
+
+/** The tiles that overlap a place and some times. Timeless ones never do: they lie on every node, and are not split. */
+record TileSelection(Optional<Trixel> place, TimeRange times) {
+
+    static TileSelection of(SelectionProto proto) {
+        try {
+            return new TileSelection(
+                    proto.hasTrixel() ? Optional.of(new Trixel(proto.getTrixel())) : Optional.empty(),
+                    proto.hasTimes() ? ModelWire.decode(proto.getTimes()) : TimeRange.ALWAYS);
+        } catch (IllegalArgumentException e) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "%s.", e.getMessage());
+        }
+    }
+
+    boolean has(Tile tile) {
+        return !tile.isTimeless() && times.overlaps(tile.period()) && has(tile.trixel());
+    }
+
+    List<Trixel> trixels(int level) {
+        return Trixel.all(level).stream().filter(this::has).toList();
+    }
+
+    private boolean has(Trixel trixel) {
+        if (place.isEmpty()) {
+            return true;
+        }
+        int level = Math.min(trixel.level(), place.get().level());
+        return trixel.ancestor(level).equals(place.get().ancestor(level));
+    }
+}

@@ -1,0 +1,155 @@
+package org.trixel.node.query.coordinator;
+
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.StragglerDetector;
+import org.trixel.node.scheduler.memory.MemoryPool;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.MergeRequest;
+import org.trixel.protocol.v1.PeersGrpc;
+
+/** The nodes that take one job's chunks in turn. A chunk moves on from one that fails, and races one that is slow. */
+final class ChunkDispatcher {
+    private static final Logger LOG = LoggerFactory.getLogger(ChunkDispatcher.class);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+    private final PeerNetwork network;
+    private final List<Member> nodes;
+    private final Supplier<Optional<Member>> farMerger;
+    private final Supplier<Optional<MemoryPool.Hold>> relayMemory;
+    private final JobTrafficCounter jobTrafficCounter;
+    private final StragglerDetector stragglerDetector = new StragglerDetector(ChronoUnit.FOREVER.getDuration());
+
+    /**
+     * @param farMerger for each chunk, a node at another site to try first, if any
+     * @param relayMemory for the blocks of one call to another node, if there is room
+     */
+    ChunkDispatcher(
+            PeerNetwork network,
+            List<Member> nodes,
+            Supplier<Optional<Member>> farMerger,
+            Supplier<Optional<MemoryPool.Hold>> relayMemory,
+            JobTrafficCounter jobTrafficCounter) {
+        this.relayMemory = relayMemory;
+        this.farMerger = farMerger;
+        this.network = network;
+        this.nodes = nodes;
+        this.jobTrafficCounter = jobTrafficCounter;
+    }
+
+    int count() {
+        return nodes.size();
+    }
+
+    /**
+     * Frames may come twice. Blocks hold final values, and the client counts a chunk's cells once.
+     *
+     * @param attempts gives a receiver for the frames of each merger that is asked
+     */
+    void merge(MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
+        BlockingQueue<Optional<RuntimeException>> endings = new LinkedBlockingQueue<>();
+        Stopwatch taken = new Stopwatch();
+        stragglerDetector.started();
+        try (TaskGroup rivals = new TaskGroup(2)) {
+            rivals.start(() -> endings.add(outcomeFrom(0, request, attempts)));
+            boolean raced = nodes.size() == 1;
+            Optional<RuntimeException> failure;
+            while ((failure = InterruptibleWaits.poll(endings, CHECK_INTERVAL)) == null) {
+                if (!raced && stragglerDetector.isLate(taken.elapsed())) {
+                    raced = true;
+                    rivals.start(() -> endings.add(outcomeFrom(1, request, attempts)));
+                }
+            }
+            if (failure.isPresent()) {
+                throw failure.get();
+            }
+        }
+        stragglerDetector.finishedIn(taken.elapsed());
+    }
+
+    private Optional<RuntimeException> outcomeFrom(
+            int firstTurn, MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
+        try {
+            mergeFrom(firstTurn, request, attempts);
+            return Optional.empty();
+        } catch (RuntimeException e) {
+            return Optional.of(e);
+        } catch (Error e) {
+            return Optional.of(new IllegalStateException(e));
+        }
+    }
+
+    private void mergeFrom(int firstTurn, MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
+        if (firstTurn == 0 && trySpilling(request, attempts)) {
+            return;
+        }
+        for (int turn = firstTurn; turn < nodes.size(); turn++) {
+            Member merger = nodes.get((request.getChunk() + turn) % nodes.size());
+            if (merger.equals(network.self())) {
+                break;
+            }
+            if (!network.isSuspect(merger) && tryMerger(merger, request, attempts.get())) {
+                return;
+            }
+        }
+        jobTrafficCounter.ask(network.self(), PeersGrpc.getMergeMethod(), request, attempts.get());
+    }
+
+    /** The other site waits for nothing and decides nothing: whatever it cannot do is done here. */
+    private boolean trySpilling(MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
+        Optional<Member> merger = farMerger.get();
+        try {
+            return merger.isPresent()
+                    && tryMerger(
+                            merger.get(),
+                            request.toBuilder().clearTimeoutMillis().build(),
+                            attempts.get());
+        } catch (TrixelException e) {
+            if (Thread.currentThread().isInterrupted() || e.code() == ErrorCode.CANCELLED) {
+                throw e;
+            }
+            jobTrafficCounter.countRetry();
+            return false;
+        }
+    }
+
+    /** With no memory for the blocks that would come ahead, the chunk is merged here, where none do. */
+    private boolean tryMerger(Member merger, MergeRequest request, Consumer<JobFrame> frames) {
+        Optional<MemoryPool.Hold> room = request.getKeepOnly() ? Optional.of(() -> {}) : relayMemory.get();
+        if (room.isEmpty()) {
+            return false;
+        }
+        try (var _ = room.get()) {
+            jobTrafficCounter.ask(merger, PeersGrpc.getMergeMethod(), request, frames);
+            return true;
+        } catch (TrixelException e) {
+            if (e.code().isRefusal() || e.code() == ErrorCode.DATA_UNAVAILABLE || e.code() == ErrorCode.CANCELLED) {
+                throw e;
+            }
+            LOG.info(
+                    "Job {}: chunk {} moves on from {}: {}",
+                    request.getJob().getId(),
+                    request.getChunk(),
+                    merger,
+                    e.getMessage());
+            jobTrafficCounter.countRetry();
+            return false;
+        }
+    }
+}

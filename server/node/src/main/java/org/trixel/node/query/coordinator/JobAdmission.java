@@ -1,0 +1,216 @@
+package org.trixel.node.query.coordinator;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.trixel.catalog.Catalog;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.query.plan.CostEstimate;
+import org.trixel.node.query.plan.JobPlan;
+import org.trixel.node.query.plan.JobPlanner;
+import org.trixel.node.query.plan.PlanMemory;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.scheduler.memory.MemoryPool;
+import org.trixel.protocol.ResultWire;
+import org.trixel.protocol.v1.Explanation;
+import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.LayoutProto;
+import org.trixel.protocol.v1.SubmitRequest;
+
+/** Decides whether a job may run, and fixes its snapshot. */
+public final class JobAdmission {
+    /** Enough tiles to tell what share of a job's work must go to other sites. */
+    private static final int TILES_SAMPLED = 256;
+
+    /** In an array, in a message, and in that message's bytes. */
+    private static final long BYTES_PER_AXIS_VALUE = 3 * Double.BYTES;
+
+    /** Its objects in a layout. Their strings are the job's and the dataset's own. */
+    private static final long BYTES_PER_ENTRY = 128;
+
+    private static final long BYTES_PER_DONE_CHUNK = 80;
+
+    private static final int LONGEST_USER = 128;
+
+    private final PeerNetwork network;
+    private final Catalog catalog;
+    private final JobPlanner plans;
+    private final PlanMemory memory;
+    private final JobLimits limits;
+
+    public JobAdmission(PeerNetwork network, Catalog catalog, JobPlanner plans, PlanMemory memory, JobLimits limits) {
+        this.memory = memory;
+        this.network = network;
+        this.catalog = catalog;
+        this.plans = plans;
+        this.limits = limits;
+    }
+
+    /** @param beforeWrite is told the record that the log will have if no commit comes first, and may refuse it */
+    JobPlan confirm(SubmitRequest request, Consumer<JobPlanner.Checked> beforeWrite) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        OptionalLong snapshot = request.hasSnapshot() ? OptionalLong.of(request.getSnapshot()) : OptionalLong.empty();
+        // A repeat stands by the first confirmation, whatever has been dropped or has expired since.
+        while (!plans.isConfirmed(request.getId())) {
+            JobPlanner.Checked checked = plans.check(record(request), timeout);
+            JobRecord record = checked.record();
+            try (var _ = plans.hold(checked)) {
+                beforeWrite.accept(checked.at(snapshot.orElseGet(catalog.view()::version)));
+                catalog.confirm(record, snapshot, timeout);
+            } catch (TrixelException e) {
+                // If this node was behind on a drop, it is no longer, and the name may stand for a new dataset.
+                if (e.code() != ErrorCode.UNKNOWN_DATASET
+                        || plans.check(record, timeout).record().equals(record)) {
+                    throw e;
+                }
+            }
+        }
+        JobPlan plan = admitted(request.getId(), timeout);
+        checkSameJob(request, plan.record());
+        return plan;
+    }
+
+    /** Otherwise a client that used an id twice would be given the first job's answer for its second. */
+    private static void checkSameJob(SubmitRequest request, JobRecord confirmed) {
+        if (!request.getText().equals(confirmed.getText())
+                || !request.getRegions().equals(confirmed.getRegions())
+                || (request.hasSnapshot() && request.getSnapshot() != confirmed.getSnapshot())) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "Another job has the id %s. Draw a new id for each job.", request.getId());
+        }
+    }
+
+    /** A job's size is known only at its snapshot, so a confirmed job may yet be refused: at each fetch too. */
+    JobPlan admitted(String id, Duration timeout) {
+        JobPlan plan = plans.ofId(id, timeout);
+        checkLimits(plan);
+        return plan;
+    }
+
+    /** For a record that is not in the log yet, and may never be. */
+    JobPlan guessed(JobPlanner.Checked guess) {
+        catalog.keeping().check(guess.record());
+        JobPlan plan = plans.of(guess);
+        checkLimits(plan);
+        return plan;
+    }
+
+    /** Counts a plan as in use. */
+    MemoryPool.Hold hold(JobPlan plan) {
+        return plans.hold(plan);
+    }
+
+    MemoryPool.Hold admitAhead(JobPlan plan) {
+        return plans.admitAhead(plan);
+    }
+
+    /** Counts what a fetch keeps for as long as its client takes: the result's layout, and the chunks that it has already. */
+    MemoryPool.Hold holdFetch(JobPlan plan, int doneChunks) {
+        return memory.hold(
+                new Object(),
+                BYTES_PER_AXIS_VALUE * plan.job().axisValues()
+                        + BYTES_PER_ENTRY * plan.job().entries().size()
+                        + BYTES_PER_DONE_CHUNK * doneChunks);
+    }
+
+    /** Under {@link #holdFetch}. */
+    LayoutProto layout(JobPlan plan) {
+        return memory.step(
+                plan.record().getUser(), () -> ResultWire.encode(plan.job().layout(plan.snapshot())));
+    }
+
+    public Explanation explain(SubmitRequest request) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        catalog.sync(timeout);
+        long snapshot =
+                request.hasSnapshot() ? request.getSnapshot() : catalog.view().version();
+        JobPlanner.Checked checked = plans.check(record(request), timeout).at(snapshot);
+        catalog.keeping().check(checked.record());
+        try (var _ = plans.hold(checked)) {
+            JobPlan plan = plans.draft(checked);
+            CostEstimate estimate = plan.estimate();
+            return memory.walk(request.getUser(), () -> explain(plan, estimate));
+        }
+    }
+
+    private Explanation explain(JobPlan plan, CostEstimate estimate) {
+        long crossSiteBytes = crossSiteBytes(plan);
+        long tiles = 0;
+        SortedSet<String> nodes = new TreeSet<>();
+        for (Tile tile : plan.tiles()) {
+            tiles++;
+            workers(tile).forEach(node -> nodes.add(node.name()));
+        }
+        Explanation.Builder explanation = Explanation.newBuilder()
+                .setSnapshot(plan.snapshot())
+                .setTiles(tiles)
+                .addAllNodes(nodes)
+                .setCells(estimate.cells())
+                .setChunks(plan.chunks().size())
+                .setResultBytes(estimate.resultBytes())
+                .setHaloBytes(estimate.haloBytes())
+                .setCrossSiteBytes(crossSiteBytes);
+        try {
+            limits.checkResult(estimate.resultBytes());
+            limits.checkCrossSite(crossSiteBytes);
+        } catch (TrixelException e) {
+            explanation.setRefusal(e.getMessage());
+        }
+        return explanation.build();
+    }
+
+    private void checkLimits(JobPlan plan) {
+        limits.checkResult(plan.estimate().resultBytes());
+        // Most jobs would be within the limit even if all their work were remote.
+        if (plan.estimate().crossSiteBytes(1) > limits.crossSiteBytes()) {
+            limits.checkCrossSite(memory.step(plan.record().getUser(), () -> crossSiteBytes(plan)));
+        }
+    }
+
+    private long crossSiteBytes(JobPlan plan) {
+        Random random = new Random(0);
+        double remoteShare = Streams.stream(plan.tiles())
+                .map(tile -> Map.entry(random.nextLong(), tile))
+                .collect(Comparators.least(TILES_SAMPLED, Map.Entry.comparingByKey()))
+                .stream()
+                .map(Map.Entry::getValue)
+                .mapToInt(tile -> workers(tile).stream().anyMatch(network::isAtThisSite) ? 0 : 1)
+                .average()
+                .orElse(0);
+        return plan.estimate().crossSiteBytes(remoteShare);
+    }
+
+    /** The nodes that would be asked first for a tile. */
+    private List<Member> workers(Tile tile) {
+        List<Member> live = catalog.view().tileMap().holders(tile).stream()
+                .filter(node -> !network.isSuspect(node))
+                .toList();
+        List<Member> near = live.stream().filter(network::isAtThisSite).toList();
+        return near.isEmpty() ? live : near;
+    }
+
+    private JobRecord record(SubmitRequest request) {
+        if (request.getUser().length() > LONGEST_USER) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "A user's name may have %d characters. Shorten TRIXEL_USER.", LONGEST_USER);
+        }
+        return JobRecord.newBuilder()
+                .setUser(request.getUser())
+                .setId(request.getId())
+                .setText(request.getText())
+                .setRegions(request.getRegions())
+                .setHome(network.self().name())
+                .setDetached(request.getDetached())
+                .build();
+    }
+}

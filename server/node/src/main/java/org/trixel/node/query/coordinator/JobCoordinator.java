@@ -1,0 +1,225 @@
+package org.trixel.node.query.coordinator;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.node.query.plan.JobPlan;
+import org.trixel.node.query.plan.JobPlanner;
+import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.scheduler.JobQueue;
+import org.trixel.node.scheduler.JobShare;
+import org.trixel.node.scheduler.memory.MemoryPool;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.Confirmation;
+import org.trixel.protocol.v1.FetchRequest;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.MergeRequest;
+import org.trixel.protocol.v1.ResultFrame;
+import org.trixel.protocol.v1.SubmitRequest;
+
+/**
+ * Hands a job's chunks to mergers, a few at a time, and passes their blocks on to the client at its pace. It keeps
+ * nothing that cannot be derived from the job's record, so any node can take over.
+ */
+public final class JobCoordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(JobCoordinator.class);
+    private static final int MOST_CHUNKS_AT_ONCE = 16;
+
+    /** The blocks that one call to a merger may have brought, and the client has not yet taken. */
+    private static final long MAX_RELAY_BYTES = 2 << 20;
+
+    /** Nobody waits for a job that is computed ahead. */
+    private static final Duration AHEAD_TIMEOUT = Duration.ofDays(1);
+
+    private final PeerNetwork network;
+    private final CatalogView catalog;
+    private final JobAdmission admission;
+    private final JobLimits limits;
+    private final JobLeaseRenewer running;
+    private final JobQueue queue;
+    private final SiteOffload siteOffload;
+    private final MemoryPool relays;
+
+    public JobCoordinator(
+            PeerNetwork network,
+            CatalogView catalog,
+            JobAdmission admission,
+            JobLimits limits,
+            JobLeaseRenewer running,
+            JobQueue queue,
+            SiteOffload siteOffload,
+            MemoryPool relays) {
+        this.network = network;
+        this.catalog = catalog;
+        this.admission = admission;
+        this.limits = limits;
+        this.running = running;
+        this.queue = queue;
+        this.siteOffload = siteOffload;
+        this.relays = relays;
+    }
+
+    public Confirmation submit(SubmitRequest request) {
+        JobPlan plan = admission.confirm(request, _ -> {});
+        LOG.debug("Job {} reads version {}", request.getId(), plan.snapshot());
+        if (plan.record().getDetached()) {
+            Thread.startVirtualThread(() -> computeAhead(plan));
+        }
+        return Confirmation.newBuilder()
+                .setJob(plan.record().getId())
+                .setSnapshot(plan.snapshot())
+                .build();
+    }
+
+    private void computeAhead(JobPlan plan) {
+        try (var _ = admission.admitAhead(plan);
+                var _ = admission.hold(plan)) {
+            MergeRequest template = MergeRequest.newBuilder().setKeepOnly(true).build();
+            queue.runAhead(
+                    plan.record().getUser(),
+                    () -> mergeAll(plan, template, Set.of(), new JobTrafficCounter(network), _ -> _ -> {}));
+        } catch (TrixelException e) {
+            LOG.info(
+                    "Job {} will be computed when it is fetched: {}",
+                    plan.record().getId(),
+                    e.getMessage());
+        }
+    }
+
+    public void fetch(FetchRequest request, Consumer<ResultFrame> replies) {
+        Duration wait = Duration.ofMillis(request.getCatalogTimeoutMillis());
+        JobTrafficCounter jobTrafficCounter = new JobTrafficCounter(network);
+        try (SpeculativeStart early = new SpeculativeStart(replies)) {
+            Consumer<JobPlanner.Checked> begin = guess -> {
+                refuseIfFull(guess);
+                if (!guess.record().getDetached()
+                        && JobPlan.isSentWhole(guess.record())
+                        && request.getDoneChunksCount() == 0) {
+                    early.begin(
+                            guess.record(), out -> deliver(admission.guessed(guess), request, jobTrafficCounter, out));
+                }
+            };
+            JobPlan plan = request.hasSubmission()
+                    ? admission.confirm(request.getSubmission(), begin)
+                    : admission.admitted(request.getJob(), wait);
+            try (var _ = admission.hold(plan);
+                    var _ = admission.holdFetch(plan, request.getDoneChunksCount())) {
+                replies.accept(ResultFrame.newBuilder()
+                        .setLayout(admission.layout(plan))
+                        .build());
+                if (!early.finish(plan.record())) {
+                    early.close();
+                    deliver(plan, request, jobTrafficCounter, replies);
+                }
+            }
+        }
+    }
+
+    /** Before the job is written, so that overload costs the catalog nothing and pins no version. */
+    private void refuseIfFull(JobPlanner.Checked guess) {
+        try {
+            queue.checkRoom(guess.record().getUser(), () -> share(admission.guessed(guess)));
+        } catch (TrixelException e) {
+            // This node may be behind, so any other refusal is for the log to make.
+            if (e.code() == ErrorCode.OVERLOADED) {
+                throw e;
+            }
+        }
+    }
+
+    private void deliver(
+            JobPlan plan, FetchRequest request, JobTrafficCounter jobTrafficCounter, Consumer<ResultFrame> replies) {
+        Set<Integer> delivered = Set.copyOf(request.getDoneChunksList());
+        ResultDelivery delivery = new ResultDelivery(
+                replies, jobTrafficCounter, limits, plan.chunks().size(), delivered);
+        mergeAll(
+                plan,
+                MergeRequest.newBuilder()
+                        .setTimeoutMillis(request.getTimeoutMillis())
+                        .build(),
+                delivered,
+                jobTrafficCounter,
+                delivery::newAttempt);
+    }
+
+    private void mergeAll(
+            JobPlan plan,
+            MergeRequest template,
+            Set<Integer> skipped,
+            JobTrafficCounter jobTrafficCounter,
+            IntFunction<Consumer<JobFrame>> attempts) {
+        Duration timeout = template.getKeepOnly() ? AHEAD_TIMEOUT : Duration.ofMillis(template.getTimeoutMillis());
+        try (var _ = running.begin(plan.record().getId())) {
+            queue.run(share(plan), timeout, () -> mergeNow(plan, template, skipped, jobTrafficCounter, attempts));
+        }
+    }
+
+    private void mergeNow(
+            JobPlan plan,
+            MergeRequest template,
+            Set<Integer> skipped,
+            JobTrafficCounter jobTrafficCounter,
+            IntFunction<Consumer<JobFrame>> attempts) {
+        long relayBytes = Math.min(plan.estimate().resultBytes(), MAX_RELAY_BYTES);
+        ChunkDispatcher chunkDispatcher = new ChunkDispatcher(
+                network,
+                mergers(plan),
+                () -> farMerger(plan),
+                () -> relays.tryHold(new Object(), relayBytes),
+                jobTrafficCounter);
+        try (TaskGroup taskGroup = new TaskGroup(Math.min(MOST_CHUNKS_AT_ONCE, chunkDispatcher.count() + 1))) {
+            IntStream.range(0, plan.chunks().size())
+                    .filter(chunk -> !skipped.contains(chunk))
+                    .forEach(chunk -> {
+                        MergeRequest request = template.toBuilder()
+                                .setJob(plan.reference())
+                                .setChunk(chunk)
+                                .build();
+                        taskGroup.start(() -> chunkDispatcher.merge(request, () -> attempts.apply(chunk)));
+                    });
+            taskGroup.awaitAll();
+        }
+    }
+
+    private static JobShare share(JobPlan plan) {
+        return plan.share(plan.estimate().cells());
+    }
+
+    /** A small job would lose more on the way than it gains, and a submitted one is looked for where it was kept. */
+    private Optional<Member> farMerger(JobPlan plan) {
+        return share(plan).isSmall() || plan.record().getDetached()
+                ? Optional.empty()
+                : siteOffload.mergerFor(plan.estimate());
+    }
+
+    /**
+     * The nodes that take the job's chunks in turn. A submitted job's are those that have kept its chunks, unless
+     * bringing them here would pass the limit: then it is computed again at this site.
+     */
+    private List<Member> mergers(JobPlan plan) {
+        Federation federation = catalog.federation();
+        Member home = federation.member(plan.record().getHome());
+        boolean fromHome = plan.record().getDetached()
+                && !federation.hasLeft(home)
+                && (network.isAtThisSite(home) || plan.estimate().resultBytes() < limits.crossSiteBytes() / 2);
+        Member first = fromHome ? home : network.self();
+        List<Member> site = new ArrayList<>(federation.membersAt(first.site()));
+        Collections.rotate(site, -site.indexOf(first));
+        // A node that is joining may not have seen itself in the catalog yet.
+        return site.isEmpty() ? List.of(first) : site;
+    }
+}

@@ -1,0 +1,31 @@
+package org.trixel.node.query.coordinator;
+
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/** What one job may cost, so that none can be used to copy an archive across a link. */
+public record JobLimits(long resultBytes, long crossSiteBytes) {
+    public static final JobLimits DEFAULT = new JobLimits(16L << 30, 16L << 30);
+
+    void checkResult(long bytes) {
+        if (bytes > resultBytes) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The result comes to %,d bytes or more, and the federation's limit is %,d. Use coarser groups or"
+                            + " fewer entries, or narrow the job's 'time' or 'region'.",
+                    bytes,
+                    resultBytes);
+        }
+    }
+
+    void checkCrossSite(long bytes) {
+        if (bytes > crossSiteBytes) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The job sends %,d bytes or more between sites, and the federation's limit is %,d. Use coarser groups,"
+                            + " narrow the job's 'time' or 'region', or submit it at a site whose nodes are all up.",
+                    bytes,
+                    crossSiteBytes);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package org.trixel.node.query.coordinator;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.Progress;
+import org.trixel.protocol.v1.ResultFrame;
+
+/** Joins the frames of several mergers into one stream to the client, and holds the job to its limits. Thread-safe. */
+final class ResultDelivery {
+    private final Consumer<ResultFrame> client;
+    private final JobTrafficCounter jobTrafficCounter;
+    private final JobLimits limits;
+    private final int chunkCount;
+    private final Map<Integer, Double> fractionsUnderWay = new HashMap<>();
+    private final Set<Integer> chunksDone;
+    private final Map<Integer, Long> sparseBytesByChunk = new HashMap<>();
+    private long sparseBytes;
+
+    ResultDelivery(
+            Consumer<ResultFrame> client,
+            JobTrafficCounter jobTrafficCounter,
+            JobLimits limits,
+            int chunkCount,
+            Set<Integer> chunksDone) {
+        this.client = client;
+        this.jobTrafficCounter = jobTrafficCounter;
+        this.limits = limits;
+        this.chunkCount = chunkCount;
+        this.chunksDone = new HashSet<>(chunksDone);
+    }
+
+    /** Takes the frames of one merger's attempt at a chunk. Others may run before it, or beside it. */
+    Consumer<JobFrame> newAttempt(int chunk) {
+        AtomicLong sent = new AtomicLong();
+        return frame -> {
+            // A dense result's size was known when it was admitted.
+            long values =
+                    (long) frame.getBlock().getTrixelsCount() * frame.getBlock().getValuesCount();
+            checkSize(chunk, sent.addAndGet(Double.BYTES * values));
+            accept(chunk, frame);
+        };
+    }
+
+    /** Every attempt sends its chunk from the start, so only the one that has come farthest counts. */
+    private synchronized void checkSize(int chunk, long sentByAttempt) {
+        long counted = sparseBytesByChunk.getOrDefault(chunk, 0L);
+        if (sentByAttempt > counted) {
+            sparseBytesByChunk.put(chunk, sentByAttempt);
+            sparseBytes += sentByAttempt - counted;
+        }
+        limits.checkResult(sparseBytes);
+    }
+
+    private synchronized void accept(int chunk, JobFrame frame) {
+        limits.checkCrossSite(jobTrafficCounter.crossSiteBytes());
+        switch (frame.getContentCase()) {
+            case BLOCK -> send(ResultFrame.newBuilder().setBlock(frame.getBlock()));
+            case DONE -> {
+                send(ResultFrame.newBuilder().setDone(frame.getDone()));
+                chunksDone.add(chunk);
+                sendProgress();
+            }
+            case PROGRESS -> {
+                fractionsUnderWay.merge(chunk, frame.getProgress().getFraction(), Math::max);
+                sendProgress();
+            }
+            case PARTIAL, HALO, TOO_MANY_GROUPS, CONTENT_NOT_SET ->
+                throw new IllegalStateException("A merger sent " + frame.getContentCase());
+        }
+    }
+
+    private void sendProgress() {
+        fractionsUnderWay.keySet().removeIf(chunksDone::contains);
+        double chunks = chunksDone.size()
+                + fractionsUnderWay.values().stream()
+                        .mapToDouble(Double::doubleValue)
+                        .sum();
+        send(ResultFrame.newBuilder().setProgress(Progress.newBuilder().setFraction(Math.min(1, chunks / chunkCount))));
+    }
+
+    private void send(ResultFrame.Builder frame) {
+        client.accept(frame.setUsage(jobTrafficCounter.drain()).build());
+    }
+}

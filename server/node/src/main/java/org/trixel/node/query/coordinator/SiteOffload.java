@@ -1,0 +1,114 @@
+package org.trixel.node.query.coordinator;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.node.query.plan.CostEstimate;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.Pong;
+
+/**
+ * Finds a merger at a quieter site for a chunk, when this site is busy. That merger has the tiles scanned at its own
+ * site, so only the finished chunk crosses. Large jobs spread over all of a site's nodes, so one node's queue stands for
+ * its site's. Thread-safe.
+ */
+public final class SiteOffload {
+    /** Large jobs waiting for a core. Below this a site is not busy, and asks no other. */
+    static final int BUSY = 4;
+
+    /** A result that costs fewer cells than this for each byte is sooner computed than carried. */
+    private static final int LEAST_CELLS_A_BYTE = 100;
+
+    private static final Duration BETWEEN_ASKING = Duration.ofMillis(500);
+    private static final Duration TOO_OLD = Duration.ofSeconds(5);
+
+    private record Offer(Member node, int queue, Stopwatch age) {}
+
+    private final PeerNetwork network;
+    private final Supplier<List<Member>> members;
+    private final IntSupplier ownQueue;
+    private final JobLimits limits;
+    private final Executor background;
+    private final Map<String, Offer> offers = new TreeMap<>();
+    private final Stopwatch sinceAsking = new Stopwatch();
+    private int rounds;
+
+    public SiteOffload(
+            PeerNetwork network,
+            Supplier<List<Member>> members,
+            IntSupplier ownQueue,
+            JobLimits limits,
+            Executor background) {
+        this.network = network;
+        this.members = members;
+        this.ownQueue = ownQueue;
+        this.limits = limits;
+        this.background = background;
+    }
+
+    /** Never waits: it goes by what the other sites said last. */
+    synchronized Optional<Member> mergerFor(CostEstimate job) {
+        int queue = ownQueue.getAsInt();
+        if (queue < BUSY || !pays(job)) {
+            return Optional.empty();
+        }
+        askIfDue();
+        Optional<Offer> best = offers.values().stream()
+                .filter(offer -> 2 * offer.queue < queue
+                        && offer.age.elapsed().compareTo(TOO_OLD) < 0
+                        && !network.isSuspect(offer.node))
+                .min(Comparator.comparingInt(Offer::queue));
+        // Each chunk counts against its site at once, or all would rush to the one that was idle a moment ago.
+        best.ifPresent(offer -> note(new Offer(offer.node, offer.queue + 1, offer.age)));
+        return best.map(Offer::node);
+    }
+
+    /** Spilling must never be what takes a job past its limit, even if the other site lacks tiles or a chunk is redone. */
+    private boolean pays(CostEstimate job) {
+        return job.cells() / LEAST_CELLS_A_BYTE >= job.resultBytes()
+                && job.resultBytes() + job.crossSiteBytes(1) <= limits.crossSiteBytes() / 2;
+    }
+
+    /** Another node of each site every time, so that they take turns at merging. */
+    private void askIfDue() {
+        if (rounds > 0 && sinceAsking.elapsed().compareTo(BETWEEN_ASKING) < 0) {
+            return;
+        }
+        sinceAsking.restart();
+        int turn = rounds++ + network.self().name().hashCode();
+        List<Member> far = members.get().stream()
+                .filter(node -> !network.isAtThisSite(node) && !network.isSuspect(node))
+                .toList();
+        far.stream().map(Member::site).distinct().forEach(site -> {
+            List<Member> nodes =
+                    far.stream().filter(node -> node.site().equals(site)).toList();
+            background.execute(() -> ask(nodes.get(Math.floorMod(turn, nodes.size()))));
+        });
+    }
+
+    private void ask(Member node) {
+        try {
+            Pong pong = network.call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance());
+            if (pong.getReady()) {
+                note(new Offer(node, pong.getLargeJobsWaiting(), new Stopwatch()));
+            }
+        } catch (TrixelException _) {
+            // What its site said last grows too old by itself.
+        }
+    }
+
+    private synchronized void note(Offer offer) {
+        offers.put(offer.node.site(), offer);
+    }
+}

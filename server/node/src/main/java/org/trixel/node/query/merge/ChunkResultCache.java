@@ -1,0 +1,162 @@
+package org.trixel.node.query.merge;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.v1.JobFrame;
+
+/**
+ * Finished chunks of submitted jobs, on disk until they are fetched. They are only a cache, never synced: one that is
+ * evicted, damaged or lost in a restart is computed again at its snapshot.
+ */
+public final class ChunkResultCache {
+    private static final Logger LOG = LoggerFactory.getLogger(ChunkResultCache.class);
+    private static final long MOST_BYTES = 8L << 30;
+    /** Kept results may take a tenth of the free space at most: pieces come first. */
+    private static final int DISK_SHARE = 10;
+
+    private static final int BLOCK_BYTES = 4096;
+
+    /** What is known of a kept chunk stays in the heap, at under a kilobyte for most. */
+    private static final long MAX_CHUNKS = Math.max(1024, Runtime.getRuntime().maxMemory() / 128 / 1024);
+
+    /** A chunk goes on being computed when its caller has gone, so callers' limits do not bound these. */
+    private static final int MAX_UNFINISHED = 64;
+
+    private record Key(String job, long snapshot, int chunk) {}
+
+    private record Frame(int length, long checksum) {}
+
+    private final Path folder;
+    private final BooleanSupplier diskHasRoom;
+    private final AsyncCache<Key, Chunk> chunks;
+    private final long capacityBytes;
+    private final Semaphore writers = new Semaphore(MAX_UNFINISHED);
+    private final AtomicLong unfinishedBytes = new AtomicLong();
+
+    /** @param diskHasRoom whether there is any beyond the reserve, which the catalog needs; pieces may fill the disk at any time */
+    public ChunkResultCache(Path folder, BooleanSupplier diskHasRoom) throws IOException {
+        this.diskHasRoom = diskHasRoom;
+        this.folder = Files.createDirectories(folder);
+        MoreFiles.deleteDirectoryContents(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+        capacityBytes = Math.min(MOST_BYTES, Files.getFileStore(folder).getUsableSpace() / DISK_SHARE);
+        int minBlocks = (int) (capacityBytes / BLOCK_BYTES / MAX_CHUNKS);
+        chunks = Caffeine.newBuilder()
+                .maximumWeight(capacityBytes / BLOCK_BYTES)
+                .<Key, Chunk>weigher((_, chunk) -> Math.max(minBlocks, chunk.blocks()))
+                .expireAfterWrite(Duration.ofDays(1))
+                .executor(Executors.newVirtualThreadPerTaskExecutor())
+                .removalListener((_, chunk, _) -> chunk.delete())
+                .buildAsync();
+    }
+
+    /** Waits for the chunk, starting the work unless it is kept or under way. Empty if that failed, for any reason. */
+    Optional<Chunk> computeOnce(String job, long snapshot, int index, Consumer<Consumer<JobFrame>> work) {
+        return Optional.ofNullable(
+                InterruptibleWaits.join(chunks.get(new Key(job, snapshot, index), key -> write(key, work))));
+    }
+
+    private @Nullable Chunk write(Key key, Consumer<Consumer<JobFrame>> work) {
+        if (!diskHasRoom.getAsBoolean() || !writers.tryAcquire()) {
+            return null;
+        }
+        Chunk chunk = new Chunk(folder.resolve(UUID.randomUUID().toString()));
+        try (OutputStream file = new java.io.FileOutputStream(chunk.file.toFile())) {
+            work.accept(frame -> {
+                // The size of a chunk by trixel is known only at its end.
+                chunk.bytes += frame.getSerializedSize();
+                checkState(
+                        unfinishedBytes.addAndGet(frame.getSerializedSize()) <= capacityBytes / 2
+                                && diskHasRoom.getAsBoolean(),
+                        "there is no room for it");
+                chunk.append(frame, file);
+            });
+            return chunk;
+        } catch (IOException | RuntimeException e) {
+            LOG.info("Chunk {} of job {} is not kept: {}", key.chunk(), key.job(), e.getMessage());
+            chunk.delete();
+            return null;
+        } finally {
+            unfinishedBytes.addAndGet(-chunk.bytes);
+            writers.release();
+        }
+    }
+
+    static final class Chunk {
+        private final Path file;
+        private final List<Frame> frames = new ArrayList<>();
+        private long bytes;
+
+        private Chunk(Path file) {
+            this.file = file;
+        }
+
+        /** Returns false if the file turns out to be gone or damaged, perhaps after some frames. */
+        boolean replay(Consumer<JobFrame> out) {
+            try (InputStream in = Files.newInputStream(file)) {
+                for (Frame frame : frames) {
+                    byte[] bytes = in.readNBytes(frame.length());
+                    if (checksum(bytes) != frame.checksum()) {
+                        return false;
+                    }
+                    out.accept(JobFrame.parseFrom(bytes));
+                }
+                return true;
+            } catch (IOException _) {
+                return false;
+            }
+        }
+
+        private void append(JobFrame frame, OutputStream out) {
+            byte[] bytes = frame.toByteArray();
+            frames.add(new Frame(bytes.length, checksum(bytes)));
+            try {
+                out.write(bytes);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        private int blocks() {
+            return (int) (1 + bytes / BLOCK_BYTES);
+        }
+
+        private void delete() {
+            try {
+                Files.deleteIfExists(file);
+            } catch (IOException e) {
+                LOG.warn("Cannot delete {}", file, e);
+            }
+        }
+
+        private static long checksum(byte[] bytes) {
+            CRC32C crc = new CRC32C();
+            crc.update(bytes);
+            return crc.getValue();
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package org.trixel.node.query.merge;
+
+import java.util.List;
+import org.trixel.job.join.Match;
+import org.trixel.node.query.coordinator.JobLimits;
+import org.trixel.node.query.plan.CostEstimate;
+
+/**
+ * Decides whether a small job is scanned at every site at once. Small jobs overtake large ones everywhere, so one that
+ * would keep its own site's cores busy for several round trips ends sooner so. Only partials cross.
+ */
+final class MultiSiteScanPolicy {
+    private static final double LEAST_SECONDS = 0.4;
+    /** What a link carries in a fraction of that time. */
+    private static final long MOST_BYTES = 8 << 20;
+
+    /** Rough costs of a driving cell. A wrong guess costs some time, or some bytes. */
+    private static final double GRID_NANOS = 2;
+
+    private static final double POINT_NANOS = 30;
+    private static final double SEARCH_NANOS = 70;
+
+    private MultiSiteScanPolicy() {}
+
+    /** @param matches those of the job's joins */
+    static boolean pays(CostEstimate job, boolean isOnGrid, List<Match> matches, int siteCores, JobLimits limits) {
+        // Each site would gather the same halos, or the same summaries of coarse trixels.
+        boolean repeatsWork = job.haloBytes() > 0 || matches.stream().anyMatch(Match.InTrixel.class::isInstance);
+        long searches = matches.stream()
+                .filter(match -> match instanceof Match.Nearest || match instanceof Match.Radius)
+                .count();
+        double nanos = job.cells() * ((isOnGrid ? GRID_NANOS : POINT_NANOS) + searches * SEARCH_NANOS);
+        return !repeatsWork
+                && nanos / siteCores >= 1e9 * LEAST_SECONDS
+                && job.resultBytes() + job.crossSiteBytes(1) <= Math.min(MOST_BYTES, limits.crossSiteBytes() / 8);
+    }
+}

@@ -1,0 +1,55 @@
+package org.trixel.node.query.merge;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.trixel.job.Job;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.Calendar;
+import org.trixel.model.time.Durations;
+import org.trixel.model.time.TimeRange;
+
+/** The error for tiles that no node could scan. It names them, since the user may do without. */
+final class UnavailableTiles {
+    private static final int MOST_PERIODS_NAMED = 6;
+    private static final int MOST_TRIXELS_NAMED = 24;
+
+    private UnavailableTiles() {}
+
+    static TrixelException tiles(List<Tile> tiles, Job job, Duration waited) {
+        Map<TimeRange, List<Long>> byPeriod = tiles.stream()
+                .sorted()
+                .collect(Collectors.groupingBy(
+                        Tile::period,
+                        LinkedHashMap::new,
+                        Collectors.mapping(tile -> tile.trixel().id(), Collectors.toList())));
+        List<String> parts = byPeriod.entrySet().stream()
+                .map(entry -> "trixels %s %s"
+                        .formatted(abridged(entry.getValue(), MOST_TRIXELS_NAMED, ", "), when(entry.getKey(), job)))
+                .toList();
+        return new TrixelException(
+                ErrorCode.DATA_UNAVAILABLE,
+                "After waiting %s, no node that answers has all the cells that the job needs for %s. See 'trixel status'"
+                        + " and bring those nodes back, or leave these places and times out.",
+                Durations.format(waited.toMillis()),
+                abridged(parts, MOST_PERIODS_NAMED, "; "));
+    }
+
+    private static String when(TimeRange period, Job job) {
+        if (period.equals(TimeRange.ALWAYS)) {
+            return "(timeless)";
+        }
+        Calendar calendar = job.driver().schema().calendar();
+        TimeRange needed = period.intersection(job.time());
+        return "from %s to %s".formatted(calendar.format(needed.start()), calendar.format(needed.end()));
+    }
+
+    private static String abridged(List<?> items, int most, String separator) {
+        String named = items.stream().limit(most).map(String::valueOf).collect(Collectors.joining(separator));
+        return items.size() <= most ? named : "%s and %d more".formatted(named, items.size() - most);
+    }
+}

@@ -1,0 +1,127 @@
+package org.trixel.node.query.plan;
+
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.trixel.catalog.view.BucketStatistics;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.job.Job;
+import org.trixel.job.join.Join;
+import org.trixel.mesh.Box;
+import org.trixel.mesh.Trixel;
+import org.trixel.mesh.TrixelCover;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.tile.OwnedTimes;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.TimeRange;
+import org.trixel.model.work.YieldPoint;
+
+/**
+ * What a job is expected to cost, from the catalog alone. It takes cells to be spread evenly within each batch, so the
+ * limits are enforced again while the job runs.
+ *
+ * @param haloBytes to be fetched because a join reaches past its partner's halo
+ */
+public record CostEstimate(long cells, long resultBytes, long haloBytes) {
+    private static final double SPHERE_SQUARE_KM = 510e6;
+    /** An unrounded sum takes about this many times the bytes of the finished value. */
+    private static final int PARTIAL_TO_RESULT = 2;
+
+    static CostEstimate of(JobPlan plan) {
+        Job job = plan.job();
+        long cells = (long) Math.ceil(total(plan, job.driver(), StoredBatch::cells, BucketStatistics::cells));
+        double haloBytes = 0;
+        for (Join join : job.joins()) {
+            YieldPoint.offer();
+            Halo reach = plan.reach(join);
+            if (!join.dataset().halo().covers(reach)) {
+                haloBytes += total(plan, join.dataset(), StoredBatch::bytes, BucketStatistics::bytes)
+                        * haloShare(plan.tiling(), reach);
+            }
+        }
+        return new CostEstimate(cells, job.resultBytes(cells), (long) haloBytes);
+    }
+
+    /** @param remoteShare of the job's tiles, those that no live node at the job's own site holds */
+    public long crossSiteBytes(double remoteShare) {
+        return (long) (remoteShare * ((double) PARTIAL_TO_RESULT * resultBytes + haloBytes));
+    }
+
+    private static double total(
+            JobPlan plan,
+            Dataset dataset,
+            ToLongFunction<StoredBatch> ofBatch,
+            ToLongFunction<BucketStatistics> ofOutline) {
+        ToDoubleFunction<StoredBatch> inRegion =
+                dataset.schema().geometry() instanceof RectilinearGrid ? _ -> 1 : footprintShare(plan);
+        double total = 0;
+        for (DatasetSpan datasetSpan : plan.stretches(dataset, plan.job().time())) {
+            total += switch (datasetSpan) {
+                case DatasetSpan.Outlined(BucketStatistics bucketStatistics) -> ofOutline.applyAsLong(bucketStatistics);
+                case DatasetSpan.Listed(TimeRange times) ->
+                    plan.batches(dataset, times).stream()
+                            .mapToDouble(batch -> inRegion.applyAsDouble(batch)
+                                    * (dataset.schema().isTimeless()
+                                            ? ofBatch.applyAsLong(batch)
+                                            : BucketStatistics.part(
+                                                    ofBatch.applyAsLong(batch), ownedSpan(batch), times)))
+                            .sum();
+            };
+        }
+        return dataset.schema().geometry() instanceof RectilinearGrid grid
+                ? total * cellsIn(grid, plan.job().region()) / grid.rows() / grid.columns()
+                : total;
+    }
+
+    /** A batch's own times also hold bounds and halos, which may be far longer than its cells last. */
+    private static TimeRange ownedSpan(StoredBatch batch) {
+        return batch.ownedTimes().stream()
+                .map(OwnedTimes::times)
+                .reduce(TimeRange::span)
+                .orElse(batch.times());
+    }
+
+    private static long cellsIn(RectilinearGrid grid, Box region) {
+        long rows = IntStream.range(0, grid.rows())
+                .map(grid::latitude)
+                .filter(region::containsLatitude)
+                .count();
+        long columns = IntStream.range(0, grid.columns())
+                .map(grid::longitude)
+                .filter(region::containsLongitude)
+                .count();
+        return rows * columns;
+    }
+
+    private static ToDoubleFunction<StoredBatch> footprintShare(JobPlan plan) {
+        Box region = plan.job().region();
+        Set<Trixel> cover = Set.copyOf(TrixelCover.ofBox(region, plan.tiling().level()));
+        double ofCover =
+                Math.min(1, sphereShare(region) * (8L << 2 * plan.tiling().level()) / cover.size());
+        return batch -> ofCover
+                * batch.footprint().stream()
+                        .filter(tile -> cover.contains(tile.trixel()))
+                        .count()
+                / Math.max(1, batch.footprint().size());
+    }
+
+    private static double sphereShare(Box box) {
+        double degreesWide = (box.east() - box.west()) / 1e6 + (box.west() < box.east() ? 0 : 360);
+        return degreesWide
+                / 360
+                * (Math.sin(Math.toRadians(box.north() / 1e6)) - Math.sin(Math.toRadians(box.south() / 1e6)))
+                / 2;
+    }
+
+    /** The cells around a tile, as a multiple of those in it. A trixel is taken for a flat equilateral triangle. */
+    private static double haloShare(Tiling tiling, Halo reach) {
+        double area = SPHERE_SQUARE_KM / (8L << 2 * tiling.level());
+        double perimeter = 3 * Math.sqrt(4 * area / Math.sqrt(3));
+        double km = reach.millimetres() / 1e6;
+        double reached = Math.min(SPHERE_SQUARE_KM, area + perimeter * km + Math.PI * km * km);
+        return reached / area * (1 + 2.0 * reach.millis() / tiling.bucketMillis()) - 1;
+    }
+}

@@ -1,0 +1,67 @@
+package org.trixel.node.query.plan;
+
+import com.google.common.collect.AbstractIterator;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.view.BucketStatistics;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.time.TimeRange;
+import org.trixel.model.work.YieldPoint;
+
+/** A cursor over time for {@link DatasetSpan#over}. Each step takes the outline that begins there, or a page of batches. */
+final class DatasetSpanCursor extends AbstractIterator<DatasetSpan> {
+    /** Eleven years of the usual buckets. */
+    static final int OUTLINES_A_PAGE = 1024;
+
+    private final CatalogView catalog;
+    private final Dataset dataset;
+    private final long end;
+    private final long snapshot;
+    private final Queue<BucketStatistics> ahead = new ArrayDeque<>();
+    private boolean mayHaveMoreOutlines;
+    private long time;
+
+    DatasetSpanCursor(
+            CatalogView catalog,
+            Dataset dataset,
+            TimeRange times,
+            long snapshot,
+            List<BucketStatistics> firstOutlines) {
+        this.catalog = catalog;
+        this.dataset = dataset;
+        this.end = times.end();
+        this.snapshot = snapshot;
+        time = times.start();
+        add(firstOutlines);
+    }
+
+    @Override
+    protected @Nullable DatasetSpan computeNext() {
+        if (time >= end) {
+            return endOfData();
+        }
+        if (ahead.isEmpty() && mayHaveMoreOutlines) {
+            YieldPoint.offer();
+            add(catalog.outlines(dataset.id(), new TimeRange(time, end), snapshot, OUTLINES_A_PAGE));
+        }
+        long nextOutline = ahead.isEmpty() ? end : ahead.peek().bucket().start();
+        if (time >= nextOutline) {
+            BucketStatistics bucketStatistics = ahead.remove();
+            time = bucketStatistics.bucket().end();
+            return new DatasetSpan.Outlined(bucketStatistics);
+        }
+        YieldPoint.offer();
+        TimeRange gap = new TimeRange(time, nextOutline);
+        TimeRange page = dataset.schema().isTimeless() ? gap : catalog.firstPage(dataset.id(), gap);
+        time = page.end();
+        return new DatasetSpan.Listed(page);
+    }
+
+    private void add(List<BucketStatistics> page) {
+        ahead.addAll(page);
+        mayHaveMoreOutlines = page.size() == OUTLINES_A_PAGE;
+    }
+}

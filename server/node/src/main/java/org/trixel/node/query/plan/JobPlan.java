@@ -1,0 +1,181 @@
+package org.trixel.node.query.plan;
+
+import com.google.common.collect.Iterables;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.view.BucketStatistics;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.job.Job;
+import org.trixel.job.group.Chunk;
+import org.trixel.job.join.Join;
+import org.trixel.mesh.Trixel;
+import org.trixel.mesh.TrixelCover;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.TimeRange;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.YieldPoint;
+import org.trixel.node.scheduler.JobShare;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.v1.JobRecord;
+
+/** A job at its snapshot, as this node works on it. Every node derives the same from the job's record. Thread-safe. */
+public final class JobPlan {
+    /** A larger record is not repeated in every request. */
+    private static final int LARGEST_SENT_RECORD_BYTES = 16 << 10;
+
+    /** For a page of batches that is listed outside a task, where it is seldom a megabyte. Some 130,000 small ones. */
+    private static final long MAX_UNBUDGETED_BATCH_BYTES = 64 << 20;
+
+    private final JobRecord record;
+    private final Job job;
+    private final Tiling tiling;
+    private final CatalogView catalog;
+    private final Map<String, Halo> reaches;
+    private final PlanMemory memory;
+    private final Semaphore estimating = new Semaphore(1);
+    private volatile @Nullable CostEstimate estimate;
+    private @Nullable JobShare share;
+
+    /** The catalog must have reached the record's snapshot. */
+    JobPlan(JobRecord record, Job job, Tiling tiling, CatalogView catalog, PlanMemory memory) {
+        this.record = record;
+        this.job = job;
+        this.tiling = tiling;
+        this.catalog = catalog;
+        reaches = job.joins().stream().collect(Collectors.toMap(Join::alias, Join::reach));
+        this.memory = memory;
+    }
+
+    public JobRecord record() {
+        return record;
+    }
+
+    /** How a request names this job. */
+    public JobRecord reference() {
+        return referenceTo(record);
+    }
+
+    /** Whether a peer learns all of the record from a request, and need not find it in the catalog. */
+    public static boolean isSentWhole(JobRecord record) {
+        return record.getSerializedSize() <= LARGEST_SENT_RECORD_BYTES;
+    }
+
+    static JobRecord referenceTo(JobRecord record) {
+        return isSentWhole(record)
+                ? record
+                : JobRecord.newBuilder()
+                        .setId(record.getId())
+                        .setSnapshot(record.getSnapshot())
+                        .build();
+    }
+
+    public Job job() {
+        return job;
+    }
+
+    public long snapshot() {
+        return record.getSnapshot();
+    }
+
+    public Tiling tiling() {
+        return tiling;
+    }
+
+    public List<Chunk> chunks() {
+        return job.chunks(tiling);
+    }
+
+    public Halo reach(Join join) {
+        return reaches.get(join.alias());
+    }
+
+    /** The first call may wait for a core, so it must not be made on one. */
+    public CostEstimate estimate() {
+        CostEstimate known = estimate;
+        if (known != null) {
+            return known;
+        }
+        InterruptibleWaits.acquire(estimating, 1);
+        try {
+            if (estimate == null) {
+                estimate = memory.step(record.getUser(), () -> CostEstimate.of(this));
+            }
+            return estimate;
+        } finally {
+            estimating.release();
+        }
+    }
+
+    /** Takes the job's size from the caller, so that a node which only scans need not estimate it. */
+    public synchronized JobShare share(long jobCells) {
+        if (share == null) {
+            share = new JobShare(record.getUser(), jobCells);
+        }
+        return share;
+    }
+
+    /** The batches of a dataset that have cells at these times and a unit that this job sees. */
+    public List<StoredBatch> batches(Dataset dataset, TimeRange times) {
+        return MemoryAccount.currentOrLimitedTo(MAX_UNBUDGETED_BATCH_BYTES)
+                .call(() -> catalog.batches(dataset.id(), times, snapshot()));
+    }
+
+    /** Every leaf that may own a driving cell of a chunk. */
+    public Iterable<Tile> tiles(Chunk chunk) {
+        List<Trixel> trixels = TrixelCover.ofBox(chunk.box(), tiling.level()).stream()
+                .filter(chunk::mayTouch)
+                .toList();
+        return leaves(baseTiles(job.driver(), trixels, chunk.times(), chunk::mayTouch), chunk::mayTouch);
+    }
+
+    /** Every leaf that may own a driving cell. */
+    public Iterable<Tile> tiles() {
+        return leaves(
+                baseTiles(job.driver(), TrixelCover.ofBox(job.region(), tiling.level()), job.time(), _ -> true),
+                tile -> tile.period().overlaps(job.time()) && TrixelCover.mayTouch(tile.trixel(), job.region()));
+    }
+
+    /**
+     * The base tiles, among these trixels and times, for which a dataset has a piece that this job sees. There may be
+     * millions, so they are listed as they are used, in order of time.
+     */
+    public Iterable<Tile> baseTiles(
+            Dataset dataset, List<Trixel> trixels, TimeRange times, Predicate<TimeRange> wanted) {
+        Iterable<DatasetSpan> stretches = trixels.isEmpty() ? List.of() : stretches(dataset, times);
+        LongFunction<TimeRange> periodOf = dataset.schema().isTimeless() ? _ -> TimeRange.ALWAYS : tiling::bucketOf;
+        return Iterables.concat(Iterables.transform(stretches, datasetSpan -> switch (datasetSpan) {
+            case DatasetSpan.Outlined(BucketStatistics bucketStatistics) ->
+                trixels.stream()
+                        .filter(trixel ->
+                                bucketStatistics.hasPiece().test(trixel) && wanted.test(bucketStatistics.bucket()))
+                        .map(trixel -> new Tile(trixel, bucketStatistics.bucket()))
+                        .toList();
+            case DatasetSpan.Listed(TimeRange during) ->
+                Iterables.concat((Iterable<List<Tile>>)
+                        () -> new TileIterator(batches(dataset, during), trixels, during, periodOf, wanted));
+        }));
+    }
+
+    Iterable<DatasetSpan> stretches(Dataset dataset, TimeRange times) {
+        return DatasetSpan.over(catalog, dataset, times, snapshot());
+    }
+
+    /** By the map as it is now, so that every walk through the list meets the same tiles. */
+    private Iterable<Tile> leaves(Iterable<Tile> baseTiles, Predicate<Tile> wanted) {
+        TileMap map = catalog.tileMap();
+        return Iterables.concat(Iterables.transform(baseTiles, base -> {
+            YieldPoint.offer();
+            return map.leaves(base, wanted);
+        }));
+    }
+}

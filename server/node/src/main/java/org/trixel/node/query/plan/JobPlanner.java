@@ -1,0 +1,283 @@
+package org.trixel.node.query.plan;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Striped;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.trixel.catalog.Catalog;
+import org.trixel.job.Job;
+import org.trixel.job.JobSpec;
+import org.trixel.job.join.Join;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.Durations;
+import org.trixel.node.data.DatasetLookup;
+import org.trixel.node.scheduler.memory.MemoryPool;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.v1.JobRecord;
+
+/** Turns jobs' texts into {@link JobPlan}s, and keeps recent ones. Whoever keeps one while waiting must {@link #hold} it. */
+public final class JobPlanner {
+    /** How long a node that is behind may hold up a peer, which has other replicas to ask. */
+    private static final Duration PEER_WAIT = Duration.ofSeconds(3);
+
+    private static final Duration MAX_IDLE = Duration.ofMinutes(5);
+    private static final int PLAN_BYTES = 12 << 10;
+
+    /** They exist only while in use. With so many, a job hardly ever waits for another that is slow to plan. */
+    private static final int LOAD_STRIPES = 1 << 20;
+
+    /** A plan shares its datasets with the catalog, but keeps them alive once they have been dropped. */
+    private static final int MAX_UNWEIGHED_GRID_BYTES = 1 << 20;
+
+    private static final long BYTES_PER_GRID_LINE = 24;
+
+    /** A job, and its record with the ids of its datasets, which fix what its names mean from now on. */
+    public record Checked(JobRecord record, Job job) {
+        public Checked at(long snapshot) {
+            return new Checked(record.toBuilder().setSnapshot(snapshot).build(), job);
+        }
+    }
+
+    /** All of a confirmed job's record that may be kept before there is memory for its text. */
+    private record Synopsis(JobRecord reference, String user, List<String> datasets, int bytes) {
+        static Synopsis of(JobRecord record) {
+            return new Synopsis(
+                    JobPlan.referenceTo(record),
+                    record.getUser(),
+                    List.copyOf(record.getDatasetsList()),
+                    record.getSerializedSize());
+        }
+    }
+
+    private final Catalog catalog;
+    private final DatasetLookup datasets;
+    private final Tiling tiling;
+    private final PlanMemory memory;
+    private final Striped<Semaphore> loads = Striped.lazyWeakSemaphore(LOAD_STRIPES, 1);
+
+    /**
+     * By reference. An id is not enough: a guess at a job's record may differ from the one that is confirmed. Softly, since
+     * each may keep a dropped dataset alive, of which only a vast grid is weighed.
+     */
+    private final Cache<JobRecord, JobPlan> smallPlans;
+
+    /** Likewise, of confirmed jobs alone. Softly too, so that one which is not in use takes no memory that is needed. */
+    private final Map<JobRecord, JobPlan> largePlans;
+
+    public JobPlanner(Catalog catalog, DatasetLookup datasets, Tiling tiling, PlanMemory memory) {
+        this.catalog = catalog;
+        this.datasets = datasets;
+        this.tiling = tiling;
+        this.memory = memory;
+        smallPlans = Caffeine.newBuilder()
+                .softValues()
+                .maximumWeight(memory.cacheBytes())
+                .<JobRecord, JobPlan>weigher((_, plan) -> weightOf(plan))
+                .expireAfterAccess(MAX_IDLE)
+                .executor(Runnable::run)
+                .build();
+        // Caffeine would turn a large new plan away; Guava keeps the latest.
+        largePlans = CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .softValues()
+                .maximumWeight(memory.maxBytesHeld())
+                .<JobRecord, JobPlan>weigher((_, plan) -> weightOf(plan))
+                .expireAfterAccess(MAX_IDLE)
+                .build()
+                .asMap();
+    }
+
+    private static int weightOf(JobPlan plan) {
+        long vastGrids = datasetsOf(plan.job())
+                .mapToLong(JobPlanner::gridBytes)
+                .filter(bytes -> bytes > MAX_UNWEIGHED_GRID_BYTES)
+                .sum();
+        return Ints.saturatedCast(bytesOf(plan.record(), plan.job()) + vastGrids);
+    }
+
+    private static long gridBytes(Dataset dataset) {
+        return dataset.schema().geometry() instanceof RectilinearGrid grid
+                ? BYTES_PER_GRID_LINE * (grid.rows() + grid.columns())
+                : 0;
+    }
+
+    private static Stream<Dataset> datasetsOf(Job job) {
+        return Stream.concat(Stream.of(job.driver()), job.joins().stream().map(Join::dataset));
+    }
+
+    private static long bytesOf(JobRecord record, Job job) {
+        return PLAN_BYTES + 2L * record.getSerializedSize() + job.bytesHeld();
+    }
+
+    /** Counts a plan as in use, or fails at once if there is no room for it. */
+    public MemoryPool.Hold hold(JobPlan plan) {
+        return hold(new Checked(plan.record(), plan.job()));
+    }
+
+    /** To be held beside {@link #hold}, by work that nobody waits for. */
+    public MemoryPool.Hold admitAhead(JobPlan plan) {
+        return memory.admitAhead(plan.job(), bytesOf(plan.record(), plan.job()));
+    }
+
+    public MemoryPool.Hold hold(Checked checked) {
+        // A record grows by a few bytes when it is given its snapshot, and the pool wants one size for one job.
+        JobRecord record = checked.record().toBuilder().clearSnapshot().build();
+        return memory.hold(checked.job(), bytesOf(record, checked.job()));
+    }
+
+    /** Refuses a job that makes no sense, or reaches past a halo, by the newest datasets. */
+    public Checked check(JobRecord record, Duration timeout) {
+        try {
+            return checkNow(record);
+        } catch (TrixelException e) {
+            if (!e.code().isRefusal() || e.code() == ErrorCode.LIMIT_EXCEEDED) {
+                throw e;
+            }
+            // Through another node, a halo may just have been widened, or a dataset created, or dropped and created
+            // anew.
+            catalog.sync(timeout);
+            return checkNow(record);
+        }
+    }
+
+    private Checked checkNow(JobRecord record) {
+        Job job =
+                memory.parse(record.getUser(), record.getSerializedSize(), () -> bind(record, catalog.view()::dataset));
+        List<String> ids = datasetsOf(job).map(Dataset::id).distinct().toList();
+        Checked checked = new Checked(
+                record.toBuilder().clearDatasets().addAllDatasets(ids).build(), job);
+        findReaches(checked);
+        job.checkHalos();
+        return checked;
+    }
+
+    /** A plan that is not kept, for a job that is not confirmed. */
+    public JobPlan draft(Checked checked) {
+        return new JobPlan(checked.record(), checked.job(), tiling, catalog.view(), memory);
+    }
+
+    /** For a guess at a job's record. This node must have seen the snapshot. */
+    public JobPlan of(Checked guess) {
+        // A large record's reference leaves out its text, so a guess would pass for the confirmed job of that id.
+        return JobPlan.isSentWhole(guess.record()) ? smallPlans.get(guess.record(), _ -> draft(guess)) : draft(guess);
+    }
+
+    public boolean isConfirmed(String id) {
+        return synopsisOf(id).isPresent();
+    }
+
+    public JobPlan ofId(String id, Duration timeout) {
+        Synopsis synopsis = synopsisOf(id)
+                .or(() -> {
+                    catalog.sync(timeout);
+                    return synopsisOf(id);
+                })
+                .orElseThrow(() -> unknown(id));
+        return isWhole(synopsis.reference()) ? small(synopsis.reference(), timeout) : large(synopsis, timeout);
+    }
+
+    /** For a peer's request, which names the job by {@link JobPlan#reference}. */
+    public JobPlan ofReference(JobRecord reference) {
+        if (isWhole(reference)) {
+            return small(reference, PEER_WAIT);
+        }
+        JobPlan known = largePlans.get(reference);
+        JobPlan plan = known != null ? known : ofId(reference.getId(), PEER_WAIT);
+        if (plan.snapshot() != reference.getSnapshot()) {
+            throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "This node knows the job at another snapshot.");
+        }
+        return plan;
+    }
+
+    private static boolean isWhole(JobRecord reference) {
+        return !reference.getText().isEmpty();
+    }
+
+    private Optional<Synopsis> synopsisOf(String id) {
+        return catalog.view().job(id).map(Synopsis::of);
+    }
+
+    private JobPlan small(JobRecord record, Duration timeout) {
+        return loadOnce(Synopsis.of(record), () -> record, smallPlans.asMap(), timeout);
+    }
+
+    private JobPlan large(Synopsis synopsis, Duration timeout) {
+        String id = synopsis.reference().getId();
+        return loadOnce(synopsis, () -> catalog.view().job(id).orElseThrow(() -> unknown(id)), largePlans, timeout);
+    }
+
+    /** Many calls for a job come at once. The first plans it, and the others wait for that. */
+    private JobPlan loadOnce(
+            Synopsis synopsis, Supplier<JobRecord> whole, Map<JobRecord, JobPlan> kept, Duration timeout) {
+        JobRecord reference = synopsis.reference();
+        JobPlan plan = kept.get(reference);
+        if (plan != null) {
+            return plan;
+        }
+        // Only a node that has seen every commit up to the snapshot can tell "empty" from "missing".
+        catalog.awaitVersion(reference.getSnapshot(), timeout);
+        // Beforehand, since this may wait for the catalog, and parsing may hold a core.
+        Map<String, Dataset> byName = new HashMap<>();
+        synopsis.datasets().forEach(id -> byName.put(Dataset.nameOf(id), datasets.requireById(id, timeout)));
+        Semaphore turn = loads.get(reference.getId());
+        InterruptibleWaits.acquire(turn, 1);
+        try {
+            plan = kept.get(reference);
+            if (plan != null) {
+                return plan;
+            }
+            JobPlan loaded = draft(load(synopsis, whole, byName));
+            // A guess at a small job's record may have been planned meanwhile.
+            return Objects.requireNonNullElse(kept.putIfAbsent(JobPlan.referenceTo(loaded.record()), loaded), loaded);
+        } finally {
+            turn.release();
+        }
+    }
+
+    private Checked load(Synopsis synopsis, Supplier<JobRecord> whole, Map<String, Dataset> byName) {
+        Checked checked = memory.parse(synopsis.user(), synopsis.bytes(), () -> {
+            JobRecord record = whole.get();
+            return new Checked(record, bind(record, name -> Optional.ofNullable(byName.get(name))));
+        });
+        findReaches(checked);
+        return checked;
+    }
+
+    /** Before the job is shared. Each window or offset walks its grid, so each takes a turn of its own. */
+    private void findReaches(Checked checked) {
+        if (!checked.job().joins().isEmpty()) {
+            try (var _ = hold(checked)) {
+                checked.job()
+                        .joins()
+                        .forEach(join -> memory.step(checked.record().getUser(), join::reach));
+            }
+        }
+    }
+
+    private static Job bind(JobRecord record, Function<String, Optional<Dataset>> datasets) {
+        return Job.bind(JobSpec.parse(record.getText()), record.getRegions(), datasets);
+    }
+
+    private TrixelException unknown(String id) {
+        return new TrixelException(
+                ErrorCode.UNKNOWN_JOB,
+                "There is no job '%s'. Jobs are kept for %s; check the id, or submit the job again.",
+                id,
+                Durations.format(catalog.keeping().state().policy().jobs().toMillis()));
+    }
+}

@@ -1,0 +1,36 @@
+package org.trixel.node.query.scan;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Predicate;
+import org.trixel.mesh.Trixel;
+import org.trixel.protocol.rpc.Stopwatch;
+
+/**
+ * The trixels for which scans at this node have lately waited for the disk. Other scans go there next, while the page
+ * cache still has those pieces, so that one read serves them all. With data in memory this stays empty. Thread-safe.
+ */
+final class RecentDiskReads {
+    private static final int MOST = 256;
+    private static final Duration STALE = Duration.ofSeconds(10);
+
+    private final SequencedMap<Trixel, Stopwatch> newestFirst = new LinkedHashMap<>();
+
+    synchronized void note(Trixel trixel) {
+        newestFirst.putFirst(trixel, new Stopwatch());
+        if (newestFirst.size() > MOST) {
+            newestFirst.pollLastEntry();
+        }
+    }
+
+    synchronized Optional<Trixel> newest(Predicate<Trixel> wanted) {
+        return newestFirst.entrySet().stream()
+                .takeWhile(read -> read.getValue().elapsed().compareTo(STALE) < 0)
+                .map(Map.Entry::getKey)
+                .filter(wanted)
+                .findFirst();
+    }
+}

@@ -1,0 +1,330 @@
+package org.trixel.node.query.scan;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.UnsafeByteOperations;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.compute.ChunkScan;
+import org.trixel.compute.task.Partial;
+import org.trixel.compute.task.TileInput;
+import org.trixel.compute.task.TooManyGroups;
+import org.trixel.disk.DiskWaits;
+import org.trixel.job.group.Chunk;
+import org.trixel.job.join.Join;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.model.work.YieldPoint;
+import org.trixel.node.data.HaloExchange;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.node.maintenance.split.ScanLoadTracker;
+import org.trixel.node.query.plan.JobPlan;
+import org.trixel.node.query.plan.JobPlanner;
+import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.scheduler.CpuScheduler;
+import org.trixel.node.scheduler.JobShare;
+import org.trixel.node.scheduler.ScanParallelism;
+import org.trixel.node.scheduler.memory.MemoryBudget;
+import org.trixel.node.scheduler.memory.Preemption;
+import org.trixel.piece.Patch;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.v1.Answer;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.ScanRequest;
+
+/** Scans the tiles that a merger asks for, and answers with partial states that each name the tiles they cover. */
+public final class ScanService {
+    /** A partial is sent when it is this large or this old. That bounds memory, and the work that a death wastes. */
+    private static final long PARTIAL_BYTES = 4 << 20;
+
+    private static final Duration PARTIAL_AGE = Duration.ofSeconds(2);
+
+    private static final int LEAST_EARLY_GROUPS = 512;
+
+    /** The most that a lane takes ahead, so that their rims share calls. */
+    private static final int MAX_TILES_IN_HAND = 64;
+
+    private static final MemoryUse[] OF_A_TILE = {
+        MemoryUse.HEADER, MemoryUse.PATCHES, MemoryUse.PARTNERS, MemoryUse.SEARCH, MemoryUse.HALOS
+    };
+
+    private final PeerNetwork network;
+    private final CatalogView catalog;
+    private final JobPlanner plans;
+    private final LocalPieces pieces;
+    private final HaloExchange rims;
+    private final TrixelSummaryService trixelSummaryService;
+    private final CpuScheduler cpu;
+    private final ScanLoadTracker load;
+    private final MemoryBudget memory;
+    private final ScanListMemory lists;
+    private final ScanParallelism scanParallelism;
+    private final RecentDiskReads recentDiskReads = new RecentDiskReads();
+
+    public ScanService(
+            PeerNetwork network,
+            CatalogView catalog,
+            JobPlanner plans,
+            LocalPieces pieces,
+            HaloExchange rims,
+            TrixelSummaryService trixelSummaryService,
+            CpuScheduler cpu,
+            ScanLoadTracker load,
+            MemoryBudget memory,
+            ScanListMemory lists) {
+        this.network = network;
+        this.catalog = catalog;
+        this.plans = plans;
+        this.pieces = pieces;
+        this.rims = rims;
+        this.trixelSummaryService = trixelSummaryService;
+        this.cpu = cpu;
+        this.load = load;
+        this.memory = memory;
+        this.lists = lists;
+        // Between two tiles a lane needs no core. With some to spare, a core finds its next tile waiting.
+        scanParallelism = new ScanParallelism(cpu.cores() + cpu.cores() / 3);
+    }
+
+    public void scan(Member caller, ScanRequest request, Consumer<JobFrame> replies) {
+        try (var _ = lists.hold(request.getTilesCount())) {
+            run(new Task(caller, request, replies));
+        }
+    }
+
+    private void run(Task task) {
+        try (var _ = plans.hold(task.plan)) {
+            scanParallelism.run(task.share, task.tiles.size(), task::runLane);
+        } catch (TooManyGroups _) {
+            task.out.accept(JobFrame.newBuilder().setTooManyGroups(Empty.getDefaultInstance()));
+        }
+    }
+
+    private final class Task {
+        private final ScanRequest request;
+        private final JobPlan plan;
+        private final Chunk chunk;
+        private final byte[] question;
+        private final boolean mayShareValues;
+        private final JobShare share;
+        private final JobTrafficCounter jobTrafficCounter = new JobTrafficCounter(network);
+        private final Consumer<JobFrame.Builder> out;
+        private final List<Tile> tiles;
+        private final boolean isByTrixel;
+        private final TileQueue queue;
+
+        Task(Member caller, ScanRequest request, Consumer<JobFrame> replies) {
+            this.request = request;
+            plan = plans.ofReference(request.getJob());
+            chunk = plan.job().chunk(Longs.toArray(request.getChunkList()));
+            question = request.getQuestion().toByteArray();
+            mayShareValues = network.isAtThisSite(caller);
+            share = plan.share(request.getJobCells());
+            out = jobTrafficCounter.replyingTo(caller, replies);
+            tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
+            isByTrixel = ChunkScan.reusesLayouts(plan.job());
+            queue = isByTrixel ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
+        }
+
+        /** Waits for memory first. An ordinary small job seldom fills its partial or its caches, so it counts for less. */
+        void runLane() {
+            long bytes = ChunkScan.bytesNeeded(plan.job()) + PARTIAL_BYTES;
+            boolean isLight = share.isSmall() && bytes <= 2 * PARTIAL_BYTES;
+            memory.withPreemptibleAccount(share, isLight ? bytes / 4 : bytes, new Lane()::scanTiles);
+        }
+
+        /** Each turn on a core wakes two threads, so a tile takes one turn, the making of its partial included. */
+        private final class Lane {
+            private final TileQueue.Cursor cursor = queue.newCursor();
+            private final List<Integer> covered = new ArrayList<>();
+            private final IdleTimeout age = new IdleTimeout(PARTIAL_AGE);
+
+            /** Tiles that it has taken, and has not yet scanned to the end. */
+            private final Deque<Integer> unfinished = new ArrayDeque<>();
+
+            /** By the join's alias. */
+            private final Map<String, HaloPrefetch> prefetches = new HashMap<>();
+
+            private @Nullable ChunkScan scan;
+            private MemoryAccount account;
+            private Preemption preemption;
+
+            /** If its memory cannot grow, or is taken back, it is run again, and scans anew the tiles that it had not sent. */
+            void scanTiles(MemoryAccount account, Preemption preemption) {
+                this.account = account;
+                this.preemption = preemption;
+                try {
+                    while (hasTile()) {
+                        account.run(() -> scanTile(unfinished.getFirst()));
+                        unfinished.removeFirst();
+                        account.release(OF_A_TILE);
+                        prefetches.values().forEach(rims -> account.add(MemoryUse.HALOS, rims.heapBytes()));
+                        account.caches().giveBack();
+                        preemption.progressed();
+                        if (covered.isEmpty() && !(queue.isEmpty() && unfinished.isEmpty())) {
+                            preemption.atSavePoint();
+                        }
+                    }
+                    if (!covered.isEmpty()) {
+                        send(cpu.compute(share, () -> account.call(scan::drain)));
+                    }
+                } finally {
+                    scan = null;
+                    prefetches.clear();
+                    covered.stream()
+                            .filter(item -> !unfinished.contains(item))
+                            .toList()
+                            .forEach(unfinished::add);
+                    covered.clear();
+                }
+            }
+
+            private boolean hasTile() {
+                if (unfinished.isEmpty()) {
+                    cursor.next().ifPresent(unfinished::add);
+                }
+                return !unfinished.isEmpty();
+            }
+
+            private void scanTile(int item) {
+                Tile tile = tiles.get(item);
+                TileInputLoader reading = new TileInputLoader(plan, tile, pieces);
+                reading.attempt(() -> input(tile, reading)).ifPresent(input -> {
+                    covered.add(item);
+                    reading.attempt(() -> cpu.compute(
+                                    share,
+                                    () -> account.call(
+                                            () -> YieldPoint.alsoDuring(() -> add(input), preemption::check))))
+                            .ifPresentOrElse(partial -> partial.ifPresent(this::send), this::startAfresh);
+                });
+            }
+
+            private Optional<Partial> add(TileInput input) {
+                if (scan == null) {
+                    scan = new ChunkScan(plan.job(), chunk, question, mayShareValues);
+                }
+                boolean wasCold = DiskWaits.happenDuring(() -> load.measure(input.tile(), () -> scan.add(input)));
+                if (wasCold && !share.isSmall()) {
+                    recentDiskReads.note(input.tile().trixel());
+                }
+                boolean isFull = scan.bytesHeld() >= PARTIAL_BYTES;
+                Optional<Partial> partial = isFull || isDue() ? Optional.of(scan.drain()) : Optional.empty();
+                // A drain keeps the state's room.
+                if (isFull) {
+                    dropScan();
+                }
+                return partial;
+            }
+
+            /**
+             * A partial for each trixel keeps the state small, and lets the merger finish groups while scans go on. Other
+             * trixels have other groups, so this sends little more; but to another site even that is too much.
+             */
+            private boolean isDue() {
+                return age.isOver()
+                        || (queue.isEmpty() && unfinished.size() == 1)
+                        || (isByTrixel
+                                && mayShareValues
+                                && scan.groupCount() >= LEAST_EARLY_GROUPS
+                                && cursor.hasEndedItsRun());
+            }
+
+            /** The state holds part of a damaged tile. Other replicas will do all that it covered. */
+            private void startAfresh() {
+                dropScan();
+                covered.clear();
+            }
+
+            private void dropScan() {
+                scan = null;
+                account.release(MemoryUse.values());
+            }
+
+            private void send(Partial partial) {
+                out.accept(JobFrame.newBuilder()
+                        .setPartial(Answer.newBuilder()
+                                .addAllItems(covered)
+                                .setContent(UnsafeByteOperations.unsafeWrap(partial.bytes()))
+                                .setRawBytes(partial.rawBytes())));
+                covered.clear();
+                age.progressed();
+            }
+
+            private TileInput input(Tile tile, TileInputLoader reading) {
+                List<Patch> driving = reading.driving(chunk);
+                Map<String, List<Patch>> partners = new HashMap<>();
+                Map<String, List<byte[]>> reduced = new HashMap<>();
+                for (Join join : plan.job().joins()) {
+                    Optional<Trixel> coarse = TrixelSummaryService.coarseTrixel(join, tile);
+                    if (coarse.isPresent()) {
+                        TimeRange times = chunk.times().intersection(tile.period());
+                        reduced.put(
+                                join.alias(),
+                                driving.isEmpty()
+                                        ? List.of()
+                                        : trixelSummaryService.gather(
+                                                plan, join, coarse.get(), times, jobTrafficCounter));
+                    } else {
+                        partners.put(join.alias(), driving.isEmpty() ? List.of() : partners(join, reading));
+                    }
+                }
+                return new TileInput(tile, driving, partners, reduced);
+            }
+
+            private List<Patch> partners(Join join, TileInputLoader reading) {
+                Dataset dataset = catalog.datasetById(join.dataset().id()).orElse(join.dataset());
+                return reading.within(join, dataset, chunk.times(), wanted -> {
+                    Iterator<HaloExchange.Target> upcoming = Iterators.transform(
+                            tilesAhead(),
+                            item -> new TileInputLoader(plan, tiles.get(item), pieces)
+                                    .rimsToFetch(join, dataset, chunk.times()));
+                    return prefetches
+                            .computeIfAbsent(join.alias(), _ -> newPrefetch(dataset, plan.reach(join)))
+                            .take(wanted, upcoming)
+                            .parts();
+                });
+            }
+
+            private HaloPrefetch newPrefetch(Dataset dataset, Halo reach) {
+                return new HaloPrefetch(
+                        target -> rims.maxHeapBytes(dataset, target, reach),
+                        targets -> rims.gather(dataset, targets, reach, jobTrafficCounter));
+            }
+
+            /** Those in hand, and then new ones, which it takes as they are asked for: up to one core's share. */
+            private Iterator<Integer> tilesAhead() {
+                int most = Math.min(MAX_TILES_IN_HAND, Math.ceilDiv(tiles.size(), cpu.cores()));
+                Iterator<Integer> taken = new AbstractIterator<>() {
+                    @Override
+                    protected Integer computeNext() {
+                        OptionalInt next = unfinished.size() < most ? cursor.next() : OptionalInt.empty();
+                        next.ifPresent(unfinished::add);
+                        return next.isPresent() ? unfinished.getLast() : endOfData();
+                    }
+                };
+                return Iterators.concat(unfinished.stream().skip(1).toList().iterator(), taken);
+            }
+        }
+    }
+}

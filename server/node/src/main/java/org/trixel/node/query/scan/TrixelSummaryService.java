@@ -1,0 +1,233 @@
+package org.trixel.node.query.scan;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.UnsafeByteOperations;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.compute.match.reduce.TrixelSummary;
+import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
+import org.trixel.job.join.TimeEligibility;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.node.query.plan.JobPlan;
+import org.trixel.node.query.plan.JobPlanner;
+import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.ScatterGather;
+import org.trixel.node.rpc.TileReplicaLocator;
+import org.trixel.node.scheduler.CpuScheduler;
+import org.trixel.node.scheduler.JobShare;
+import org.trixel.node.scheduler.memory.JobMemory;
+import org.trixel.node.scheduler.memory.MemoryBudget;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.v1.Answer;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.SummariseRequest;
+
+/**
+ * Joins by a trixel that is larger than the driving tile. Each tile with a part of that trixel, be it smaller or larger,
+ * reduces its partners there to exact states, and only those states are shared.
+ */
+public final class TrixelSummaryService {
+    /** Besides its content: its tile while that is asked for, and its reader. */
+    private static final int BYTES_PER_SUMMARY = 256;
+
+    private static final int EXPECTED_BYTES = 1 << 20;
+
+    /** A tile as it is listed, tracked, and named in a request at both ends. */
+    private static final int BYTES_PER_SOURCE = 1024;
+
+    private final PeerNetwork network;
+    private final CatalogView catalog;
+    private final JobPlanner plans;
+    private final LocalPieces pieces;
+    private final CpuScheduler cpu;
+    private final MemoryBudget memory;
+
+    /** @param job its reference: work that began from a wrong guess at the snapshot has the same id */
+    private record Key(JobRecord job, String alias, Trixel trixel, TimeRange times) {
+        boolean overlaps(Trixel other) {
+            return trixel.contains(other) || other.contains(trixel);
+        }
+
+        boolean overlaps(Tile tile) {
+            return overlaps(tile.trixel()) && times.overlaps(tile.period());
+        }
+    }
+
+    /** All the tiles of a trixel and period need the same summaries. */
+    private final Cache<Key, List<byte[]>> recent;
+
+    public TrixelSummaryService(
+            PeerNetwork network,
+            CatalogView catalog,
+            JobPlanner plans,
+            LocalPieces pieces,
+            CpuScheduler cpu,
+            JobMemory memory) {
+        this.network = network;
+        this.catalog = catalog;
+        this.plans = plans;
+        this.pieces = pieces;
+        this.cpu = cpu;
+        this.memory = memory.preparation();
+        recent = Caffeine.newBuilder()
+                .maximumWeight(memory.cacheBytes())
+                .<Key, List<byte[]>>weigher(
+                        (key, parts) -> Ints.saturatedCast(256 + key.job().getSerializedSize() + bytesOf(parts)))
+                .expireAfterAccess(Duration.ofMinutes(1))
+                .executor(Runnable::run)
+                .build();
+    }
+
+    /** The join's trixel around a tile, if it is larger than the tile. */
+    static Optional<Trixel> coarseTrixel(Join join, Tile tile) {
+        return join.match() instanceof Match.InTrixel match
+                        && match.level() < tile.trixel().level()
+                ? Optional.of(tile.trixel().ancestor(match.level()))
+                : Optional.empty();
+    }
+
+    /** One summary from each tile that has partners for driving cells in this trixel at these times. */
+    List<byte[]> gather(
+            JobPlan plan, Join join, Trixel trixel, TimeRange drivingTimes, JobTrafficCounter jobTrafficCounter) {
+        TimeRange times =
+                join.dataset().schema().isTimeless() ? TimeRange.ALWAYS : partnerTimes(plan, join, drivingTimes);
+        Key key = new Key(plan.reference(), join.alias(), trixel, times);
+        List<byte[]> summaries = recent.getIfPresent(key);
+        if (summaries == null) {
+            summaries = fetch(plan, join, key, jobTrafficCounter);
+            recent.put(key, summaries);
+        } else {
+            MemoryAccount.current().add(MemoryUse.HALOS, bytesOf(summaries));
+        }
+        return summaries;
+    }
+
+    private static long bytesOf(List<byte[]> summaries) {
+        return summaries.stream()
+                .mapToLong(summary -> BYTES_PER_SUMMARY + summary.length)
+                .sum();
+    }
+
+    /** Unless it is long, a step whose bounds hold a driving time is owned in its batch's times, a few buckets away at most. */
+    private static TimeRange partnerTimes(JobPlan plan, Join join, TimeRange drivingTimes) {
+        if (!(join.eligibility() instanceof TimeEligibility.Bounds)) {
+            return drivingTimes.widenedBy(plan.reach(join).millis());
+        }
+        return plan.batches(join.dataset(), drivingTimes).stream()
+                .map(StoredBatch::times)
+                .reduce(drivingTimes, TimeRange::span)
+                .intersection(drivingTimes.widenedBy(
+                        IngestUnit.Step.MOST_BUCKETS_SPANNED * plan.tiling().bucketMillis()));
+    }
+
+    private static List<Tile> baseTiles(JobPlan plan, Join join, Key key) {
+        List<Trixel> trixels =
+                Trixel.all(plan.tiling().level()).stream().filter(key::overlaps).toList();
+        List<Tile> tiles = new ArrayList<>();
+        for (Tile tile : plan.baseTiles(join.dataset(), trixels, key.times(), _ -> true)) {
+            MemoryAccount.current().add(MemoryUse.HALOS, BYTES_PER_SOURCE);
+            tiles.add(tile);
+        }
+        if (join.eligibility() instanceof TimeEligibility.Bounds) {
+            List<StoredBatch> batches = plan.batches(join.dataset(), key.times());
+            trixels.stream()
+                    .map(Tile::timeless)
+                    .filter(tile -> batches.stream().anyMatch(batch -> batch.has(tile)))
+                    .forEach(tiles::add);
+        }
+        return tiles;
+    }
+
+    private List<byte[]> fetch(JobPlan plan, Join join, Key key, JobTrafficCounter jobTrafficCounter) {
+        List<byte[]> summaries = new ArrayList<>();
+        MemoryAccount account = MemoryAccount.current();
+        ScatterGather.Task<Tile> task = (node, tiles, answers) -> {
+            SummariseRequest request = SummariseRequest.newBuilder()
+                    .setJob(plan.reference())
+                    .setAlias(join.alias())
+                    .setTrixel(key.trixel().id())
+                    .setTimes(ModelWire.encode(key.times()))
+                    .addAllTiles(tiles.stream().map(ModelWire::encode).toList())
+                    .build();
+            jobTrafficCounter.ask(
+                    node,
+                    PeersGrpc.getSummariseMethod(),
+                    request,
+                    frame -> answers.accept(frame.getPartial().getItemsList(), () -> {
+                        account.add(
+                                MemoryUse.HALOS,
+                                BYTES_PER_SUMMARY
+                                        + frame.getPartial().getContent().size());
+                        summaries.add(frame.getPartial().getContent().toByteArray());
+                    }));
+        };
+        TileReplicaLocator<Tile> replicas = new TileReplicaLocator<>(
+                catalog,
+                tile -> tile,
+                tile -> plan.batches(join.dataset(), key.times().intersection(tile.period())));
+        List<Tile> lacking = new ScatterGather<>(
+                        network, replicas, task, new IdleTimeout(Duration.ZERO), jobTrafficCounter::countRetry)
+                .dividedBy(tile -> catalog.tileMap().leaves(tile, key::overlaps))
+                .run(baseTiles(plan, join, key));
+        if (!lacking.isEmpty()) {
+            throw new TrixelException(
+                    ErrorCode.DATA_UNAVAILABLE, "No node has %s, for join '%s'.", lacking.getFirst(), join.alias());
+        }
+        return summaries;
+    }
+
+    public void summarise(Member caller, SummariseRequest request, Consumer<JobFrame> replies) {
+        Consumer<JobFrame.Builder> out = new JobTrafficCounter(network).replyingTo(caller, replies);
+        JobPlan plan = plans.ofReference(request.getJob());
+        try (var _ = plans.hold(plan)) {
+            summarise(plan, request, out);
+        }
+    }
+
+    private void summarise(JobPlan plan, SummariseRequest request, Consumer<JobFrame.Builder> out) {
+        Join join = plan.job().joins().stream()
+                .filter(each -> each.alias().equals(request.getAlias()))
+                .findFirst()
+                .orElseThrow();
+        TimeRange times = ModelWire.decode(request.getTimes());
+        Trixel trixel = new Trixel(request.getTrixel());
+        JobShare share = plan.share(plan.estimate().cells());
+        for (int item = 0; item < request.getTilesCount(); item++) {
+            Tile tile = ModelWire.decode(request.getTiles(item));
+            Answer.Builder answer = Answer.newBuilder().addItems(item);
+            memory.computeWithAccount(
+                            share,
+                            EXPECTED_BYTES,
+                            account -> cpu.compute(
+                                    share,
+                                    () -> account.call(() -> {
+                                        TileInputLoader reading = new TileInputLoader(plan, tile, pieces);
+                                        return reading.attempt(() ->
+                                                TrixelSummary.of(join, trixel, reading.ownedPartners(join, times)));
+                                    })))
+                    .ifPresent(summary -> out.accept(JobFrame.newBuilder()
+                            .setPartial(answer.setContent(UnsafeByteOperations.unsafeWrap(summary)))));
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package org.trixel.node.rpc;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.hash.Hashing;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToIntFunction;
+import org.trixel.model.federation.Member;
+
+/**
+ * The items that each node has been asked for from here, and has yet to answer. New items go where fewest wait, so a slow
+ * node gets less. But each item has a favourite among its holders, so that they do not all keep it in memory.
+ * Thread-safe.
+ */
+public final class OutstandingRequests {
+    /** How much longer than another's a favourite's backlog may be. */
+    private static final double FAVOUR = 1.25;
+
+    private final Multiset<Member> owed = ConcurrentHashMultiset.create();
+
+    /**
+     * @param key decides the item's favourite
+     * @param dealt how many of the items now being dealt a node has had
+     */
+    Optional<Member> choose(int key, List<Member> holders, ToIntFunction<Member> dealt) {
+        if (holders.isEmpty()) {
+            return Optional.empty();
+        }
+        Member favourite = holders.get(Hashing.consistentHash(key * 0x9E3779B97F4A7C15L, holders.size()));
+        return holders.stream()
+                .min(Comparator.<Member>comparingDouble(node ->
+                                dealt.applyAsInt(node) + owed.count(node) * (node.equals(favourite) ? 1 : FAVOUR))
+                        .thenComparing(node -> !node.equals(favourite)));
+    }
+
+    void asked(Member node, int items) {
+        owed.add(node, items);
+    }
+
+    void settled(Member node, int items) {
+        owed.remove(node, items);
+    }
+}

@@ -1,0 +1,50 @@
+package org.trixel.node.rpc;
+
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.federation.Member;
+import org.trixel.node.wan.RepairRateLimiter;
+import org.trixel.protocol.rpc.LocalHealth;
+
+/** How one node reaches the others, and itself. Thread-safe. */
+public interface PeerNetwork {
+    Member self();
+
+    /** Blocks until the last reply. Fails with {@link ErrorCode#NODE_UNREACHABLE} if the node dies or freezes. */
+    <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies);
+
+    /** Likewise, for replies that may be large: at most so many are in this node's heap at once. */
+    default <Q, R> void stream(
+            Member to, MethodDescriptor<Q, R> method, Q request, int repliesAhead, Consumer<R> replies) {
+        stream(to, method, request, replies);
+    }
+
+    /** Whether the node has lately failed to answer. Only a hint: a wrong guess may cost time, never an answer. */
+    boolean isSuspect(Member member);
+
+    RepairRateLimiter linkBudget();
+
+    /** What a shortage of processors at this node adds to a round trip, of late. */
+    default Duration lag() {
+        return Duration.ZERO;
+    }
+
+    /** Stretches the waits after which this node gives up on others. */
+    default LocalHealth health() {
+        return new LocalHealth();
+    }
+
+    default <Q, R> R call(Member to, MethodDescriptor<Q, R> method, Q request) {
+        List<R> replies = new ArrayList<>();
+        stream(to, method, request, replies::add);
+        return replies.getLast();
+    }
+
+    default boolean isAtThisSite(Member member) {
+        return member.site().equals(self().site());
+    }
+}

@@ -1,0 +1,38 @@
+package org.trixel.node.rpc;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.trixel.model.federation.Member;
+
+/** Where an item may be found. */
+public interface ReplicaLocator<T> {
+    List<Member> holders(T item);
+
+    /** Asked only when no holder at this site is left. */
+    Collection<Member> standIns(T item);
+
+    /**
+     * The nodes to ask next, all equally good: those of the first kind of which any is allowed. The kinds are live
+     * holders here, live stand-ins here, the same two at other sites, and last the holders that are suspect.
+     */
+    default List<Member> best(T item, PeerNetwork network, Predicate<Member> allowed) {
+        Predicate<Member> live = allowed.and(node -> !network.isSuspect(node));
+        Predicate<Member> near = live.and(network::isAtThisSite);
+        List<Member> holders = holders(item);
+        if (holders.stream().anyMatch(near)) {
+            return holders.stream().filter(near).toList();
+        }
+        Collection<Member> standIns = standIns(item);
+        return Stream.of(
+                        standIns.stream().filter(near),
+                        holders.stream().filter(live),
+                        standIns.stream().filter(live),
+                        holders.stream().filter(allowed))
+                .map(Stream::toList)
+                .filter(nodes -> !nodes.isEmpty())
+                .findFirst()
+                .orElse(List.of());
+    }
+}

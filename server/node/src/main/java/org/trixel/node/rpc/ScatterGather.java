@@ -1,0 +1,389 @@
+package org.trixel.node.rpc;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.rpc.TaskGroup;
+
+/**
+ * Gets an answer for each of some items, exactly once, from any node that has it. Nodes at this site are asked first,
+ * each for many items at once. What one leaves unanswered, for whatever reason, goes to the next; and what one is slow
+ * to answer may be asked of the next as well. An item may give way to its parts, but only while nobody is being asked
+ * for it.
+ *
+ * @param <T> something that lies in one tile
+ */
+public final class ScatterGather<T> {
+    private static final Logger LOG = LoggerFactory.getLogger(ScatterGather.class);
+    private static final Duration PAUSE = Duration.ofMillis(300);
+    /** Slowness alone sends work to another site only when it has lasted this many times too long. */
+    private static final int PATIENCE_BEFORE_CROSSING = 5;
+
+    /**
+     * Retries are batched: the items that one node lacks wait so long for the other calls to end. Otherwise each call's
+     * leftovers would be divided among all the nodes again, and at a wiped site the calls would multiply at every try.
+     */
+    private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+
+    /** One call to one node. It may end, or throw, before it has answered for all its items. */
+    public interface Task<T> {
+        void ask(Member node, List<T> items, Answers answers);
+    }
+
+    public interface Answers {
+        /**
+         * Runs {@code use}, while no other is running, for an answer that covers the task's items at these indices.
+         * An answer that covers any item a second time is rejected whole.
+         */
+        void accept(List<Integer> indices, Runnable use);
+    }
+
+    private final PeerNetwork network;
+    private final ReplicaLocator<T> replicas;
+    private final Task<T> task;
+    private final IdleTimeout idleTimeout;
+    private final Runnable onRetry;
+    private final BlockingQueue<Attempt> endings = new LinkedBlockingQueue<>();
+    private final Object accepting = new Object();
+    private final Set<Attempt> running = new LinkedHashSet<>();
+    private final List<Item> stranded = new ArrayList<>();
+    /** Left unanswered by attempts that have ended, and about to be asked for again. */
+    private final List<Item> leftovers = new ArrayList<>();
+
+    private IdleTimeout retryDelay = new IdleTimeout(Duration.ZERO);
+    private @Nullable StragglerDetector stragglerDetector;
+    private ToIntFunction<T> keyOf = _ -> 0;
+    private boolean isSpread;
+    private OutstandingRequests outstandingRequests = new OutstandingRequests();
+    private Function<T, List<T>> partsOf = List::of;
+    /** Why using an answer failed. That ends everything: asking again for it could count a part of it twice. */
+    private volatile @Nullable Throwable halfUsed;
+
+    /** @param idleTimeout how long to go on asking when no node has an item; with none, each live node is asked once */
+    public ScatterGather(
+            PeerNetwork network, ReplicaLocator<T> replicas, Task<T> task, IdleTimeout idleTimeout, Runnable onRetry) {
+        this.network = network;
+        this.replicas = replicas;
+        this.task = task;
+        this.idleTimeout = idleTimeout;
+        this.onRetry = onRetry;
+    }
+
+    /** Has a second node race each one that falls behind. The loser's task is interrupted. */
+    public ScatterGather<T> hedgedAt(StragglerDetector stragglerDetector) {
+        this.stragglerDetector = stragglerDetector;
+        return this;
+    }
+
+    /** Lets the first try for an item go to a holder at any site. */
+    public ScatterGather<T> spreadIf(boolean isSpread) {
+        this.isSpread = isSpread;
+        return this;
+    }
+
+    /**
+     * Chooses among holders by what they owe to other work as well.
+     *
+     * @param keyOf the same at every node, so that an item has one favourite holder
+     */
+    public ScatterGather<T> beside(OutstandingRequests outstandingRequests, ToIntFunction<T> keyOf) {
+        this.keyOf = keyOf;
+        this.outstandingRequests = outstandingRequests;
+        return this;
+    }
+
+    /**
+     * Before an item is asked for, or asked for again, puts its parts in its place: those of its tile's leaves, if that
+     * has been split. An item that is still whole is its own one part. Each list that is returned is used.
+     */
+    public ScatterGather<T> dividedBy(Function<T, List<T>> partsOf) {
+        this.partsOf = partsOf;
+        return this;
+    }
+
+    /** Returns the items that stayed unanswered. No task runs any more when this returns or throws. */
+    public List<T> run(Collection<T> values) {
+        try (TaskGroup taskGroup = new TaskGroup(Integer.MAX_VALUE)) {
+            assignOrStrand(values.stream().map(Item::new).toList(), taskGroup);
+            while (awaitsAnswers() || !leftovers.isEmpty() || (!stranded.isEmpty() && !idleTimeout.isOver())) {
+                Attempt ended = InterruptibleWaits.poll(endings, PAUSE);
+                if (ended == null) {
+                    askAgain(taskGroup);
+                    hedge(taskGroup);
+                } else {
+                    checkNothingHalfUsed();
+                    collectLeftovers(ended);
+                }
+                retryIfDue(taskGroup);
+            }
+            checkNothingHalfUsed();
+            running.stream().filter(attempt -> !attempt.isHedge).forEach(_ -> onRetry.run());
+            return stranded.stream().map(item -> item.value).toList();
+        }
+    }
+
+    private boolean awaitsAnswers() {
+        return !running.stream().allMatch(Attempt::hasLost);
+    }
+
+    private void checkNothingHalfUsed() {
+        if (halfUsed != null) {
+            Throwables.throwIfUnchecked(halfUsed);
+        }
+    }
+
+    private void askAgain(TaskGroup taskGroup) {
+        if (!idleTimeout.isOver()) {
+            List<Item> items = List.copyOf(stranded);
+            stranded.clear();
+            items.forEach(item -> item.tried.clear());
+            assignOrStrand(items, taskGroup);
+        }
+    }
+
+    private void hedge(TaskGroup taskGroup) {
+        for (Attempt attempt : List.copyOf(running)) {
+            // A starved node hears everyone late, and a second copy of the work would only starve it more.
+            Duration quiet = attempt.quiet
+                    .elapsed()
+                    .dividedBy(Math.round(network.health().factor()));
+            if (stragglerDetector != null && stragglerDetector.isLate(quiet)) {
+                boolean mayCross = stragglerDetector.isLate(quiet.dividedBy(PATIENCE_BEFORE_CROSSING));
+                List<Item> late = attempt.items.stream()
+                        .filter(item -> !item.answered && item.askedBy.getLast() == attempt)
+                        .toList();
+                assign(late, node -> !network.isSuspect(node) && (mayCross || network.isAtThisSite(node)), taskGroup);
+            }
+        }
+    }
+
+    private void collectLeftovers(Attempt ended) {
+        running.remove(ended);
+        ended.items.forEach(item -> item.askedBy.remove(ended));
+        List<Item> left = ended.items.stream()
+                .filter(item -> !item.answered && item.askedBy.isEmpty())
+                .toList();
+        switch (ended.failure) {
+            case null -> {}
+            case TrixelException e
+            when !e.code().isRefusal() -> {
+                LOG.debug("Node {} left {} items unanswered: {}", ended.node, left.size(), e.getMessage());
+                if (e.code() == ErrorCode.INTERNAL) {
+                    left.forEach(item -> item.bug = e);
+                }
+            }
+            case RuntimeException e -> throw e;
+            default -> throw new IllegalStateException(ended.failure);
+        }
+        // A first try that gives up is retried too, even if a hedge has its items already.
+        if (!left.isEmpty() || (!ended.isHedge && ended.accepted < ended.items.size())) {
+            onRetry.run();
+        }
+        if (ended.failure != null) {
+            retryDelay = new IdleTimeout(Duration.ZERO);
+        } else if (leftovers.isEmpty()) {
+            retryDelay = new IdleTimeout(network.health().stretch(MAX_RETRY_DELAY));
+        }
+        leftovers.addAll(left);
+    }
+
+    private void retryIfDue(TaskGroup taskGroup) {
+        if (!leftovers.isEmpty() && (retryDelay.isOver() || !awaitsAnswers())) {
+            List<Item> items = List.copyOf(leftovers);
+            leftovers.clear();
+            assignOrStrand(items, taskGroup);
+        }
+    }
+
+    private List<Item> divide(List<Item> unasked) {
+        List<Item> items = new ArrayList<>(unasked.size());
+        for (Item item : unasked) {
+            for (T part : partsOf.apply(item.value)) {
+                items.add(part.equals(item.value) ? item : new Item(part));
+            }
+        }
+        return items;
+    }
+
+    private void assignOrStrand(List<Item> unasked, TaskGroup taskGroup) {
+        List<Item> items = divide(unasked);
+        assign(items, node -> !network.isSuspect(node) || !idleTimeout.isOver(), taskGroup);
+        for (Item item : items) {
+            if (item.askedBy.isEmpty() && item.bug != null) {
+                throw item.bug;
+            } else if (item.askedBy.isEmpty()) {
+                stranded.add(item);
+            }
+        }
+    }
+
+    private void assign(List<Item> items, Predicate<Member> allowed, TaskGroup taskGroup) {
+        Map<Member, List<Item>> shares = new LinkedHashMap<>();
+        for (Item item : items) {
+            outstandingRequests
+                    .choose(
+                            keyOf.applyAsInt(item.value),
+                            candidates(item, allowed),
+                            node -> shares.getOrDefault(node, List.of()).size())
+                    .ifPresent(node ->
+                            shares.computeIfAbsent(node, _ -> new ArrayList<>()).add(item));
+        }
+        shares.forEach((node, share) -> {
+            Attempt attempt = new Attempt(node, share);
+            running.add(attempt);
+            if (stragglerDetector != null && !attempt.isHedge) {
+                stragglerDetector.started();
+            }
+            taskGroup.start(() -> attempt.run(taskGroup));
+        });
+    }
+
+    private List<Member> candidates(Item item, Predicate<Member> allowed) {
+        if (isSpread && item.tried.isEmpty()) {
+            List<Member> live = replicas.holders(item.value).stream()
+                    .filter(allowed.and(node -> !network.isSuspect(node)))
+                    .toList();
+            if (!live.isEmpty()) {
+                return live;
+            }
+        }
+        return replicas.best(item.value, network, allowed.and(node -> !item.tried.contains(node)));
+    }
+
+    private final class Item {
+        final T value;
+        final Set<Member> tried = ConcurrentHashMap.newKeySet();
+        /** The attempts that still run, oldest first. */
+        final List<Attempt> askedBy = new ArrayList<>();
+
+        volatile boolean answered;
+        /** A node failed on it in a way that waiting is unlikely to mend. */
+        @Nullable
+        TrixelException bug;
+
+        Item(T value) {
+            this.value = value;
+        }
+    }
+
+    private final class Attempt {
+        final Member node;
+        final List<Item> items;
+        final boolean isHedge;
+        final Stopwatch quiet = new Stopwatch();
+        final BitSet offered = new BitSet();
+
+        @Nullable
+        Throwable failure;
+
+        volatile int accepted;
+
+        Attempt(Member node, List<Item> items) {
+            this.node = node;
+            this.items = items;
+            isHedge = !items.getFirst().askedBy.isEmpty();
+            for (Item item : items) {
+                item.tried.add(node);
+                item.askedBy.add(this);
+            }
+        }
+
+        void run(TaskGroup taskGroup) {
+            Thread own = Thread.currentThread();
+            Stopwatch whole = new Stopwatch();
+            outstandingRequests.asked(node, items.size());
+            try {
+                task.ask(
+                        node,
+                        items.stream().map(item -> item.value).toList(),
+                        (indices, use) -> accept(
+                                indices, Thread.currentThread().equals(own) ? use : () -> runApart(use, taskGroup)));
+                if (stragglerDetector != null && accepted == items.size()) {
+                    stragglerDetector.finishedIn(whole.elapsed());
+                }
+            } catch (RuntimeException | Error e) {
+                failure = e;
+            }
+            outstandingRequests.settled(node, items.size() - accepted);
+            endings.add(this);
+        }
+
+        /**
+         * A call to this node answers on its handler's threads, which interrupt each other if one fails. That must not leave
+         * an answer half used, so only the end of the whole scatter can interrupt its use.
+         */
+        private static void runApart(Runnable use, TaskGroup taskGroup) {
+            try {
+                Uninterruptibles.getUninterruptibly(taskGroup.compute(() -> {
+                    use.run();
+                    return true;
+                }));
+            } catch (ExecutionException e) {
+                Throwables.throwIfUnchecked(e.getCause());
+                throw new IllegalStateException(e.getCause());
+            } catch (RejectedExecutionException _) {
+                throw TrixelException.interrupted();
+            }
+        }
+
+        /** Others have answered what it has not, so there is no need to wait for its end. */
+        boolean hasLost() {
+            return items.stream().allMatch(item -> item.answered) && accepted < items.size();
+        }
+
+        private void accept(List<Integer> indices, Runnable use) {
+            quiet.restart();
+            synchronized (accepting) {
+                checkNothingHalfUsed();
+                for (int index : indices) {
+                    if (index < 0 || index >= items.size() || offered.get(index)) {
+                        throw new TrixelException(
+                                ErrorCode.INTERNAL, "Node %s answered for a tile twice, or unasked.", node);
+                    }
+                    offered.set(index);
+                }
+                List<Item> covered = indices.stream().map(items::get).toList();
+                if (covered.stream().anyMatch(item -> item.answered)) {
+                    // A rival was first with some. This node has the rest, so it may be asked for them again.
+                    covered.forEach(item -> item.tried.remove(node));
+                    return;
+                }
+                try {
+                    use.run();
+                } catch (RuntimeException | Error e) {
+                    halfUsed = e;
+                    throw e;
+                }
+                accepted += covered.size();
+                outstandingRequests.settled(node, covered.size());
+                covered.forEach(item -> item.answered = true);
+            }
+            idleTimeout.progressed();
+        }
+    }
+}

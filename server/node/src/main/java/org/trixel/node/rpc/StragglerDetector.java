@@ -1,0 +1,47 @@
+package org.trixel.node.rpc;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Judges whether a piece of work is late, by how long its fellows took. Thread-safe. */
+public final class StragglerDetector {
+    /** Above a cold start or a collector's pause, so that a healthy federation does no work twice. */
+    private static final Duration LEAST_WAIT = Duration.ofSeconds(3);
+
+    private static final int TIMES_THE_MEDIAN = 3;
+
+    private final Duration firstWait;
+    private final BooleanSupplier allAreSlow;
+    private final List<Duration> sorted = new ArrayList<>();
+
+    private int started;
+
+    /** @param firstWait what counts as late until half have finished: under load the first few say little of the rest */
+    public StragglerDetector(Duration firstWait, BooleanSupplier allAreSlow) {
+        this.allAreSlow = allAreSlow;
+        this.firstWait = firstWait;
+    }
+
+    public StragglerDetector(Duration firstWait) {
+        this(firstWait, () -> false);
+    }
+
+    public synchronized void started() {
+        started++;
+    }
+
+    public synchronized void finishedIn(Duration time) {
+        int place = Collections.binarySearch(sorted, time);
+        sorted.add(place < 0 ? -place - 1 : place, time);
+    }
+
+    public synchronized boolean isLate(Duration waited) {
+        Duration limit = sorted.isEmpty() || 2 * sorted.size() < started
+                ? firstWait
+                : sorted.get(sorted.size() / 2).multipliedBy(TIMES_THE_MEDIAN);
+        return waited.compareTo(limit) > 0 && waited.compareTo(LEAST_WAIT) > 0 && !allAreSlow.getAsBoolean();
+    }
+}

@@ -1,0 +1,29 @@
+package org.trixel.node.rpc;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+
+/** Finds an item at its tile's holders, or at the nodes that stood in for them when its batches were ingested. */
+public record TileReplicaLocator<T>(
+        CatalogView catalog, Function<T, Tile> tileOf, Function<T, List<StoredBatch>> batchesOf)
+        implements ReplicaLocator<T> {
+
+    @Override
+    public List<Member> holders(T item) {
+        return catalog.tileMap().holders(tileOf.apply(item));
+    }
+
+    @Override
+    public Collection<Member> standIns(T item) {
+        Tile tile = tileOf.apply(item);
+        return batchesOf.apply(item).stream()
+                .flatMap(batch -> batch.standIns(tile).stream())
+                .distinct()
+                .toList();
+    }
+}

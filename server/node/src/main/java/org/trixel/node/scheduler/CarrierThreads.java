@@ -1,0 +1,73 @@
+package org.trixel.node.scheduler;
+
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import jdk.management.VirtualThreadSchedulerMXBean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+
+/**
+ * Sees to it that virtual threads can run. One that waits while a class is loaded or initialised keeps its carrier, and
+ * a burst of calls down a new path can take them all. If what they wait for is held by another virtual thread, that
+ * never runs again, and the node is mute for good. So carriers are added for as long as none comes free.
+ */
+public final class CarrierThreads implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CarrierThreads.class);
+    private static final String PARALLELISM = "jdk.virtualThreadScheduler.parallelism";
+
+    /** A virtual thread keeps its carrier during a disk read or sync. With one core, that must not hold up pings. */
+    private static final int FEWEST = 16;
+
+    private static final int MOST = 4096;
+
+    private final VirtualThreadSchedulerMXBean scheduler =
+            ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+    private final Duration round;
+    private final PeriodicTask periodicTask;
+
+    /** Has an effect only before the first virtual thread starts. */
+    public static void reserve() {
+        int count = Math.max(FEWEST, Runtime.getRuntime().availableProcessors());
+        System.getProperties().putIfAbsent(PARALLELISM, String.valueOf(count));
+    }
+
+    /** @param round how long a new virtual thread may take to run */
+    public CarrierThreads(Duration round) {
+        this.round = round;
+        this.periodicTask = new PeriodicTask("carriers", Duration.ZERO, this::check);
+    }
+
+    private void check() {
+        Thread probe = Thread.startVirtualThread(() -> {});
+        if (hasRunInARound(probe)) {
+            return;
+        }
+        // Once more, since the whole process may have been frozen.
+        if (!hasRunInARound(probe)) {
+            addUntilItRuns(probe);
+        }
+    }
+
+    private void addUntilItRuns(Thread probe) {
+        int usual = scheduler.getParallelism();
+        do {
+            scheduler.setParallelism(Math.min(MOST, 2 * scheduler.getParallelism()));
+            // Only new work starts a new carrier.
+            Thread.startVirtualThread(() -> {});
+        } while (!hasRunInARound(probe));
+        // Only now, since the log's own lock may have been among those held.
+        LOG.warn("All {} carrier threads were held up, until there were {}.", usual, scheduler.getParallelism());
+        scheduler.setParallelism(usual);
+    }
+
+    private boolean hasRunInARound(Thread probe) {
+        InterruptibleWaits.sleep(round);
+        return !probe.isAlive();
+    }
+
+    @Override
+    public void close() {
+        periodicTask.close();
+    }
+}

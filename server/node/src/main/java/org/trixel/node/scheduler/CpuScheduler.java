@@ -1,0 +1,243 @@
+package org.trixel.node.scheduler;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.work.YieldPoint;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+
+/**
+ * Shares the cores among jobs, in the order of the {@link FairShareQueue}. All heavy computing goes through here, on no more
+ * running threads than there are cores. So the catalog's threads, and virtual threads, which are never preempted, do not
+ * queue behind it.
+ *
+ * <p>Work comes in slices. One that offers a {@link YieldPoint} gives up its core there when it is another's turn, and keeps
+ * its thread until its own comes again.
+ */
+public final class CpuScheduler implements AutoCloseable {
+    private static final long NANOS_BETWEEN_LOOKS = 500_000;
+
+    /** Long slices of one kind gain nothing by changing places more often, and each change wakes a thread. */
+    private static final long SHORTEST_TURN_NANOS = 25_000_000;
+
+    /** If nothing has moved for this long, those that run may be waiting for something that a paused slice holds. */
+    private static final Duration STANDSTILL = Duration.ofSeconds(2);
+
+    private static final Comparator<Slice> NEXT = Comparator.comparing(slice -> slice.claim, FairShareQueue.NEXT);
+
+    private final int cores;
+    private final LongSupplier nanoClock;
+    private final JobShare upkeep = new JobShare("", WorkClass.UPKEEP);
+    private final JobShare verification = new JobShare("", WorkClass.VERIFICATION);
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("cpu-", 0).daemon().factory());
+    private final FairShareQueue fairShareQueue = new FairShareQueue();
+    private final List<Slice> waiting = new ArrayList<>();
+    private int running;
+    private long movedAt;
+
+    public CpuScheduler(int cores) {
+        this(cores, () -> System.nanoTime());
+    }
+
+    CpuScheduler(int cores, LongSupplier nanoClock) {
+        this.cores = cores;
+        this.nanoClock = nanoClock;
+    }
+
+    public int cores() {
+        return cores;
+    }
+
+    /** Whether even small jobs queue here. Then nodes are late because all are busy, and work done twice does harm. */
+    public synchronized boolean isSwamped() {
+        return waiting.stream().filter(slice -> slice.claim.share.isSmall()).count() > 2L * cores;
+    }
+
+    public synchronized int largeJobsWaiting() {
+        return (int) waiting.stream()
+                .map(slice -> slice.claim.share)
+                .filter(share -> share.workClass == WorkClass.LARGE)
+                .distinct()
+                .count();
+    }
+
+    synchronized int slicesWaiting() {
+        return waiting.size();
+    }
+
+    /** For checking a loader's parcels, which would take three times as long beside large jobs if it were upkeep. */
+    public JobShare verification() {
+        return verification;
+    }
+
+    /** The one share of all other work that is no job's: ingests, repairs and halos. Lost copies must not wait for a lull. */
+    public JobShare upkeep() {
+        return upkeep;
+    }
+
+    /** Blocks until the work is done. If this thread is interrupted so is the work, whose state is then unusable. */
+    public <T> T compute(JobShare share, Callable<T> work) {
+        FutureTask<T> task = new FutureTask<>(work);
+        Slice slice = enqueue(share, task);
+        try {
+            return InterruptibleWaits.join(task);
+        } finally {
+            if (task.cancel(true)) {
+                withdraw(slice);
+            }
+        }
+    }
+
+    public void run(JobShare share, Runnable work) {
+        compute(share, Executors.callable(work));
+    }
+
+    private synchronized Slice enqueue(JobShare share, Runnable work) {
+        if (threads.isShutdown()) {
+            throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "This node is stopping.");
+        }
+        Slice slice = new Slice(fairShareQueue.claim(share), work);
+        waiting.add(slice);
+        fillCore();
+        return slice;
+    }
+
+    private synchronized void withdraw(Slice slice) {
+        waiting.remove(slice);
+    }
+
+    private void fillCore() {
+        Slice fresh = passCore();
+        if (fresh != null) {
+            threads.execute(() -> work(fresh));
+        }
+    }
+
+    /** Gives a free core to the slice whose turn it is. Returns that slice if it has no thread yet. */
+    private @Nullable Slice passCore() {
+        if (running >= cores || waiting.isEmpty() || threads.isShutdown()) {
+            return null;
+        }
+        Slice next = Collections.min(waiting, NEXT);
+        boolean isFresh = !next.hasStarted;
+        next.takeCore();
+        return isFresh ? next : null;
+    }
+
+    private void work(Slice first) {
+        for (Slice slice = first; slice != null; slice = finish(slice)) {
+            YieldPoint.during(slice.work, slice::pauseIfDue);
+            // A cancellation is for that slice alone.
+            Thread.interrupted();
+        }
+    }
+
+    private synchronized @Nullable Slice finish(Slice slice) {
+        waiting.remove(slice);
+        if (slice.hasCore) {
+            slice.settle();
+            slice.leaveCore();
+        }
+        return passCore();
+    }
+
+    /** Its fields are guarded by the {@link CpuScheduler}, but its own thread may read them while it has a core. */
+    private final class Slice {
+        final FairShareQueue.Claim claim;
+        final Runnable work;
+        final Semaphore resumed = new Semaphore(0);
+        boolean hasStarted;
+        boolean hasCore;
+        long turnBegan;
+        long settledAt;
+
+        Slice(FairShareQueue.Claim claim, Runnable work) {
+            this.claim = claim;
+            this.work = work;
+        }
+
+        void takeCore() {
+            waiting.remove(this);
+            running++;
+            hasCore = true;
+            claim.hasTurn();
+            turnBegan = settledAt = movedAt = nanoClock.getAsLong();
+            if (hasStarted) {
+                resumed.release();
+            }
+            hasStarted = true;
+        }
+
+        void leaveCore() {
+            running--;
+            hasCore = false;
+        }
+
+        void settle() {
+            movedAt = nanoClock.getAsLong();
+            claim.charge(movedAt - settledAt);
+            settledAt = movedAt;
+        }
+
+        void pauseIfDue() {
+            if (nanoClock.getAsLong() - settledAt >= NANOS_BETWEEN_LOOKS && givesWay()) {
+                while (!InterruptibleWaits.tryAcquire(resumed, STANDSTILL)) {
+                    resumeIfAllIsStuck();
+                }
+            }
+        }
+
+        private boolean givesWay() {
+            synchronized (CpuScheduler.this) {
+                if (!hasCore) {
+                    // It was cancelled in a pause, and has not stopped yet.
+                    throw TrixelException.interrupted();
+                }
+                settle();
+                Slice next = waiting.isEmpty() ? this : Collections.min(waiting, NEXT);
+                if (NEXT.compare(next, this) >= 0) {
+                    claim.hasTurn();
+                    return false;
+                }
+                if (settledAt - turnBegan < graceFor(next)) {
+                    return false;
+                }
+                leaveCore();
+                waiting.add(this);
+                fillCore();
+                return true;
+            }
+        }
+
+        private long graceFor(Slice next) {
+            WorkClass workClass = next.claim.share.workClass;
+            boolean takesTurns = next.hasStarted && workClass == claim.share.workClass;
+            return takesTurns ? Math.max(workClass.graceNanos, SHORTEST_TURN_NANOS) : workClass.graceNanos;
+        }
+
+        private void resumeIfAllIsStuck() {
+            synchronized (CpuScheduler.this) {
+                if (!hasCore && nanoClock.getAsLong() - movedAt >= STANDSTILL.toNanos()) {
+                    takeCore();
+                }
+            }
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        threads.shutdownNow();
+    }
+}

@@ -1,0 +1,159 @@
+package org.trixel.node.scheduler;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.Stopwatch;
+
+/**
+ * A semaphore that is fair to users: next is the one who holds least, and of equals the one who has waited longest since their last turn. Nothing
+ * passes the next in line, so a large request is not starved by small ones. Thread-safe.
+ */
+public final class FairSemaphore {
+    private final int capacity;
+    private final Multiset<String> held = HashMultiset.create();
+    private final List<Ticket> waiting = new ArrayList<>();
+    private final Stopwatch sinceEntry = new Stopwatch();
+
+    public FairSemaphore(int capacity) {
+        this.capacity = capacity;
+    }
+
+    public int capacity() {
+        return capacity;
+    }
+
+    public synchronized int waiting() {
+        return waiting.size();
+    }
+
+    public synchronized long waitingOf(String user) {
+        return waiting.stream().filter(ticket -> ticket.user.equals(user)).count();
+    }
+
+    /** A ticket for no units has entered at once, and may grow. */
+    public synchronized Ticket join(String user, int units) {
+        Ticket ticket = new Ticket(user, units);
+        if (units == 0) {
+            ticket.entered.release();
+            return ticket;
+        }
+        if (waiting.isEmpty()) {
+            sinceEntry.restart();
+        }
+        waiting.add(ticket);
+        admit();
+        return ticket;
+    }
+
+    /** How long ago the line last moved, or formed. */
+    public synchronized Duration stillFor() {
+        return sinceEntry.elapsed();
+    }
+
+    /** Of those who are waiting now; zero if none is. */
+    public synchronized Duration longestWait() {
+        return waiting.stream()
+                .map(ticket -> ticket.sinceJoined.elapsed())
+                .max(Comparator.naturalOrder())
+                .orElse(Duration.ZERO);
+    }
+
+    /** Lets the next one in beyond the capacity, if the line has not moved for this long. */
+    synchronized void nudge(Duration standstill) {
+        if (!waiting.isEmpty() && sinceEntry.elapsed().compareTo(standstill) >= 0) {
+            enter(next());
+        }
+    }
+
+    private void admit() {
+        while (!waiting.isEmpty() && held.size() + next().units <= capacity) {
+            enter(next());
+        }
+    }
+
+    private Ticket next() {
+        return Collections.min(waiting, Comparator.comparingInt(ticket -> held.count(ticket.user)));
+    }
+
+    private void enter(Ticket ticket) {
+        waiting.remove(ticket);
+        held.add(ticket.user, ticket.units);
+        sinceEntry.restart();
+        ticket.entered.release();
+    }
+
+    /** Those who are in go before the line, since they free all that they hold by ending. */
+    private synchronized boolean grow(Ticket ticket, int units) {
+        if (held.size() + units > capacity) {
+            return false;
+        }
+        held.add(ticket.user, units);
+        ticket.units += units;
+        return true;
+    }
+
+    private synchronized void leave(Ticket ticket) {
+        if (ticket.units == 0) {
+            return;
+        }
+        if (!waiting.remove(ticket)) {
+            held.remove(ticket.user, ticket.units);
+            sendToBack(ticket.user);
+        }
+        admit();
+    }
+
+    /** Or a user with many waiting would always have the oldest, and so the next place that is free. */
+    private void sendToBack(String user) {
+        List<Ticket> theirs =
+                waiting.stream().filter(ticket -> ticket.user.equals(user)).toList();
+        waiting.removeIf(ticket -> ticket.user.equals(user));
+        waiting.addAll(theirs);
+    }
+
+    /** A place in the line, and then the units. Closing gives up either. */
+    public final class Ticket implements AutoCloseable {
+        private final String user;
+        private int units;
+        private final Stopwatch sinceJoined = new Stopwatch();
+        private final Semaphore entered = new Semaphore(0);
+
+        private Ticket(String user, int units) {
+            this.user = user;
+            this.units = units;
+        }
+
+        public void await() {
+            InterruptibleWaits.acquire(entered, 1);
+        }
+
+        /** For one that has entered. */
+        public boolean holdsAny() {
+            synchronized (FairSemaphore.this) {
+                return units > 0;
+            }
+        }
+
+        /** For one that has entered. Never waits. */
+        public boolean tryGrow(int more) {
+            return grow(this, more);
+        }
+
+        /** True once only. */
+        public boolean await(Duration time) {
+            return InterruptibleWaits.tryAcquire(entered, time);
+        }
+
+        @Override
+        public void close() {
+            leave(this);
+        }
+    }
+}

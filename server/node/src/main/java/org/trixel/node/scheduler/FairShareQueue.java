@@ -1,0 +1,61 @@
+package org.trixel.node.scheduler;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** Says whose turn it is: fair queueing among kinds of work, then among a kind's users, then among a user's jobs. */
+final class FairShareQueue {
+    static final Comparator<Claim> NEXT = Comparator.<Claim>comparingDouble(claim -> claim.ofKind.charged)
+            .thenComparing(claim -> claim.share.workClass)
+            .thenComparingDouble(claim -> claim.ofUser.charged)
+            .thenComparingDouble(claim -> claim.share.account.charged);
+
+    /** A user who is forgotten merely counts as a newcomer again. */
+    private static final int MOST_USERS = 4096;
+
+    private record User(WorkClass workClass, String name) {}
+
+    private final CpuAccount all = new CpuAccount();
+    private final Map<WorkClass, CpuAccount> kinds = new EnumMap<>(WorkClass.class);
+    private final LoadingCache<User, CpuAccount> users = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(MOST_USERS)
+            .build(CacheLoader.from(CpuAccount::new));
+
+    /** For work that starts to wait for a core. */
+    Claim claim(JobShare share) {
+        return new Claim(share);
+    }
+
+    final class Claim {
+        final JobShare share;
+        private final CpuAccount ofKind;
+        private final CpuAccount ofUser;
+
+        private Claim(JobShare share) {
+            this.share = share;
+            ofKind = kinds.computeIfAbsent(share.workClass, _ -> new CpuAccount());
+            ofUser = users.getUnchecked(new User(share.workClass, share.user()));
+            ofKind.queueIn(all);
+            ofUser.queueIn(ofKind);
+            share.account.queueIn(ofUser);
+        }
+
+        /** It starts, or goes on, since nothing that waits comes before it. */
+        void hasTurn() {
+            ofKind.runIn(all);
+            ofUser.runIn(ofKind);
+            share.account.runIn(ofUser);
+        }
+
+        void charge(long nanos) {
+            ofKind.charged += (double) nanos / share.workClass.weight;
+            ofUser.charged += nanos;
+            share.account.charged += nanos;
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package org.trixel.node.scheduler;
+
+/** One job's claim on this node's cores and memory. */
+public final class JobShare {
+    private static final long SMALL_JOB_CELLS = 120_000_000;
+
+    final WorkClass workClass;
+    final CpuAccount account = new CpuAccount();
+    private final String user;
+
+    public JobShare(String user, long jobCells) {
+        this(user, jobCells <= SMALL_JOB_CELLS ? WorkClass.SMALL : WorkClass.LARGE);
+    }
+
+    JobShare(String user, WorkClass workClass) {
+        this.user = user;
+        this.workClass = workClass;
+    }
+
+    public String user() {
+        return user;
+    }
+
+    public boolean isSmall() {
+        return workClass == WorkClass.SMALL;
+    }
+}

@@ -1,0 +1,112 @@
+package org.trixel.node.scheduler;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
+
+/** Decides how many tiles of a request are scanned side by side. Each lane costs memory. Thread-safe. */
+public final class ScanParallelism {
+    private final int cores;
+    private final Multiset<String> ofLargeJobs = HashMultiset.create();
+    /** Those that could use more lanes than they have, oldest first. */
+    private final List<Request> wanting = new ArrayList<>();
+
+    public ScanParallelism(int cores) {
+        this.cores = cores;
+    }
+
+    /**
+     * A small job may use every core. A large one gets what is left of its user's part of them, and at least one; and
+     * more as other lanes end.
+     *
+     * @param lane returns when no tile is left for it to take
+     */
+    public void run(JobShare share, int tiles, Runnable lane) {
+        int most = Math.clamp(tiles, 1, cores);
+        if (share.isSmall()) {
+            TaskGroup.forEach(Collections.nCopies(most, lane), Runnable::run);
+            return;
+        }
+        Request request = new Request(share.user(), most);
+        try (TaskGroup taskGroup = new TaskGroup(most)) {
+            enter(request);
+            while (request.awaitLane()) {
+                taskGroup.start(() -> runThenLeave(request, lane));
+            }
+            taskGroup.awaitAll();
+        } finally {
+            release(request, most);
+        }
+    }
+
+    private void runThenLeave(Request request, Runnable lane) {
+        try {
+            lane.run();
+        } finally {
+            release(request, 1);
+        }
+    }
+
+    private synchronized void enter(Request request) {
+        wanting.add(request);
+        request.grant();
+        shareOut();
+    }
+
+    /** Once one lane has ended, the request has no use for more. */
+    private synchronized void release(Request request, int lanes) {
+        int freed = Math.min(lanes, request.held);
+        request.held -= freed;
+        ofLargeJobs.remove(request.user, freed);
+        request.stopWanting();
+        shareOut();
+    }
+
+    private void shareOut() {
+        int part = Math.ceilDiv(cores, Math.max(1, ofLargeJobs.elementSet().size()));
+        for (Request request : List.copyOf(wanting)) {
+            while (request.held < request.most && ofLargeJobs.count(request.user) < part) {
+                request.grant();
+            }
+        }
+    }
+
+    private final class Request {
+        final String user;
+        final int most;
+        /** Has a permit for each lane that is to be started, and for each that has ended. */
+        final Semaphore news = new Semaphore(0);
+
+        int held;
+        boolean isEnding;
+
+        Request(String user, int most) {
+            this.user = user;
+            this.most = most;
+        }
+
+        void grant() {
+            held++;
+            ofLargeJobs.add(user);
+            news.release();
+        }
+
+        void stopWanting() {
+            isEnding = true;
+            wanting.remove(this);
+            news.release();
+        }
+
+        boolean awaitLane() {
+            InterruptibleWaits.acquire(news, 1);
+            synchronized (ScanParallelism.this) {
+                return !isEnding;
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package org.trixel.node.wan;
+
+/**
+ * The rate at which one class may send from this node to one site. It grows ever faster while the link's queue is short,
+ * and is cut when that is too long. A cut takes the link below its capacity, so the queue empties now and then.
+ *
+ * <p>The rate is that for an empty queue. As with TCP's window, only a round trip's worth is on its way at any time, so
+ * sending slows by itself as the round trip grows. Without that, a late cut would come after a flood.
+ */
+final class CongestionController {
+    /** A sender that wakes late may use this much of the idle time behind it. */
+    private static final long CREDIT_NANOS = 5_000_000;
+
+    /** So little overtakes the slices that wait, unless a flood of it has put the class too far in debt. */
+    private static final int SMALL_BYTES = 1024;
+
+    private static final long LONGEST_DEBT_NANOS = 100_000_000;
+    private static final double SLICE_SECONDS = 0.004;
+    private static final int SMALLEST_SLICE = 4 << 10;
+    private static final int LARGEST_SLICE = 128 << 10;
+    private static final double STEEPEST_GROWTH = 0.5;
+    private static final double DEEPEST_CUT = 0.5;
+
+    private final TrafficClass trafficClass;
+    private double rate;
+    private double growth = STEEPEST_GROWTH;
+    private long freeAtNanos;
+    private boolean hasSent;
+    private boolean wasHeld;
+    private boolean wasCut;
+
+    CongestionController(TrafficClass trafficClass) {
+        this.trafficClass = trafficClass;
+        rate = trafficClass.firstRate;
+    }
+
+    int sliceBytes() {
+        return Math.clamp((long) (rate * SLICE_SECONDS), SMALLEST_SLICE, LARGEST_SLICE);
+    }
+
+    /**
+     * Returns how many nanoseconds to wait before sending the bytes.
+     *
+     * @param stretch how many times its usual length the round trip is now
+     */
+    long reserve(int bytes, long nowNanos, double stretch) {
+        long start = Math.max(freeAtNanos, nowNanos - CREDIT_NANOS);
+        freeAtNanos = start + (long) (bytes * 1e9 / Math.max(trafficClass.leastRate, rate / stretch));
+        if (bytes <= SMALL_BYTES && start - nowNanos < LONGEST_DEBT_NANOS) {
+            return 0;
+        }
+        hasSent = true;
+        wasHeld |= start > nowNanos;
+        return Math.max(0, start - nowNanos);
+    }
+
+    /**
+     * Ends a round.
+     *
+     * @param queueNanos what all the last few pings met at least
+     * @param stretch of the round trip, by that queue
+     * @param latestNanos what the last one met, which may have been only a busy machine
+     */
+    void adjust(long queueNanos, double stretch, long latestNanos) {
+        long longest = trafficClass.longestQueue.toNanos();
+        if (wasCut) {
+            // This round's ping met the queue from before the cut.
+            wasCut = false;
+        } else if (queueNanos > longest) {
+            cut(stretch);
+        } else if (latestNanos <= longest) {
+            grow(queueNanos > longest / 4);
+        }
+        hasSent = false;
+        wasHeld = false;
+    }
+
+    private void cut(double stretch) {
+        growth = 0;
+        if (hasSent) {
+            rate = Math.max(trafficClass.leastRate, rate * Math.max(DEEPEST_CUT, trafficClass.kept / stretch));
+            wasCut = true;
+        }
+    }
+
+    private void grow(boolean nearlyFull) {
+        growth = nearlyFull ? 0 : Math.min(STEEPEST_GROWTH, growth + trafficClass.acceleration);
+        if (wasHeld) {
+            // The second term favours slow senders, and so evens out the shares.
+            rate += rate * growth + Math.sqrt(rate * trafficClass.leastRate) / 8;
+        }
+    }
+}

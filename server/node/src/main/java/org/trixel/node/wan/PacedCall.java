@@ -1,0 +1,88 @@
+package org.trixel.node.wan;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.v1.Slice;
+
+/** The caller's end of a call with one request, which crosses a link in slices. No method blocks. */
+final class PacedCall<Q, R> extends ClientCall<Q, R> {
+    private final MethodDescriptor<Q, R> method;
+    private final ClientCall<Slice, Slice> haul;
+    private final TrafficClassQueue trafficClassQueue;
+    /** Also if the callee has refused the request, which is then sent no further. */
+    private volatile boolean ended;
+
+    PacedCall(MethodDescriptor<Q, R> method, ClientCall<Slice, Slice> haul, TrafficClassQueue trafficClassQueue) {
+        this.method = method;
+        this.haul = haul;
+        this.trafficClassQueue = trafficClassQueue;
+    }
+
+    @Override
+    public void start(Listener<R> listener, Metadata headers) {
+        haul.start(
+                new Listener<>() {
+                    private ByteString reply = ByteString.EMPTY;
+
+                    @Override
+                    public void onMessage(Slice slice) {
+                        reply = slice.getFirst() ? slice.getContent() : reply.concat(slice.getContent());
+                        if (slice.getLast()) {
+                            listener.onMessage(method.parseResponse(reply.newInput()));
+                            reply = ByteString.EMPTY;
+                        } else {
+                            haul.request(1);
+                        }
+                    }
+
+                    @Override
+                    public void onClose(Status status, Metadata trailers) {
+                        ended = true;
+                        listener.onClose(status, trailers);
+                    }
+                },
+                headers);
+    }
+
+    @Override
+    public void request(int messages) {
+        haul.request(messages);
+    }
+
+    /** On a thread of its own, since the caller's must go on watching whether the node is alive. */
+    @Override
+    public void sendMessage(Q request) {
+        Thread.startVirtualThread(() -> {
+            try {
+                trafficClassQueue.send(request, this::send);
+            } catch (RuntimeException | Error e) {
+                cancel("The request could not be sent", e);
+            }
+        });
+    }
+
+    private synchronized void send(Slice.Builder slice) {
+        if (ended) {
+            throw TrixelException.interrupted();
+        }
+        haul.sendMessage(slice.setMethod(method.getFullMethodName()).build());
+        if (slice.getLast()) {
+            haul.halfClose();
+        }
+    }
+
+    /** The last slice does that. */
+    @Override
+    public void halfClose() {}
+
+    @Override
+    public synchronized void cancel(@Nullable String message, @Nullable Throwable cause) {
+        ended = true;
+        haul.cancel(message, cause);
+    }
+}

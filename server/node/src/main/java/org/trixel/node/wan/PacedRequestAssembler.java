@@ -1,0 +1,68 @@
+package org.trixel.node.wan;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import io.grpc.ServerCall;
+import java.nio.ByteBuffer;
+import org.trixel.model.error.TrixelException;
+import org.trixel.node.rpc.admission.RequestLimits;
+import org.trixel.node.rpc.admission.RequestPool.Reservation;
+import org.trixel.protocol.rpc.RpcFailures;
+import org.trixel.protocol.v1.Slice;
+
+/** The callee's end: gathers a request's slices if there is room for them all, and hands them on as one. */
+final class PacedRequestAssembler extends SimpleForwardingServerCallListener<Slice> {
+    private final ServerCall<Slice, Slice> call;
+    private final String caller;
+    private final RequestLimits limits;
+    private Reservation room = Reservation.NONE;
+    private ByteBuffer content = ByteBuffer.allocate(0);
+
+    PacedRequestAssembler(
+            ServerCall<Slice, Slice> call, String caller, RequestLimits limits, ServerCall.Listener<Slice> whole) {
+        super(whole);
+        this.call = call;
+        this.caller = caller;
+        this.limits = limits;
+    }
+
+    @Override
+    public void onMessage(Slice slice) {
+        if (slice.getFirst()) {
+            try {
+                reserve(slice);
+            } catch (TrixelException e) {
+                RpcFailures.close(call, e);
+                return;
+            }
+            content = ByteBuffer.allocate(slice.getMessageBytes());
+        }
+        slice.getContent().copyTo(content);
+        if (slice.getLast()) {
+            super.onMessage(slice.toBuilder()
+                    .setContent(UnsafeByteOperations.unsafeWrap(content.array()))
+                    .build());
+        } else {
+            call.request(1);
+        }
+    }
+
+    private void reserve(Slice first) {
+        RequestLimits.Limit limit = limits.of(first.getMethod());
+        if (!limit.isFree(first.getMessageBytes())) {
+            room = limit.pool().reserve(caller, first.getMessageBytes(), call::isCancelled);
+        }
+    }
+
+    @Override
+    public void onCancel() {
+        super.onCancel();
+        room.close();
+    }
+
+    @Override
+    public void onComplete() {
+        super.onComplete();
+        room.close();
+    }
+}

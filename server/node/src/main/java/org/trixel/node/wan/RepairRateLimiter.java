@@ -1,0 +1,46 @@
+package org.trixel.node.wan;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.DoubleSupplier;
+import org.trixel.protocol.rpc.Stopwatch;
+
+/**
+ * Paces this node's repair traffic to each other site. Jobs and ingests never wait here, but what they send comes out
+ * of the same budget, so repair gives way to them. Thread-safe.
+ */
+public final class RepairRateLimiter {
+    /** Of each pause that others cause, repair is spared all beyond this, so that it slows but never stops. */
+    private static final int MOST_SLOWDOWN = 4;
+
+    private final DoubleSupplier bytesPerSecond;
+    private final Stopwatch clock = new Stopwatch();
+    private final Map<String, Link> links = new HashMap<>();
+
+    private static final class Link {
+        long freeAtNanos;
+        long othersBytes;
+    }
+
+    /** @param bytesPerSecond this node's share of its site's budget, which changes as nodes come and go */
+    public RepairRateLimiter(DoubleSupplier bytesPerSecond) {
+        this.bytesPerSecond = bytesPerSecond;
+    }
+
+    /** Notes bytes of a job or an ingest. */
+    public synchronized void note(String site, long bytes) {
+        links.computeIfAbsent(site, _ -> new Link()).othersBytes += bytes;
+    }
+
+    /** Reserves the link for repair's bytes, and says how long to wait before sending them. */
+    public synchronized Duration reserve(String site, long bytes) {
+        Link link = links.computeIfAbsent(site, _ -> new Link());
+        long now = clock.elapsed().toNanos();
+        double nanosPerByte = 1e9 / bytesPerSecond.getAsDouble();
+        long start = Math.max(now, link.freeAtNanos);
+        link.freeAtNanos = start + (long) (Math.min(bytes + link.othersBytes, MOST_SLOWDOWN * bytes) * nanosPerByte);
+        link.othersBytes = 0;
+        return Duration.ofNanos(start - now);
+    }
+}

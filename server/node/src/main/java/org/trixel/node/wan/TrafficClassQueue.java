@@ -1,0 +1,84 @@
+package org.trixel.node.wan;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.v1.Slice;
+
+/** One class's use of a link. */
+record TrafficClassQueue(WanLink link, TrafficClass trafficClass) {
+
+    /** Blocks for as long as the message may take. Whole, a parcel would hold a slow link for a good part of a second. */
+    void send(Object message, Consumer<Slice.Builder> slices) {
+        MessageLite whole = (MessageLite) message;
+        try (Slicer slicer = new Slicer(this, whole.getSerializedSize(), slices)) {
+            whole.writeTo(slicer);
+            slicer.finish();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Sends a message as it is serialised, so that no site needs a second copy of it on the heap. */
+    private static final class Slicer extends OutputStream {
+        private final TrafficClassQueue trafficClassQueue;
+        private final int messageBytes;
+        private final Consumer<Slice.Builder> slices;
+        private int sentBytes;
+        private ByteBuffer slice;
+
+        Slicer(TrafficClassQueue trafficClassQueue, int messageBytes, Consumer<Slice.Builder> slices) {
+            this.trafficClassQueue = trafficClassQueue;
+            this.messageBytes = messageBytes;
+            this.slices = slices;
+            slice = nextSlice();
+        }
+
+        @Override
+        public void write(int value) {
+            write(new byte[] {(byte) value}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            for (int done = 0; done < length; ) {
+                if (!slice.hasRemaining()) {
+                    sendSlice();
+                    slice = nextSlice();
+                }
+                int part = Math.min(length - done, slice.remaining());
+                slice.put(bytes, offset + done, part);
+                done += part;
+            }
+        }
+
+        void finish() {
+            sendSlice();
+        }
+
+        private ByteBuffer nextSlice() {
+            return ByteBuffer.allocate(Math.min(
+                    messageBytes - sentBytes, trafficClassQueue.link.sliceBytes(trafficClassQueue.trafficClass)));
+        }
+
+        private void sendSlice() {
+            Duration wait = trafficClassQueue.link.reserve(trafficClassQueue.trafficClass, slice.capacity());
+            if (wait.isPositive()) {
+                InterruptibleWaits.sleep(wait);
+            }
+            boolean isFirst = sentBytes == 0;
+            sentBytes += slice.capacity();
+            slices.accept(Slice.newBuilder()
+                    .setContent(UnsafeByteOperations.unsafeWrap(slice.array()))
+                    .setMessageBytes(messageBytes)
+                    .setFirst(isFirst)
+                    .setLast(sentBytes == messageBytes));
+        }
+    }
+}

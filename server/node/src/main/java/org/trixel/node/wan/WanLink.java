@@ -1,0 +1,125 @@
+package org.trixel.node.wan;
+
+import com.google.common.collect.EvictingQueue;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+
+/**
+ * This node's share of the link to one other site. No one knows what the link can carry, nor what the site's other nodes
+ * send. But all of them see its queue, as the round trip's excess over the shortest of late, less
+ * what busy machines add. Thread-safe.
+ */
+final class WanLink {
+    /** A round lasts from one ping to the next. */
+    static final Duration SHORTEST_ROUND = Duration.ofMillis(50);
+
+    static final Duration LONGEST_ROUND = Duration.ofSeconds(2);
+
+    /** Once the link is known, a node that sends little has no use for more: they would be most of an idle node's work. */
+    private static final Duration QUIET_ROUND = Duration.ofSeconds(8);
+
+    /** What must have been sent for a round to end early. */
+    private static final int ROUND_BYTES = 16 << 10;
+    /** For this long, a route that has become longer is taken for a queue. */
+    private static final Duration MEMORY = Duration.ofSeconds(30);
+    /** A busy machine delays some pings, and a full link all of them. */
+    private static final int ROUNDS_TO_BELIEVE = 4;
+    /** Only the least delayed pings are believed, and they met less than the mean lag. */
+    private static final double LAG_SHARE = 0.75;
+
+    private record Sample(long atNanos, long roundTripNanos) {}
+
+    private final Supplier<Duration> clock;
+    private final Map<TrafficClass, CongestionController> throttles = new EnumMap<>(TrafficClass.class);
+    /** Those that no later one has beaten, so the shortest is first. */
+    private final Deque<Sample> shortest = new ArrayDeque<>();
+
+    private final Queue<Long> lastQueues = EvictingQueue.create(ROUNDS_TO_BELIEVE);
+
+    private final Semaphore roundFilled = new Semaphore(0);
+
+    private long usualNanos = LONGEST_ROUND.toNanos();
+    private long queueNanos;
+    private long bytesThisRound;
+    private long pingedAtNanos;
+    private boolean isPinging;
+
+    WanLink(Supplier<Duration> clock) {
+        this.clock = clock;
+        for (TrafficClass trafficClass : TrafficClass.values()) {
+            throttles.put(trafficClass, new CongestionController(trafficClass));
+        }
+    }
+
+    synchronized int sliceBytes(TrafficClass trafficClass) {
+        return throttles.get(trafficClass).sliceBytes();
+    }
+
+    /** Says how long to wait before sending a slice. */
+    synchronized Duration reserve(TrafficClass trafficClass, int bytes) {
+        if (bytesThisRound < ROUND_BYTES && bytesThisRound + bytes >= ROUND_BYTES) {
+            roundFilled.release();
+        }
+        bytesThisRound += bytes;
+        long now = clock.get().toNanos();
+        long overdue = isPinging ? now - pingedAtNanos - usualNanos : 0;
+        return Duration.ofNanos(
+                throttles.get(trafficClass).reserve(bytes, now, stretch(Math.max(queueNanos, overdue))));
+    }
+
+    synchronized boolean isPingDue() {
+        return !isPinging && !untilPingIsDue().isPositive();
+    }
+
+    /** Returns at once if one is due, and may return early. For one thread. */
+    void awaitPingDue() {
+        var _ = InterruptibleWaits.tryAcquire(roundFilled, untilPingIsDue());
+        roundFilled.drainPermits();
+    }
+
+    private synchronized Duration untilPingIsDue() {
+        Duration quietRound = lastQueues.size() < ROUNDS_TO_BELIEVE ? LONGEST_ROUND : QUIET_ROUND;
+        Duration round = bytesThisRound < ROUND_BYTES ? quietRound : SHORTEST_ROUND;
+        return round.plusNanos(pingedAtNanos).minus(clock.get());
+    }
+
+    synchronized void pinged() {
+        pingedAtNanos = clock.get().toNanos();
+        isPinging = true;
+    }
+
+    /** Dead nodes say nothing about the link. */
+    synchronized void unanswered() {
+        isPinging = false;
+    }
+
+    /** Takes the {@link LocalLatency} of each end. Each did half of the work that a ping to itself takes. */
+    synchronized void answered(Duration lagHere, Duration lagThere) {
+        long lagNanos = (long) (LAG_SHARE * lagHere.plus(lagThere).toNanos() / 2);
+        long now = clock.get().toNanos();
+        long roundTrip = now - pingedAtNanos;
+        shortest.removeIf(old -> old.roundTripNanos >= roundTrip || now - old.atNanos > MEMORY.toNanos());
+        shortest.add(new Sample(now, roundTrip));
+        usualNanos = shortest.getFirst().roundTripNanos;
+        queueNanos = Math.max(0, roundTrip - usualNanos - lagNanos);
+        lastQueues.add(queueNanos);
+        long standing = Collections.min(lastQueues);
+        throttles
+                .values()
+                .forEach(congestionController -> congestionController.adjust(standing, stretch(standing), queueNanos));
+        bytesThisRound = 0;
+        isPinging = false;
+    }
+
+    private double stretch(long queue) {
+        return 1 + (double) queue / Math.max(usualNanos, 2 * SHORTEST_ROUND.toNanos());
+    }
+}

@@ -1,0 +1,144 @@
+package org.trixel.node.wan;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.node.rpc.GrpcNetwork;
+import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.rpc.ServedCall;
+import org.trixel.node.rpc.admission.RequestLimits;
+import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.NodeConnection;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.v1.LinksGrpc;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Slice;
+
+/**
+ * Spends the links to other sites on the catalog, jobs, ingests and repair, in that order. Each class has its own
+ * sockets, so that none waits in another's buffers, and all but the catalog are paced. Thread-safe.
+ */
+public final class WanScheduler implements GrpcNetwork.Lanes, AutoCloseable {
+    private record Socket(Member to, TrafficClass trafficClass) {}
+
+    private final Supplier<Federation> federation;
+    private final Member self;
+    private final Dialer dialer;
+    private final NodeConnection toSelf;
+    private final LocalLatency lag;
+    private final Map<String, WanLink> links = new ConcurrentHashMap<>();
+    private final List<RoundTripProbe> probes = new CopyOnWriteArrayList<>();
+    private final Map<Socket, Dialer.Line> sockets = new ConcurrentHashMap<>();
+
+    public WanScheduler(Supplier<Federation> federation, Member self, Dialer dialer) {
+        this.federation = federation;
+        this.self = self;
+        this.dialer = dialer;
+        toSelf = new NodeConnection(self.name(), self.host(), self.port(), dialer, () -> {});
+        lag = new LocalLatency(new Stopwatch()::elapsed, toSelf::pingAnew);
+        // A link's usual round trip is best learnt before anything fills it.
+        federation.get().sites().forEach(this::linkTo);
+    }
+
+    @Override
+    public Optional<Channel> channelFor(Member to, MethodDescriptor<?, ?> method) {
+        return laneTo(to, method).map(trafficClassQueue -> {
+            Channel socket = sockets.computeIfAbsent(
+                    new Socket(to, trafficClassQueue.trafficClass()), _ -> dialer.dial(to.host(), to.port()));
+            return new Channel() {
+                @Override
+                public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> hauled, CallOptions options) {
+                    return new PacedCall<>(
+                            hauled, socket.newCall(LinksGrpc.getHaulMethod(), options), trafficClassQueue);
+                }
+
+                @Override
+                public String authority() {
+                    return socket.authority();
+                }
+            };
+        });
+    }
+
+    @Override
+    public Duration lag() {
+        return links.isEmpty() ? Duration.ZERO : lag.read();
+    }
+
+    /** Answers a call that came through another site's {@link #channelFor}. */
+    public ServerCall.Listener<Slice> serve(
+            ServerCall<Slice, Slice> call, Member caller, RpcRoutes routes, RequestLimits limits) {
+        return new PacedRequestAssembler(
+                call, caller.name(), limits, new ServedCall<>(call, caller, (_, request, replies) -> {
+                    MethodDescriptor<?, ?> method = PeersGrpc.getServiceDescriptor().getMethods().stream()
+                            .filter(known -> known.getFullMethodName().equals(request.getMethod()))
+                            .findFirst()
+                            .orElseThrow();
+                    answer(caller, method, request, routes, replies);
+                }));
+    }
+
+    private <Q, R> void answer(
+            Member caller, MethodDescriptor<Q, R> method, Slice request, RpcRoutes routes, Consumer<Slice> replies) {
+        TrafficClassQueue trafficClassQueue = laneTo(caller, method).orElseThrow();
+        routes.handlerOf(method)
+                .handle(
+                        caller,
+                        parseInPlace(method, request.getContent()),
+                        reply -> trafficClassQueue.send(reply, slice -> replies.accept(slice.build())));
+    }
+
+    /** A parcel's pieces stay slices of the bytes that arrived, so that it is on the heap once. */
+    @SuppressWarnings("unchecked") // The prototype is the method's own.
+    private static <Q> Q parseInPlace(MethodDescriptor<Q, ?> method, ByteString request) {
+        var marshaller = (MethodDescriptor.PrototypeMarshaller<Q>) method.getRequestMarshaller();
+        CodedInputStream input = request.newCodedInput();
+        input.enableAliasing(true);
+        try {
+            return (Q) ((MessageLite) marshaller.getMessagePrototype())
+                    .getParserForType()
+                    .parseFrom(input);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private Optional<TrafficClassQueue> laneTo(Member to, MethodDescriptor<?, ?> method) {
+        return TrafficClass.of(method)
+                .flatMap(trafficClass -> linkTo(to.site()).map(link -> new TrafficClassQueue(link, trafficClass)));
+    }
+
+    private Optional<WanLink> linkTo(String site) {
+        if (site.equals(self.site())) {
+            return Optional.empty();
+        }
+        return Optional.of(links.computeIfAbsent(site, _ -> {
+            WanLink link = new WanLink(new Stopwatch()::elapsed);
+            probes.add(new RoundTripProbe(() -> federation.get().membersAt(site), link, lag, dialer));
+            return link;
+        }));
+    }
+
+    @Override
+    public void close() {
+        probes.forEach(RoundTripProbe::close);
+        toSelf.close();
+        sockets.values().forEach(Dialer.Line::close);
+    }
+}

@@ -1,0 +1,55 @@
+package org.trixel.node.maintenance.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.trixel.catalog.view.StoredBatch;
+
+class ExpectedPiecePagesTest {
+    /** The size of each page, and the name of each batch that is done with. */
+    private final List<Object> events = new ArrayList<>();
+
+    private final ExpectedPiecePages pages =
+            new ExpectedPiecePages(page -> events.add(page.size()), (name, _) -> events.add(name));
+
+    @Test
+    void aBatchThatFillsSeveralPagesIsDoneWithAfterTheLast() {
+        add("small", 1, 0);
+        add("large", 2 * ExpectedPiecePages.MAX_DUTIES, 0);
+        pages.flush();
+
+        assertThat(events)
+                .containsExactly(ExpectedPiecePages.MAX_DUTIES, "small", ExpectedPiecePages.MAX_DUTIES, 1, "large");
+    }
+
+    @Test
+    void largeRecordsEndAPage() {
+        for (String name : List.of("a", "b", "c")) {
+            add(name, 1, (int) ExpectedPiecePages.MAX_BATCH_BYTES / 2);
+        }
+
+        assertThat(events).containsExactly(2, "a", "b");
+    }
+
+    @Test
+    void batchesThatLackNothingAreNotKeptForEver() {
+        for (int batch = 0; batch < ExpectedPiecePages.MAX_DUTIES; batch++) {
+            add("whole", 0, 0);
+        }
+
+        assertThat(events).hasSize(ExpectedPiecePages.MAX_DUTIES).containsOnly("whole");
+    }
+
+    private void add(String name, int duties, int heapBytes) {
+        StoredBatch batch = Reflection.newProxy(StoredBatch.class, (_, _, _) -> heapBytes);
+        pages.add(
+                name,
+                batch,
+                Stream.generate(() -> new ExpectedPieces.Duty(null, batch, null, 0, false))
+                        .limit(duties));
+    }
+}

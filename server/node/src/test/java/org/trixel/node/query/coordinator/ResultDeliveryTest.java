@@ -1,0 +1,36 @@
+package org.trixel.node.query.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.trixel.node.rpc.FakeNetwork;
+import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.protocol.v1.BlockProto;
+import org.trixel.protocol.v1.JobFrame;
+
+class ResultDeliveryTest {
+    private static final JobFrame ONE_VALUE = JobFrame.newBuilder()
+            .setBlock(BlockProto.newBuilder().addTrixels(8).addValues(ByteString.copyFrom(new byte[Double.BYTES])))
+            .build();
+
+    @Test
+    void aBlockThatIsSentAgainCountsOnceAgainstTheLimit() {
+        JobLimits threeValues = new JobLimits(3 * Double.BYTES, Long.MAX_VALUE);
+        ResultDelivery delivery =
+                new ResultDelivery(_ -> {}, new JobTrafficCounter(new FakeNetwork()), threeValues, 2, Set.of());
+        Consumer<JobFrame> slow = delivery.newAttempt(0);
+        Consumer<JobFrame> rival = delivery.newAttempt(0);
+        Consumer<JobFrame> otherChunk = delivery.newAttempt(1);
+
+        slow.accept(ONE_VALUE);
+        rival.accept(ONE_VALUE);
+        rival.accept(ONE_VALUE);
+        slow.accept(ONE_VALUE);
+        otherChunk.accept(ONE_VALUE);
+
+        assertThatThrownBy(() -> otherChunk.accept(ONE_VALUE)).hasMessageContaining("comes to 32 bytes");
+    }
+}

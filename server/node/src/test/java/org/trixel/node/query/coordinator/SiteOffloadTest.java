@@ -1,0 +1,99 @@
+package org.trixel.node.query.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trixel.node.rpc.FakeNetwork.A1;
+import static org.trixel.node.rpc.FakeNetwork.A2;
+import static org.trixel.node.rpc.FakeNetwork.B1;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.node.query.plan.CostEstimate;
+import org.trixel.node.rpc.FakeNetwork;
+import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.protocol.v1.ChunkDone;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.MergeRequest;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Pong;
+
+class SiteOffloadTest {
+    private static final CostEstimate HEAVY = new CostEstimate(10_000_000_000L, 1_000_000, 0);
+
+    private final FakeNetwork network = new FakeNetwork();
+    private int pings;
+
+    private SiteOffload spill(int ownQueue, int farQueue, JobLimits limits) {
+        network.routes.unary(ClientsGrpc.getPingMethod(), _ -> {
+            pings++;
+            return Pong.newBuilder()
+                    .setReady(true)
+                    .setLargeJobsWaiting(farQueue)
+                    .build();
+        });
+        return new SiteOffload(network, () -> List.of(A1, A2, B1), () -> ownQueue, limits, Runnable::run);
+    }
+
+    @Test
+    void aBusySiteSpillsToAQuietOneButNotEverything() {
+        SiteOffload siteOffload = spill(10, 0, JobLimits.DEFAULT);
+        List<Optional<Member>> mergers =
+                Stream.generate(() -> siteOffload.mergerFor(HEAVY)).limit(100).toList();
+        assertThat(mergers.getFirst()).contains(B1);
+        assertThat(mergers.stream().flatMap(Optional::stream)).containsOnly(B1).hasSizeLessThanOrEqualTo(5 * pings);
+    }
+
+    @Test
+    void aQuietSiteDoesNotEvenAsk() {
+        assertThat(spill(SiteOffload.BUSY - 1, 0, JobLimits.DEFAULT).mergerFor(HEAVY))
+                .isEmpty();
+        assertThat(pings).isZero();
+    }
+
+    @Test
+    void nothingMovesBetweenSitesThatAreAboutAsBusy() {
+        assertThat(spill(50, 30, JobLimits.DEFAULT).mergerFor(HEAVY)).isEmpty();
+    }
+
+    @Test
+    void aResultThatIsLargeForItsWorkStays() {
+        assertThat(spill(50, 0, JobLimits.DEFAULT).mergerFor(new CostEstimate(1_000_000_000, 100_000_000, 0)))
+                .isEmpty();
+    }
+
+    @Test
+    void aJobThatCouldPassItsLimitStays() {
+        assertThat(spill(50, 0, new JobLimits(1L << 30, 2_000_000)).mergerFor(HEAVY))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NODE_UNREACHABLE", "DATA_UNAVAILABLE", "UNKNOWN_DATASET", "INTERNAL"})
+    void whatTheOtherSiteCannotDoIsDoneHere(ErrorCode failure) {
+        List<Long> timeouts = new ArrayList<>();
+        network.routes.stream(PeersGrpc.getMergeMethod(), (_, request, replies) -> {
+            timeouts.add(request.getTimeoutMillis());
+            if (timeouts.size() == 1) {
+                throw new TrixelException(failure, "Not here.");
+            }
+            replies.accept(JobFrame.newBuilder()
+                    .setDone(ChunkDone.getDefaultInstance())
+                    .build());
+        });
+        JobTrafficCounter jobTrafficCounter = new JobTrafficCounter(network);
+        List<JobFrame> frames = new ArrayList<>();
+        new ChunkDispatcher(network, List.of(A1), () -> Optional.of(B1), () -> Optional.of(() -> {}), jobTrafficCounter)
+                .merge(MergeRequest.newBuilder().setTimeoutMillis(60_000).build(), () -> frames::add);
+        assertThat(timeouts).containsExactly(0L, 60_000L);
+        assertThat(frames).hasSize(1);
+        assertThat(jobTrafficCounter.drain().getRetriedTasks()).isEqualTo(1);
+    }
+}

@@ -1,0 +1,48 @@
+package org.trixel.bench.peers;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import org.trixel.bench.synthetic.ArchiveSpec;
+import org.trixel.bench.synthetic.GridProduct;
+import org.trixel.bench.synthetic.SyntheticArchive;
+import org.trixel.model.time.Calendar;
+
+/**
+ * Hands the synthetic grids to {@code testing/bench/peers}: {@code Export SEED DEGREES DATASET DAY} writes that day to standard
+ * output, as little-endian floats by hour, row and column.
+ */
+public final class GridExport {
+    private GridExport() {}
+
+    static void main(String[] arguments) throws IOException {
+        int day = Integer.parseInt(arguments[3]);
+        var spec = new ArchiveSpec(Integer.parseInt(arguments[0]), Double.parseDouble(arguments[1]), day + 1, 1, 10, 0);
+        GridProduct product = named(arguments[2], new SyntheticArchive(spec, ""));
+        long end = product.times().end();
+        ByteBuffer bytes = ByteBuffer.allocateDirect(Float.BYTES * (int) product.cellsAnHour())
+                .order(ByteOrder.LITTLE_ENDIAN);
+        try (var stream = new FileOutputStream(FileDescriptor.out)) {
+            FileChannel output = stream.getChannel();
+            for (long hour = end - Calendar.DAY_MILLIS; hour < end; hour += Calendar.HOUR_MILLIS) {
+                bytes.clear().asFloatBuffer().put(product.valuesAt(hour));
+                while (bytes.hasRemaining()) {
+                    output.write(bytes);
+                }
+            }
+        }
+    }
+
+    private static GridProduct named(String name, SyntheticArchive archive) {
+        return switch (name) {
+            case "rain" -> archive.rain();
+            case "cloud" -> archive.cloud();
+            case "temperature" -> archive.temperature();
+            case "dense" -> archive.dense();
+            default -> throw new IllegalArgumentException("There is no synthetic grid called " + name);
+        };
+    }
+}

@@ -1,0 +1,70 @@
+package org.trixel.bench.setup;
+
+import com.google.common.math.IntMath;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.trixel.client.TrixelClient;
+import org.trixel.protocol.security.ClientTokens;
+
+/**
+ * Clients spread evenly over a federation's nodes, and so over its sites. Each starts at its own node, and fails over
+ * to those listed after it.
+ */
+public final class ClientPool implements AutoCloseable {
+    /** Each has a thread and a connection of its own. */
+    private static final int MOST = 60;
+
+    private final List<TrixelClient> clients = new ArrayList<>();
+    private final IntFunction<String> nameOf;
+    private final List<String> urls;
+    private final ClientTokens tokens;
+
+    /** @param environment with TRIXEL_URL and the {@link ClientTokens} */
+    public ClientPool(Map<String, String> environment, Duration timeout) {
+        this(
+                List.of(environment.get("TRIXEL_URL").strip().split("\\s*,\\s*")),
+                ClientTokens.fromEnvironment(environment),
+                timeout,
+                user -> "user" + user);
+    }
+
+    private ClientPool(List<String> urls, ClientTokens tokens, Duration timeout, IntFunction<String> nameOf) {
+        this.urls = urls;
+        this.tokens = tokens;
+        this.nameOf = nameOf;
+        int count = Math.min(MOST, urls.size());
+        for (int client = 0; client < count; client++) {
+            List<String> rotated = new ArrayList<>(urls);
+            Collections.rotate(rotated, -client * urls.size() / count);
+            clients.add(new TrixelClient(rotated, tokens, timeout));
+        }
+    }
+
+    /** New clients that know only the first nodes listed. */
+    public ClientPool atFirst(int nodes, Duration timeout) {
+        return new ClientPool(urls.subList(0, Math.min(nodes, urls.size())), tokens, timeout, nameOf);
+    }
+
+    /** New clients that know only the first node listed, and are all one user. */
+    public ClientPool asOneUser(String name, Duration timeout) {
+        return new ClientPool(urls.subList(0, 1), tokens, timeout, _ -> name);
+    }
+
+    /** Consecutive users are far apart in the list, which usually goes site by site. */
+    public TrixelClient of(int user) {
+        int stride = clients.size() / 3 + 1;
+        while (IntMath.gcd(stride, clients.size()) != 1) {
+            stride++;
+        }
+        return clients.get(Math.floorMod((long) user * stride, clients.size())).forUser(nameOf.apply(user));
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(TrixelClient::close);
+    }
+}

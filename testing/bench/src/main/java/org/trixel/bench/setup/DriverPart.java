@@ -1,0 +1,25 @@
+package org.trixel.bench.setup;
+
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/** One of several drivers that share the work, counted from 1. */
+public record DriverPart(int number, int count) {
+    public static final DriverPart WHOLE = new DriverPart(1, 1);
+
+    public static DriverPart parse(String text) {
+        if (text.matches("[1-9]\\d{0,3}/[1-9]\\d{0,3}")) {
+            String[] halves = text.split("/", 2);
+            DriverPart part = new DriverPart(Integer.parseInt(halves[0]), Integer.parseInt(halves[1]));
+            if (part.number <= part.count) {
+                return part;
+            }
+        }
+        throw new TrixelException(ErrorCode.BAD_ARGUMENT, "'%s' is not a part. Write i/n, with i from 1 to n.", text);
+    }
+
+    /** Items are dealt out in turn. */
+    public boolean has(long item) {
+        return item % count == number - 1;
+    }
+}

@@ -1,0 +1,32 @@
+package org.trixel.bench.tail;
+
+import java.util.Locale;
+
+/** The conditions under which the mix is timed, in the order in which they come. */
+public enum TailPhase {
+    /** Small jobs alone. */
+    IDLE,
+    MIX,
+    /** Each node may cache a quarter of its data. */
+    BEYOND_MEMORY,
+    /** Three times the large jobs, and three times the small ones. */
+    TRIPLE,
+    /** Every job is sent to the first site, which must spill. */
+    ONE_SITE,
+    /** Beside the mix, one user sends more large jobs to one node than its queue takes. */
+    FLOOD,
+    /** The catalog's leader, which also scans and has clients, freezes as the timing begins. */
+    FREEZE,
+    /** Likewise, it is killed. */
+    KILL;
+
+    /** The others can run on any federation. */
+    public boolean needsLocalNodes() {
+        return this == BEYOND_MEMORY || this == FREEZE || this == KILL;
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

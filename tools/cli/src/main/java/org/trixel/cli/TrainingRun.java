@@ -1,0 +1,109 @@
+package org.trixel.cli;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.trixel.cluster.ClusterSpec;
+import org.trixel.cluster.LocalCluster;
+import org.trixel.cluster.LocalNode;
+import org.trixel.cluster.process.Concurrently;
+import org.trixel.cluster.process.Logging;
+import org.trixel.model.tile.Tiling;
+import org.trixel.node.Node;
+
+/**
+ * Goes through the common commands against six nodes in this JVM. The launcher runs it after each build and has the
+ * JVM record the classes that it loads, so that nodes start from those, ready linked. A second JVM does the same for
+ * clients, as a {@link ClientTrainingRun}.
+ */
+final class TrainingRun {
+    private static final Duration LONGEST = Duration.ofMinutes(3);
+    /** Neighbours and other sites, a node to spare for a drain, and few tiles. */
+    private static final ClusterSpec SPEC =
+            ClusterSpec.of(2, 3).withTiling(new Tiling(0, Tiling.DEFAULT.bucketMillis()));
+
+    private final Path folder;
+    private final LocalCluster cluster;
+    private final String jvmOptionsFile;
+    private final String clientCache;
+
+    private TrainingRun(Path folder, String jvmOptionsFile, String clientCache) {
+        this.folder = folder;
+        this.cluster = LocalCluster.prepare(folder.resolve("cluster"), SPEC);
+        this.jvmOptionsFile = jvmOptionsFile;
+        this.clientCache = clientCache;
+    }
+
+    /** @param arguments the file of options for every JVM, and where to write the clients' cache */
+    static void main(String[] arguments) throws IOException {
+        Logging.forServer();
+        Path folder = Files.createTempDirectory("trixel-rehearsal");
+        int status = 0;
+        try {
+            CompletableFuture.runAsync(
+                            () -> new TrainingRun(folder, arguments[0], arguments[1]).perform(),
+                            Thread::startVirtualThread)
+                    .get(LONGEST.toSeconds(), TimeUnit.SECONDS);
+        } catch (ExecutionException | InterruptedException | TimeoutException e) {
+            e.printStackTrace();
+            status = 1;
+        }
+        try {
+            ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
+            MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+        } finally {
+            System.exit(status);
+        }
+    }
+
+    private void perform() {
+        List<Node> nodes = new ArrayList<>();
+        try {
+            var commands = new ClientTrainingRun(folder, "rain", timeout -> cluster.client(cluster.nodes(), timeout));
+            commands.trixel("cluster", "env", "--dir", folder.resolve("cluster").toString());
+            for (LocalNode node : cluster.nodes()) {
+                nodes.add(Node.start(cluster.configOf(node)));
+            }
+            Process client = startClient();
+            commands.perform();
+            new NodeTrainingRun(folder, cluster, commands).perform();
+            checkState(client.onExit().join().exitValue() == 0, "The clients' rehearsal failed");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            Concurrently.map(nodes, node -> {
+                node.close();
+                return node;
+            });
+        }
+    }
+
+    private Process startClient() throws IOException {
+        ProcessBuilder client = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@" + jvmOptionsFile,
+                "-Xmx1g",
+                "-XX:+UseG1GC",
+                "-Dtrixel.vectors=never",
+                "-XX:AOTCacheOutput=" + clientCache,
+                "-cp",
+                System.getProperty("java.class.path"),
+                ClientTrainingRun.class.getName(),
+                Files.createDirectory(folder.resolve("client")).toString(),
+                folder.resolve("cluster").toString());
+        client.environment().putAll(cluster.environment(cluster.nodes()));
+        return client.inheritIO().start();
+    }
+}

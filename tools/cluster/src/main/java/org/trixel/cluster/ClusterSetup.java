@@ -1,0 +1,138 @@
+package org.trixel.cluster;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.trixel.catalog.placement.CopyRule;
+import org.trixel.catalog.raft.SeedMembers;
+import org.trixel.cluster.link.EmulatorRoutes;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.federation.MemberSettings;
+import org.trixel.model.time.RetentionPolicy;
+import org.trixel.node.NodeConfig;
+import org.trixel.protocol.security.AccessToken;
+import org.trixel.protocol.security.CertificateAuthority;
+import org.trixel.protocol.security.NodeCredentials;
+import org.trixel.protocol.security.PrivateFolders;
+import org.trixel.protocol.security.TokenHashes;
+
+/** Writes everything that a cluster's nodes need. */
+final class ClusterSetup {
+    private ClusterSetup() {}
+
+    static void write(ClusterFolder folder, ClusterSpec spec) throws IOException {
+        Federation federation = spec.newFederation();
+        PrivateFolders.create(folder.settingsFile().getParent());
+        PrivateFolders.create(folder.logs());
+        PrivateFolders.create(folder.secrets());
+
+        var authority = new CertificateAuthority();
+        authority.saveTo(folder.secrets());
+        TokenHashes tokens = TokenHashes.of(
+                writeNewToken(authority, folder.tokenFile()), writeNewToken(authority, folder.loaderTokenFile()));
+
+        // Asking for a small cluster is how its nodes are told that they may start.
+        boolean allowSmall = !CopyRule.of(federation).isFullSize();
+        double linkMbit = spec.wan().megabitsPerSecond();
+        double repairMbit = linkMbit > 0 ? linkMbit / 2 : NodeConfig.DEFAULT_REPAIR_MBIT;
+        List<LocalNode> nodes = new ArrayList<>();
+        for (Member member : federation.members()) {
+            String name = member.name();
+            Path data = Files.createDirectories(folder.data(name));
+            NodeCredentials credentials = issue(folder, authority, member);
+            new NodeConfig(
+                            name,
+                            data,
+                            EmulatorRoutes.LOOPBACK,
+                            SeedMembers.of(federation),
+                            credentials,
+                            tokens,
+                            spec.limits(),
+                            repairMbit,
+                            Duration.ofMillis(spec.sweepAfterMillis()),
+                            RetentionPolicy.DEFAULT,
+                            allowSmall)
+                    .write(folder.config(name));
+            nodes.add(listing(folder, member));
+        }
+        folder.permit(federation).issue();
+        publish(folder, new ClusterFolder.Settings(spec, federation), new ClusterState(nodes, 0));
+    }
+
+    private static AccessToken writeNewToken(CertificateAuthority authority, Path file) throws IOException {
+        AccessToken token = authority.newToken();
+        Files.writeString(file, token.text());
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+        return token;
+    }
+
+    /** The new node enrols itself when it is started. The folder must be locked. */
+    static String add(ClusterFolder folder, String site, MemberSettings memberSettings) throws IOException {
+        ClusterFolder.Settings settings = folder.settings();
+        ClusterState clusterState = folder.roster();
+        Member newcomer = settings.spec()
+                .newMember(
+                        NewNodes.nameAt(site, settings.federation().members()),
+                        site,
+                        clusterState.nodes().size());
+        List<Path> configs = clusterState.nodes().stream()
+                .map(node -> folder.config(node.name()))
+                .toList();
+        NodeConfig config = NewNodes.read(configs.getFirst())
+                .forNewcomer(
+                        newcomer,
+                        memberSettings.weight(),
+                        folder.data(newcomer.name()),
+                        issue(folder, CertificateAuthority.loadFrom(folder.secrets()), newcomer));
+        config.write(folder.config(newcomer.name()));
+        NewNodes.tell(configs, config.members().joined());
+        publish(
+                folder,
+                new ClusterFolder.Settings(
+                        settings.spec(), settings.federation().with(newcomer, MemberSettings.DEFAULT)),
+                clusterState.plus(listing(folder, newcomer)));
+        return newcomer.name();
+    }
+
+    private static NodeCredentials issue(ClusterFolder folder, CertificateAuthority authority, Member member)
+            throws IOException {
+        return authority.issue(
+                member.name(), List.of(member.host(), EmulatorRoutes.LOOPBACK, "localhost"), folder.secrets());
+    }
+
+    private static LocalNode listing(ClusterFolder folder, Member member) {
+        return new LocalNode(
+                member.name(),
+                member.site(),
+                0,
+                "https://" + EmulatorRoutes.LOOPBACK + ":" + member.port(),
+                folder.data(member.name()).toString());
+    }
+
+    private static void publish(ClusterFolder folder, ClusterFolder.Settings settings, ClusterState clusterState)
+            throws IOException {
+        List<String> sites = settings.federation().sites();
+        if (settings.spec().wan().needsEmulator()) {
+            for (String site : sites) {
+                ClusterFolder.replaceText(folder.hosts(site), EmulatorRoutes.hostsFile(sites, site, machineName()));
+            }
+        }
+        ClusterFolder.replace(folder.settingsFile(), settings);
+        ClusterFolder.replace(folder.rosterFile(), clusterState);
+    }
+
+    private static String machineName() {
+        try {
+            return InetAddress.getLocalHost().getHostName();
+        } catch (UnknownHostException nameless) {
+            return "";
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package org.trixel.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.node.NodeConfig;
+
+/** What local clusters and real ones have in common when a node is added. */
+final class NewNodes {
+    private NewNodes() {}
+
+    /** @param everyone all that were ever members, since a name is not used twice */
+    static String nameAt(String site, List<Member> everyone) {
+        if (!site.matches("[A-Za-z][\\w-]*")
+                || everyone.stream().anyMatch(member -> member.name().equals(site))) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "'%s' cannot name a site. Use a letter, then letters, digits and hyphens, and not a node's name.",
+                    site);
+        }
+        Set<String> taken = everyone.stream()
+                .flatMap(member -> Stream.of(member.name(), member.site()))
+                .collect(Collectors.toSet());
+        return IntStream.iterate(1, number -> number + 1)
+                .mapToObj(number -> site + "-" + number)
+                .filter(name -> !taken.contains(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** As it is written: relative paths stay so. */
+    static NodeConfig read(Path config) {
+        return NodeConfig.read(config, Path.of(""));
+    }
+
+    /** Lets the older nodes find the catalog after the loss of their disks, even if its seats are all with newer ones. */
+    static void tell(List<Path> configs, List<Member> joined) throws IOException {
+        for (Path config : configs) {
+            Path draft = config.resolveSibling("." + config.getFileName() + ".new");
+            read(config).withJoined(joined).write(draft);
+            Files.move(draft, config, StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+}

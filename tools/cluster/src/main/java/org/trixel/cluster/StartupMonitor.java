@@ -1,0 +1,117 @@
+package org.trixel.cluster;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import org.trixel.catalog.placement.InitialVoters;
+import org.trixel.client.TrixelClient;
+import org.trixel.cluster.process.Await;
+import org.trixel.cluster.process.Concurrently;
+import org.trixel.cluster.process.PortAllocator;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+
+/** Watches nodes that were just started. A node that ends meanwhile is an error that quotes its log. */
+final class StartupMonitor {
+    /** Generous: fifteen JVMs may be starting on two cores, or replaying long logs. */
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+    /** For a node that is not ours to start, and so is probably frozen if it is silent. */
+    private static final Duration PATIENCE_IF_RUNNING = Duration.ofSeconds(60);
+
+    /** Enough for an election, if the nodes that run can hold one. */
+    private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(20);
+
+    private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(90);
+
+    private final LocalCluster cluster;
+    private final ClusterFolder folder;
+    private final Map<String, Process> started;
+
+    StartupMonitor(LocalCluster cluster, ClusterFolder folder, Map<String, Process> started) {
+        this.cluster = cluster;
+        this.folder = folder;
+        this.started = started;
+    }
+
+    void awaitAllReady(List<LocalNode> nodes, LongConsumer readyCount) {
+        AtomicLong ready = new AtomicLong();
+        Concurrently.map(nodes, node -> {
+            try (TrixelClient client = clientOf(node)) {
+                awaitAnswer(node, client);
+                if (!await(node, PATIENCE, client::isReady)) {
+                    throw failure(ErrorCode.CATALOG_UNAVAILABLE, node, "has not joined the catalog");
+                }
+            }
+            readyCount.accept(ready.incrementAndGet());
+            return node;
+        });
+    }
+
+    /** Returns whether the node is ready. It is not waited for if it needs nodes that nobody has started yet. */
+    boolean awaitReadyIfPossible(LocalNode node) {
+        try (TrixelClient client = clientOf(node)) {
+            awaitAnswer(node, client);
+            Federation federation = cluster.federation();
+            List<LocalNode> running =
+                    cluster.nodes().stream().filter(cluster::isRunning).toList();
+            List<Member> members = running.stream()
+                    .map(other -> federation.member(other.name()))
+                    .toList();
+            if (!InitialVoters.couldBeMajority(federation, members)) {
+                return await(node, Duration.ZERO, client::isReady);
+            }
+            // A majority of processes is not yet a quorum: some may be frozen, or have lost their disks.
+            return await(node, ELECTION_PATIENCE, client::isReady)
+                    || (isCatalogAvailable(running) && await(node, CATCH_UP_PATIENCE, client::isReady));
+        }
+    }
+
+    private TrixelClient clientOf(LocalNode node) {
+        return cluster.client(List.of(node), PATIENCE);
+    }
+
+    private boolean isCatalogAvailable(List<LocalNode> running) {
+        try (TrixelClient client = cluster.client(running, ELECTION_PATIENCE)) {
+            return client.status().getCatalogAvailable();
+        }
+    }
+
+    private void awaitAnswer(LocalNode node, TrixelClient client) {
+        Duration patience = started.containsKey(node.name()) ? PATIENCE : PATIENCE_IF_RUNNING;
+        // A refused gRPC channel backs off for a second or more, so none is made until somebody listens.
+        int port = cluster.federation().member(node.name()).port();
+        Await.until(patience, () -> PortAllocator.isListening(port) || hasEnded(node));
+        if (!await(node, patience, client::answers)) {
+            throw failure(ErrorCode.NODE_UNREACHABLE, node, "runs as process " + node.pid() + " but does not answer");
+        }
+    }
+
+    private boolean await(LocalNode node, Duration patience, BooleanSupplier condition) {
+        return Await.until(patience, () -> {
+            if (hasEnded(node)) {
+                throw failure(ErrorCode.INTERNAL, node, "ended while starting");
+            }
+            return condition.getAsBoolean();
+        });
+    }
+
+    private boolean hasEnded(LocalNode node) {
+        Process process = started.get(node.name());
+        return process == null ? !cluster.isRunning(node) : !process.isAlive();
+    }
+
+    private TrixelException failure(ErrorCode code, LocalNode node, String what) {
+        return new TrixelException(
+                code,
+                "Node %s %s. %s",
+                node.name(),
+                what,
+                folder.daemon(node.name()).lastWords());
+    }
+}

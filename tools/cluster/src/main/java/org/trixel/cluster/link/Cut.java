@@ -1,4 +1,0 @@
-package org.trixel.cluster.link;
-
-/** One direction between two sites, in which nothing passes. */
-public record Cut(String from, String to) {}
