@@ -64,7 +64,7 @@ def main():
                 print(
                     f"Widened {name} in {seconds:.1f} s: {(stored_megabytes(cluster) - before) / 6:.1f} MB more a copy"
                 )
-            measure(mirror, "stored as rims")
+            measure(mirror, "stored as halo supplements")
 
 
 if __name__ == "__main__":

@@ -8,13 +8,13 @@ import pytest
 from harness.files import write_grid
 from harness.mirror import each_of
 
-MOST_RESULT_BYTES, MOST_CROSS_SITE_BYTES = 20_000_000, 400_000
+MAX_RESULT_BYTES, MAX_CROSS_SITE_BYTES = 20_000_000, 400_000
 JOB = {"from": "noise", "time": ["2016-01-01", "2016-01-09"], "compute": {"x": "sum(noise.x)"}}
 
 
 @pytest.fixture(scope="module")
 def cluster_options():
-    limits = {"max_result_bytes": MOST_RESULT_BYTES, "max_cross_site_bytes": MOST_CROSS_SITE_BYTES}
+    limits = {"max_result_bytes": MAX_RESULT_BYTES, "max_cross_site_bytes": MAX_CROSS_SITE_BYTES}
     return {"sites": 3, "nodes_per_site": 2, **limits}
 
 
@@ -52,7 +52,7 @@ def test_a_job_stays_within_the_cross_site_limit_or_is_refused(mirror):
             return
         report = outcome.json() | {"job_file": path, "output": path.with_suffix(".nc")}
         mirror.verify(report)
-        assert sum(report["bytes"]["cross_site"].values()) <= MOST_CROSS_SITE_BYTES, report
+        assert sum(report["bytes"]["cross_site"].values()) <= MAX_CROSS_SITE_BYTES, report
 
     shifted = {"p": {"dataset": "noise", "match": "offset", "rows": 0, "columns": 180}}
     jobs = [

@@ -4,7 +4,7 @@ import pytest
 
 from trixel_chaos.checker import errors, liveness, reshaping, retention
 
-FOUNDERS = [f"n{number}" for number in range(15)]
+INITIAL_MEMBERS = [f"n{number}" for number in range(15)]
 EXPIRED, FORGOTTEN = "Version 1 has expired.", "There is no job 'j'."
 
 
@@ -27,7 +27,7 @@ def events():
     return {
         "mode": {"event": "reshaping"},
         "kept": {"event": "retention", "keep_versions": 8, "keep_jobs": 40},
-        "first status": status(0, FOUNDERS),
+        "first status": status(0, INITIAL_MEMBERS),
         "ingest": command("ingest", 2, {"version": 1}),
         "replacement": command("ingest", 10, {"version": 2}),
         "old run": command("run", 12, {"snapshot": 1}, snapshot=1),
@@ -42,7 +42,7 @@ def events():
         "departure": {"event": "departure", "id": 0, "node": "n0", "stopped": True},
         "death": {"event": "death", "id": 0, "node": "n0", "ended": 62},
         "map": command("map", 64, {"splits": 2}),
-        "last status": status(66, [*FOUNDERS[1:], "new"]),
+        "last status": status(66, [*INITIAL_MEMBERS[1:], "new"]),
         "compaction": command("compaction", 68, {"batches_made": 1}),
         "settling": {"event": "settling", "what": "all", "began": 64, "ended": 67, "settled": True},
     }
@@ -78,7 +78,7 @@ def test_a_run_in_which_something_never_happened(events, label):
         ("settling", {"settled": False}, {"settles"}),
         ("departure", {"stopped": False}, {"members"}),
         ("first status", {"drained": "n0"}, {"members"}),
-        ("last status", status(66, [*FOUNDERS, "new"]), {"members"}),
+        ("last status", status(66, [*INITIAL_MEMBERS, "new"]), {"members"}),
         ("death", {"node": "n1"}, {"recovers"}),
         ("death", {"ended": 59}, {"recovers"}),
     ],

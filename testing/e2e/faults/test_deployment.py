@@ -53,7 +53,7 @@ def test_configured_nodes_found_a_federation_and_another_joins(tmp_path):
             assert all(node.poll() is None for node in nodes), "a node has stopped"
             return trixel("status", json=True, env=env).json()["fully_replicated"]
 
-        eventually(whole, "the three nodes have founded their federation")
+        eventually(whole, "the three nodes have bootstrapped their federation")
         assert trixel("status", json=True, env=env).json()["survives"] == "the loss of one whole site"
         eventually(lambda: trixel("retention", json=True, env=env).json()["keep_versions"] == "30d", "it is set")
 

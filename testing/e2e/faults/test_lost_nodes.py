@@ -14,7 +14,7 @@ def test_work_moves_to_the_twin_and_then_to_another_site(federation, weather):
     entry, *others = cluster.names(cluster.sites()[0])
     federation.check(MAIN_JOB, node=entry)
 
-    # The entry node learns of each loss only when the work that it sends there fails.
+    # The coordinator learns of each loss only when the work that it sends there fails.
     cluster.freeze(others[0])
     report = federation.check(MAIN_JOB, node=entry)
     assert report["retried_tasks"] > 0

@@ -29,7 +29,7 @@ def test_a_site_and_two_more_nodes_lost_right_after_an_acknowledgement(federatio
     assert fetched["snapshot"] == submitted["snapshot"]
     federation.verify(fetched | {"job_file": federation.write(MAIN_JOB), "output": output})
 
-    # Ingests go on, by stand-ins. Once the nodes are back the federation must be ready for the same loss again.
+    # Ingests go on, by handoff nodes. Once the nodes are back the federation must be ready for the same loss again.
     federation.ingest("rain", weather.rain(day=0))
     federation.check(MAIN_JOB)
     cluster.start(*lost)
@@ -41,7 +41,7 @@ def test_a_site_and_two_more_nodes_lost_right_after_an_acknowledgement(federatio
 
 
 def test_what_was_ingested_while_a_site_was_down_survives_another_site_and_two_nodes(federation):
-    """Only stand-ins have some of it then. A month's step lies in timeless tiles too, for which they also stand in."""
+    """Only handoff nodes have some of it then. A month's step lies in timeless tiles too, for which they also stand in."""
     cluster = federation.cluster
     first, second, third = cluster.sites()
     lat, lon = np.arange(-87.5, 90, 5), np.arange(-177.5, 180, 5)
@@ -50,7 +50,7 @@ def test_what_was_ingested_while_a_site_was_down_survives_another_site_and_two_n
 
     cluster.kill(*cluster.names(third))
     federation.load("monthly", month, site=first)
-    time.sleep(5)  # Several sweeps, which must leave the stand-ins' copies alone.
+    time.sleep(5)  # Several sweeps, which must leave the handoff nodes' copies alone.
     cluster.wipe(*cluster.names(first), *cluster.names(second)[:2])
     cluster.start(*cluster.names(third))
 

@@ -57,7 +57,7 @@ def test_a_killed_clients_pieces_are_never_seen_and_are_swept(federation, weathe
     assert federation.check(MAIN_JOB)["snapshot"] == version
 
 
-def test_stand_ins_hand_back_once_the_holders_have_their_copies(federation, weather):
+def test_handoff_nodes_handoff_once_the_holders_have_their_copies(federation, weather):
     cluster = federation.cluster
     first, second, third = cluster.sites()
     # Only segments of up to 8 MiB are rid of every dead byte, so more days would spoil the exact counts.
@@ -73,8 +73,8 @@ def test_stand_ins_hand_back_once_the_holders_have_their_copies(federation, weat
     eventually(lambda: cluster.segment_bytes() == before + 2 * six_copies, "two sites have three copies each")
     cluster.start(*cluster.names(third))
     cluster.await_full_replication()
-    # The holders have their six now, so without a hand-back there would be eight.
-    eventually(lambda: cluster.segment_bytes() == before + 2 * six_copies, "the stand-ins' space is back")
+    # The holders have their six now, so without a handoff there would be eight.
+    eventually(lambda: cluster.segment_bytes() == before + 2 * six_copies, "the handoff nodes' space is back")
 
     cluster.wipe(*cluster.names(first), *cluster.names(second)[:2])
     federation.check(MAIN_JOB, site=second)
@@ -105,7 +105,9 @@ def test_full_disks_refuse_ingests_until_there_is_room(federation, disks, weathe
         assert not waiting.done()
         disks.empty(*names[:3])
         waiting.result()
-    assert not cluster.times_logged("Proposing to bar"), "one client abandoned its ingest, and the other kept its lease"
+    assert not cluster.times_logged("Proposing to abort"), (
+        "one client abandoned its ingest, and the other kept its lease"
+    )
     federation.check(MAIN_JOB)
     cluster.await_full_replication()
 

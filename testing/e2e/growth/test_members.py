@@ -176,16 +176,16 @@ def test_five_sites_keep_each_tile_at_three(tmp_path, seed):
 
 def test_one_node_grows_into_three_sites_and_can_be_lost(tmp_path, seed):
     with federation(tmp_path, seed, sites=1, nodes_per_site=1) as (cluster, mirror, _):
-        (founder,) = cluster.names()
+        (initial_member,) = cluster.names()
         others = cluster.add("lima") + cluster.add("perth")
         nodes = settled(cluster, lambda status: status["survives"] == "the loss of one whole site")
-        assert voters(nodes) == {founder, *others}
+        assert voters(nodes) == {initial_member, *others}
 
         # With an empty disk and nobody to ask, it must not found a second, empty federation.
-        cluster.wipe(founder)
+        cluster.wipe(initial_member)
         cluster.freeze(*others)
-        cluster.start(founder)
-        assert not cluster.status(node=founder)["catalog_available"]
+        cluster.start(initial_member)
+        assert not cluster.status(node=initial_member)["catalog_available"]
         cluster.thaw(*others)
         settled(cluster)
-        mirror.check(MAIN_JOB, node=founder)
+        mirror.check(MAIN_JOB, node=initial_member)

@@ -16,7 +16,7 @@ _FORMS += ["least({x}, {v})", "greatest({x}, 0)", "floor({x} / 3)", "{x} + 1", "
 _FORMS += ["1 / ({x} * 1e308)", "least({x} * 1e307, 1)", "1 / (1 / {x})", "{v} / ({x} / {v})", "({x} * 1e308 > 0)"]
 _CONDITIONS = ["{}"] * 6 + ["{} and {}", "{} and {}", "{} or {}", "not {}", "not ({} and {})", "({} or not {}) and {}"]
 _PERIODS = [None, None, None, "hour", "day", "day", "month", "hour_of_day", "day_of_year"]
-_MOST_GROUPS = 2_000_000
+_MAX_GROUPS = 2_000_000
 
 
 class EverydayJobs:
@@ -126,7 +126,7 @@ class EverydayJobs:
         periods = {None: 1, "hour": hours, "day": hours / 24 + 1, "month": 2, "hour_of_day": 24, "day_of_year": 366}
         area = np.ptp(self.land.lat) * np.ptp(self.land.lon) if region else 180 * 360
         sizes = [0.1, 0.25, 0.3, 0.5, 0.5, 1, 1, 1, 2, 2.5, 5, 7, 30]
-        sizes = [size for size in sizes if area / size**2 * periods[period] < _MOST_GROUPS]
+        sizes = [size for size in sizes if area / size**2 * periods[period] < _MAX_GROUPS]
         space = self.pick([{"degrees": self.pick(sizes)}] * 7 + [{}, {"trixel": self.pick([1, 3, 5, 8])}, None])
         return ({"regions": self._regions_file()} if space is None else space) | ({"time": period} if period else {})
 

@@ -18,7 +18,7 @@ from .world import MIDNIGHTS, MILLISECOND
 
 MATCHES = ("cell", "nearest", "radius", "trixel", "window", "offset")
 _TIME_GROUPS = ["hour", "day", "month", "year", "hour_of_day", "day_of_year", "month_of_year"]
-_MOST_GROUPS = 200_000
+_MAX_GROUPS = 200_000
 
 
 def random_jobs(world, archive, count, *, matches=MATCHES, groups=("degrees", "trixel", "regions"), quantiles=True):
@@ -58,7 +58,7 @@ class _Drawing:
         by_trixel = [(job["from"], job["group"]["trixel"])] if "trixel" in job.get("group", {}) else []
         for join in job.get("join", {}).values():
             by_trixel += [(name, join["level"]) for name in (job["from"], join["dataset"]) if "level" in join]
-        is_small = math.prod(2000 if axis is None else len(axis) for axis in axes) <= _MOST_GROUPS
+        is_small = math.prod(2000 if axis is None else len(axis) for axis in axes) <= _MAX_GROUPS
         return is_small and all(_has_certain_ids(self.archive, *each) for each in by_trixel)
 
     def _job(self):

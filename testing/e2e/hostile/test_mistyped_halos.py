@@ -40,7 +40,7 @@ def halos(cluster, name):
 
 
 def interrupt_a_widening(bare, name, km):
-    """Hangs up at the first sign of it in the catalog. Gathering the rims takes far longer than that."""
+    """Hangs up at the first sign of it in the catalog. Gathering the halo supplements takes far longer than that."""
     request = client.AlterRequest(dataset=name, halo_millimetres=km * 10**6, force=True, timeout_millis=60_000)
     call = bare.clients.AlterDataset(request)
 
@@ -96,11 +96,11 @@ def test_a_cancelled_widening_gives_its_space_back(mirror, cluster, bare, tmp_pa
     before = cluster.segment_bytes()
     with ThreadPoolExecutor() as pool:
         mistyped = pool.submit(cluster.call, "dataset", "alter", "undone", halo_km=15_000, force=True, json=True)
-        eventually(lambda: cluster.segment_bytes() > before, "the first rims are stored", pause=0.001)
+        eventually(lambda: cluster.segment_bytes() > before, "the first halo supplements are stored", pause=0.001)
         list(bare.clients.AlterDataset(client.AlterRequest(dataset="undone", cancel=True, timeout_millis=60_000)))
     assert "was cancelled" in mistyped.result().failed(1)
     assert halos(cluster, "undone") == (0, None)
-    eventually(lambda: cluster.segment_bytes() == before, "the rims are gone")
+    eventually(lambda: cluster.segment_bytes() == before, "the halo supplements are gone")
     mirror.refuses(neighbours("undone", 600))
 
 
@@ -124,8 +124,8 @@ def test_an_interrupted_widening_is_shown_and_can_be_cancelled_or_replaced(mirro
     assert "not narrowed" in cluster.call("dataset", "alter", "mended", halo_km=5).failed()
 
 
-def test_a_widening_whose_rims_no_node_could_hold_is_refused(cluster, tmp_path, random):
-    """The loader makes one batch of these 75 MB, and a tile's rim would be nearly all of it.
+def test_a_widening_whose_supplements_no_node_could_hold_is_refused(cluster, tmp_path, random):
+    """The loader makes one batch of these 75 MB, and a tile's halo supplement would be nearly all of it.
 
     This comes last, since segments as large as it leaves are not rid of every dead byte.
     """

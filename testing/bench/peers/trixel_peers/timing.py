@@ -11,10 +11,10 @@ import psutil
 
 from . import check
 
-LEAST_WARM_UPS = 2
+MIN_WARM_UPS = 2
 # A job of some milliseconds is timed more often than was asked, or its median would be noise.
-LEAST_TIMED_SECONDS = 1.5
-MOST_EXTRA_REPEATS = 25
+MIN_TIMED_SECONDS = 1.5
+MAX_EXTRA_REPEATS = 25
 
 
 @dataclass(frozen=True)
@@ -29,7 +29,7 @@ class Method:
     def measure(self, run, processes, cells, expected):
         """`run()` gives its seconds, and a function that gives its answer. `expected` is None if it has none."""
         warm_ups, start = 0, time.perf_counter()
-        while warm_ups < LEAST_WARM_UPS or time.perf_counter() - start < self.warm_up_seconds:
+        while warm_ups < MIN_WARM_UPS or time.perf_counter() - start < self.warm_up_seconds:
             run()
             warm_ups += 1
         seconds, checks, cpu_seconds = [], [], 0
@@ -52,7 +52,7 @@ class Method:
 
     def _wants_more(self, seconds):
         extra = len(seconds) - self.repeats
-        return extra < 0 or (extra < MOST_EXTRA_REPEATS and sum(seconds) < LEAST_TIMED_SECONDS)
+        return extra < 0 or (extra < MAX_EXTRA_REPEATS and sum(seconds) < MIN_TIMED_SECONDS)
 
 
 def processor_time(processes):

@@ -13,7 +13,7 @@ from .timeline import Timeline
 from .violation import Violation
 
 # Each costs a replay of all writes. Past this many the blame stands.
-_MOST_GUESSES = 200
+_MAX_GUESSES = 200
 _NEED_THE_TIMELINE = ("exact", "atomic", "late-write")
 
 
@@ -24,7 +24,7 @@ def violations(folder, commands):
     if not (timeline.hidden and (blame := list(_blame(found)))):
         return found
     likeliest_to_fail_first = [each for each, _ in sorted(of_answers, key=lambda pair: not pair[1])]
-    for guesses in islice(_guesses(timeline.hidden), _MOST_GUESSES):
+    for guesses in islice(_guesses(timeline.hidden), _MAX_GUESSES):
         if _fits(folder, likeliest_to_fail_first, Timeline(folder, commands, guesses)):
             expired = {version for _, version in expired_censuses(commands)}
             doubts = [] if guesses.keys() <= expired else [_cannot_tell(each, guesses) for each in blame]

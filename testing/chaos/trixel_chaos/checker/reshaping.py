@@ -59,13 +59,13 @@ def counts(commands):
     def most(kind, key):
         return max((each["reply"][key] for each in succeeded(commands, kind)), default=0)
 
-    founders = [node["name"] for each in succeeded(commands, "status")[:1] for node in each["reply"]["nodes"]]
+    initial_members = [node["name"] for each in succeeded(commands, "status")[:1] for node in each["reply"]["nodes"]]
     nodes = [node for each in succeeded(commands, "status") for node in each["reply"]["nodes"]]
     filled = {node["name"] for node in nodes if node["slots"] and node["bytes_stored"]}
     return {
         "split by hand": len(succeeded(commands, "split")),
         "automatic split": max(0, most("map", "splits") - sum(each["kind"] == "split" for each in commands)),
-        "move to a new node": len(filled - set(founders)),
+        "move to a new node": len(filled - set(initial_members)),
         "removal": len(succeeded(commands, "member remove")),
         "compaction": most("compaction", "batches_made"),
     }

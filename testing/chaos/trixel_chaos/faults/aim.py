@@ -7,7 +7,7 @@ from functools import partial
 from ..history import now, succeeded
 
 # Several replacements of a node.
-_LONGEST_WAIT_SECONDS = 240
+_MAX_WAIT_SECONDS = 240
 
 
 def _reply(kind, shows=lambda _: True):
@@ -67,7 +67,7 @@ def take_aim(history, moment, machines):
     """Returns with `machines` held. Gives the command that showed the moment, or None if none did."""
     moments = MOMENTS | {"map-begun": partial(_map_begun, history.folder)}
     start = now()
-    while moment and now() < start + _LONGEST_WAIT_SECONDS:
+    while moment and now() < start + _MAX_WAIT_SECONDS:
         ended = [each for each in history.commands() if each["ended"] > start]
         cue = moments[moment](ended, history.commands_in_flight())
         if cue and machines.acquire(timeout=0.1):

@@ -16,7 +16,7 @@ from . import disks
 from .aim import take_aim
 from .victims import Victims
 
-_LEAST_HOLD_SECONDS = 10
+_MIN_HOLD_SECONDS = 10
 
 
 class Injector:
@@ -96,10 +96,10 @@ class Injector:
         return []
 
     def _work_without(self, names):
-        """For long enough that stand-ins take pieces of every dataset, and have swept since."""
+        """For long enough that handoff nodes take pieces of every dataset, and have swept since."""
         self.cluster.kill(*names)
         self._await_progress(now(), [])
-        time.sleep(2 * _LEAST_HOLD_SECONDS)
+        time.sleep(2 * _MIN_HOLD_SECONDS)
 
     def _strike(self, fault, number):
         """Signals the nodes all at once: now if aimed, else just after an ingest is acknowledged and easily lost."""
@@ -128,7 +128,7 @@ class Injector:
     def _hold(self, event):
         """Keeps a covered fault until work has got past it, so that no client succeeds just by outwaiting it."""
         start = now()
-        time.sleep(_LEAST_HOLD_SECONDS)
+        time.sleep(_MIN_HOLD_SECONDS)
         if event["covered"]:
             owed = [each for each in self.history.commands_in_flight() if must_succeed(each, [event])]
             self._await_progress(start, owed)
@@ -138,7 +138,7 @@ class Injector:
             in_flight = self.history.commands_in_flight()
             return any(each in in_flight for each in owed) or not made_progress(self.history.commands(), start, now())
 
-        while waiting() and now() < start + PATIENT_SECONDS + 1.5 * _LEAST_HOLD_SECONDS:
+        while waiting() and now() < start + PATIENT_SECONDS + 1.5 * _MIN_HOLD_SECONDS:
             time.sleep(0.2)
 
     def _roll_back(self, names, age):

@@ -1,4 +1,4 @@
-"""A schedule names the founders. This finds who stands in their places when the fault comes."""
+"""A schedule names the initial members. This finds who stands in their places when the fault comes."""
 
 import re
 from collections import Counter
@@ -12,7 +12,7 @@ from . import disks
 class Victims:
     def __init__(self, cluster):
         self.cluster = cluster
-        self._founders = {site: cluster.names(site) for site in cluster.sites()}
+        self._initial_members = {site: cluster.names(site) for site in cluster.sites()}
         self._places = {name: name for name in cluster.names()}
 
     def of(self, fault, cue):
@@ -25,30 +25,30 @@ class Victims:
                 url = cue["urls"][0] if cue else self.cluster.nodes()[0]["url"]
                 entry = next(node for node in self.cluster.nodes() if node["url"] == url)
                 if fault.kind.startswith("partition"):
-                    site, rest = entry["site"], [each for each in self._founders if each != entry["site"]]
+                    site, rest = entry["site"], [each for each in self._initial_members if each != entry["site"]]
                     cuts = [(site, each) for each in rest] + [(each, site) for each in rest]
                     return replace(fault, cuts=cuts, sites=[site])
                 others = [name for name in self.cluster.names(entry["site"]) if name != entry["name"]]
                 return replace(fault, nodes=others if fault.scope == "mergers" else [entry["name"]])
             case "site+movers":
-                changing = max(self._founders, key=lambda site: len(self.cluster.names(site)))
-                site = random.choice([each for each in self._founders if each != changing])
+                changing = max(self._initial_members, key=lambda site: len(self.cluster.names(site)))
+                site = random.choice([each for each in self._initial_members if each != changing])
                 movers = random.sample(self.cluster.names(changing), 2)
                 return replace(fault, nodes=self.cluster.names(site) + movers, sites=[site])
         return replace(fault, nodes=self._present(fault.nodes), absent=self._present(fault.absent))
 
     def _present(self, names):
-        """All of a site's founders stand for all its nodes."""
-        whole = [site for site, founders in self._founders.items() if set(founders) <= set(names)]
+        """All of a site's initial members stand for all its nodes."""
+        whole = [site for site, initial_members in self._initial_members.items() if set(initial_members) <= set(names)]
         newcomers = [name for site in whole for name in self.cluster.names(site)]
         return list(dict.fromkeys([self._places[name] for name in names] + newcomers))
 
     def _pass_on_places(self):
-        for site, founders in self._founders.items():
+        for site, initial_members in self._initial_members.items():
             present = self.cluster.names(site)
-            for founder in founders:
-                if self._places[founder] not in present:
-                    self._places[founder] = next(name for name in present if name not in self._places.values())
+            for initial_member in initial_members:
+                if self._places[initial_member] not in present:
+                    self._places[initial_member] = next(name for name in present if name not in self._places.values())
 
     def _leader(self):
         """No command names it. It has the most votes of the latest term, in the files that Ratis keeps."""

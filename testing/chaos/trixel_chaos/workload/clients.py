@@ -16,7 +16,7 @@ from .commands import Commands
 # How long the federation may take to be fully replicated again, once all its nodes are back.
 RECOVERY_SECONDS = 180
 _IMPATIENT_SECONDS = 3
-_STUCK_SECONDS, _MOST_COLLEAGUES = 5, 3
+_STUCK_SECONDS, _MAX_COLLEAGUES = 5, 3
 
 # How often each client does what. Only one alters, since a halo may not be narrowed.
 _WRITER = {Client.ingest: 10, Client.delete: 1, Client.alter: 1}
@@ -102,10 +102,10 @@ class Workload:
     def _keep_busy(self, client, habits):
         while not self.stopping.wait(client.random.uniform(0, 0.3)):
             (action,) = client.random.choices(list(habits), list(habits.values()))
-            with ThreadPoolExecutor(1 + _MOST_COLLEAGUES) as pool:
+            with ThreadPoolExecutor(1 + _MAX_COLLEAGUES) as pool:
                 started = [pool.submit(action, client)]
                 # A client that waits at a cut-off site would otherwise be the only one ever to ask there.
-                while wait(started[:1], _STUCK_SECONDS).not_done and len(started) <= _MOST_COLLEAGUES:
+                while wait(started[:1], _STUCK_SECONDS).not_done and len(started) <= _MAX_COLLEAGUES:
                     started.append(pool.submit(client.colleague().run))
             for each in started:
                 each.result()

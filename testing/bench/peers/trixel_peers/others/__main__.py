@@ -14,7 +14,7 @@ from ..jobs import JOBS
 
 def measure(module_name, job_name, data, method):
     module, job = importlib.import_module(f"{__package__}.{module_name}"), JOBS[job_name]
-    used = Data(data.seed, min(data.days, getattr(module, "MOST_DAYS", data.days)))
+    used = Data(data.seed, min(data.days, getattr(module, "MAX_DAYS", data.days)))
     compute = module.start(used, job.driver, len(method.cpus))
 
     def run():

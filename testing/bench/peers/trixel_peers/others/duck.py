@@ -6,7 +6,7 @@ from ..data import HOURS
 from .tables import CLEAR_CELLS, MASK_CELLS, TOTALS, cell_tables, cloud_tables, to_maps
 
 # More would take gigabytes, and minutes to load.
-MOST_DAYS = 1
+MAX_DAYS = 1
 
 
 def start(data, field, cores):

@@ -9,7 +9,7 @@ from pyspark.sql import SparkSession
 from .tables import CLEAR_CELLS, TOTALS, cell_tables, cloud_tables, to_maps
 
 # It is too slow for more.
-MOST_DAYS = 1
+MAX_DAYS = 1
 
 
 def start(data, field, cores):

@@ -38,7 +38,7 @@ final class FailoverNodes implements AutoCloseable {
     /** How long one node may wait for the catalog or for copies, at first and at most: it may be the one cut off. */
     private static final Duration FIRST_TRY = Duration.ofSeconds(4);
 
-    private static final Duration LONGEST_TRY = Duration.ofSeconds(10);
+    private static final Duration MAX_TRY = Duration.ofSeconds(10);
     /** How long the first choice may take to answer a ping before the next is asked too. */
     private static final Duration HEAD_START = Duration.ofMillis(600);
 
@@ -47,7 +47,7 @@ final class FailoverNodes implements AutoCloseable {
     private static final Duration PAUSE = Duration.ofMillis(200);
 
     /** After this long elsewhere, the first nodes listed get another turn, since they are likely the nearest. */
-    private static final Duration LONGEST_AWAY = Duration.ofMinutes(1);
+    private static final Duration MAX_AWAY = Duration.ofMinutes(1);
 
     /**
      * A node that is lost later than this into a call has wasted the request's time, in its queue or by freezing. Quicker
@@ -171,7 +171,7 @@ final class FailoverNodes implements AutoCloseable {
         long millis = Math.clamp(
                 idleTimeout.waited().toMillis(),
                 LocalHealth.stretch(FIRST_TRY, stretch).toMillis(),
-                LocalHealth.stretch(LONGEST_TRY, stretch).toMillis());
+                LocalHealth.stretch(MAX_TRY, stretch).toMillis());
         return Math.clamp(idleTimeout.left().toMillis(), 1, millis);
     }
 
@@ -233,7 +233,7 @@ final class FailoverNodes implements AutoCloseable {
     private int choose() {
         choosing.lock();
         try {
-            if (current != 0 && sinceChosen.elapsed().compareTo(LONGEST_AWAY) > 0) {
+            if (current != 0 && sinceChosen.elapsed().compareTo(MAX_AWAY) > 0) {
                 current = 0;
                 currentAnswers = false;
                 shunnedSite = "";

@@ -10,13 +10,13 @@ import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.DatasetList;
 
 /**
- * The attempts at one ingest. The first goes by what the entry node knows of the dataset, since catching up with the
+ * The attempts at one ingest. The first goes by what the coordinator knows of the dataset, since catching up with the
  * catalog takes as long as a commit, and the commit refuses a dataset that was dropped or whose halo has grown. The
  * catalog is asked meanwhile, and its answer says what a failure of that attempt means.
  */
 record IngestAttempts(Describer describer, Attempt attempt) {
     /** An ingest starts again if a halo was widened or a disk or its lease was lost, which seldom happens twice. */
-    private static final int MOST_ATTEMPTS = 5;
+    private static final int MAX_ATTEMPTS = 5;
 
     interface Describer {
         DatasetList describe(boolean mayBeStale);
@@ -71,7 +71,7 @@ record IngestAttempts(Describer describer, Attempt attempt) {
             try {
                 return attempt.run(description, () -> {});
             } catch (TrixelException e) {
-                if (e.code() != ErrorCode.STALE_INGEST || attempts == MOST_ATTEMPTS) {
+                if (e.code() != ErrorCode.STALE_INGEST || attempts == MAX_ATTEMPTS) {
                     throw e;
                 }
             }

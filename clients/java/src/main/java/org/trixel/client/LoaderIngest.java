@@ -27,7 +27,7 @@ record LoaderIngest(
         IngestPipeline.Settings settings = new IngestPipeline.Settings(
                 BATCH_BYTES,
                 CutterLimits.NONE,
-                NodeConnection.LARGEST_MESSAGE_BYTES,
+                NodeConnection.MAX_MESSAGE_BYTES,
                 PARCELS_IN_FLIGHT,
                 renewalPeriod,
                 timeout);

@@ -72,9 +72,9 @@ public final class MembersClient {
         return call(names, MembersRequest.newBuilder().setLeave(Empty.getDefaultInstance()));
     }
 
-    /** A dead node cannot hand its loans back. They end when it is removed. */
+    /** A dead node cannot hand its hinted copies back. They end when it is removed. */
     public static boolean holdsNothing(NodeStatus node) {
-        return node.getSlots() == 0 && !node.getVoter() && !(node.getHasLoans() && node.getUp());
+        return node.getSlots() == 0 && !node.getVoter() && !(node.getHasHintedCopies() && node.getUp());
     }
 
     private static void checkStillDraining(List<NodeStatus> nodes) {

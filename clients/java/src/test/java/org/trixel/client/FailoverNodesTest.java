@@ -126,7 +126,7 @@ class FailoverNodesTest {
         }
     }
 
-    /** On a busy federation a large job waits minutes for its turn, and may outlive several entry nodes. */
+    /** On a busy federation a large job waits minutes for its turn, and may outlive several coordinators. */
     @Test
     void aRequestThatWasQueuedAtNodesWhichThenDiedGoesOnAtTheNext() {
         AtomicInteger tries = new AtomicInteger();

@@ -39,7 +39,7 @@ import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.Receipts;
 import org.trixel.protocol.v1.ReplicateRequest;
 
-/** The entry node's view of the dataset may be behind the catalog's. */
+/** The coordinator's view of the dataset may be behind the catalog's. */
 @Timeout(60)
 class IngestAttemptsTest {
     private static final Schema SCHEMA = schema("K");

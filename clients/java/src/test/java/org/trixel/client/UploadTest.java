@@ -44,18 +44,18 @@ class UploadTest {
 
     private final List<String> committed = new ArrayList<>();
     private @Nullable String refused;
-    private boolean earlierTryBeatsTheBar;
-    private boolean canBar = true;
+    private boolean earlierTryBeatsTheAbort;
+    private boolean canAbort = true;
 
     @Test
-    void aBarredAttemptIsFollowedByAnother() {
+    void anAbortedAttemptIsFollowedByAnother() {
         assertThat(ingest().version()).isEqualTo(1);
         assertThat(committed).hasSize(1).doesNotContain(refused);
     }
 
     @Test
     void anAttemptThatCommitsAfterItsRefusalIsNotRepeated() {
-        earlierTryBeatsTheBar = true;
+        earlierTryBeatsTheAbort = true;
 
         assertThat(ingest().version()).isEqualTo(1);
         assertThat(committed).containsExactly(refused);
@@ -63,7 +63,7 @@ class UploadTest {
 
     @Test
     void noAttemptBeginsWhileTheLastMayStillCommit() {
-        canBar = false;
+        canAbort = false;
 
         assertThatThrownBy(this::ingest).hasMessageContaining("No catalog");
         assertThat(committed).isEmpty();
@@ -92,7 +92,7 @@ class UploadTest {
                         .build();
             case ReplicateRequest _ -> Receipts.getDefaultInstance();
             case CommitRequest commit -> commit(commit.getManifest().getIngest());
-            case LeaseRequest abandon -> bar(abandon.getIngest());
+            case LeaseRequest abandon -> abort(abandon.getIngest());
             default -> Pong.newBuilder().setReady(true).build();
         };
     }
@@ -108,11 +108,11 @@ class UploadTest {
         return Committed.newBuilder().setVersion(committed.indexOf(ingest) + 1).build();
     }
 
-    private Empty bar(String ingest) {
-        if (!canBar) {
+    private Empty abort(String ingest) {
+        if (!canAbort) {
             throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "No catalog.");
         }
-        if (earlierTryBeatsTheBar) {
+        if (earlierTryBeatsTheAbort) {
             committed.add(ingest);
         }
         return Empty.getDefaultInstance();

@@ -51,7 +51,7 @@ import org.trixel.model.work.YieldPoint;
 public final class ChunkMerge {
     private static final int TABLE_BYTES_PER_GROUP = 48;
     private static final long SPARE_PROGRAM_BYTES = 4 << 20;
-    private static final int MOST_BANDS = 16;
+    private static final int MAX_BANDS = 16;
 
     private final Job job;
     private final Chunk chunk;
@@ -164,7 +164,7 @@ public final class ChunkMerge {
      * chunk is a large map that needs one pass.
      */
     public List<Chunk> bands(int leastSpaceGroups) {
-        long count = Math.min(MOST_BANDS, chunk.spaceCount() / leastSpaceGroups);
+        long count = Math.min(MAX_BANDS, chunk.spaceCount() / leastSpaceGroups);
         if (count < 2 || !needsOnePass() || !(chunk.grouping().space() instanceof SpaceGroups.Degrees)) {
             return List.of();
         }

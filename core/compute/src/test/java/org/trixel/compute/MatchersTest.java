@@ -30,7 +30,7 @@ import org.trixel.piece.Patch;
 
 /** Every matcher against {@link BruteForceJoin}, on real pieces with their halos. */
 class MatchersTest {
-    private static final int MOST_CHECKED = 150;
+    private static final int MAX_CHECKED = 150;
 
     @Property(tries = 300)
     void nearest(@ForAll Random random) {
@@ -60,13 +60,13 @@ class MatchersTest {
     /** Evenly spread, so that the short cut answers, and with no room for its estimates to err. */
     @Property(tries = 150)
     void nearestByAHair(@ForAll Random random) {
-        check(new RandomJoins(random).drawNearTies(MOST_CHECKED), random);
+        check(new RandomJoins(random).drawNearTies(MAX_CHECKED), random);
     }
 
     /** The distance is that of one pair, to the millimetre. */
     @Property(tries = 100)
     void radiusByAHair(@ForAll Random random) {
-        RandomJoins.Case drawn = new RandomJoins(random).drawNearTies(MOST_CHECKED);
+        RandomJoins.Case drawn = new RandomJoins(random).drawNearTies(MAX_CHECKED);
         check(new RandomJoins.Case(drawn.job().replace("nearest", "radius, reduce: sum"), drawn.archives()), random);
     }
 
@@ -133,7 +133,7 @@ class MatchersTest {
                         : new Archive(widened, partner.fields()))
                 .cut(tiling, random);
         BruteForceJoin twin = new BruteForceJoin(join, partner);
-        double share = (double) MOST_CHECKED
+        double share = (double) MAX_CHECKED
                 / drawn.archives().get("a").fields().stream()
                         .mapToInt(field -> field.latitudes().length)
                         .sum();

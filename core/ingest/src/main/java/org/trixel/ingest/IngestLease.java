@@ -32,7 +32,7 @@ final class IngestLease implements AutoCloseable {
         });
     }
 
-    /** Throws {@link ErrorCode#STALE_INGEST} if the ingest is known to be barred, so that it can start again early. */
+    /** Throws {@link ErrorCode#STALE_INGEST} if the ingest is known to be aborted, so that it can start again early. */
     void beforeSending() {
         TrixelException lost = loss;
         if (lost != null) {
@@ -45,7 +45,7 @@ final class IngestLease implements AutoCloseable {
         hasPieces = false;
     }
 
-    /** Returns once the ingest is barred, unless it has committed. */
+    /** Returns once the ingest is aborted, unless it has committed. */
     void abandon(Duration timeout) {
         calls.abandon(ingest, timeout);
         hasPieces = false;

@@ -132,7 +132,7 @@ public final class IngestPipeline implements AutoCloseable {
 
     /** Call {@link #finish} first. After a {@code WRITE_CONFLICT} the attempt is still open, and this may be called again. */
     public Committed commit() {
-        Committed outcome = commitOrBar(manifest(cutter.units()));
+        Committed outcome = commitOrAbort(manifest(cutter.units()));
         lease.committed();
         return outcome;
     }
@@ -149,9 +149,9 @@ public final class IngestPipeline implements AutoCloseable {
 
     /**
      * A refusal is not final: an earlier try, held up at another node, may yet commit with renewed receipts. Were the
-     * ingest started again before this attempt is barred, it could take effect twice, and undo a later one.
+     * ingest started again before this attempt is aborted, it could take effect twice, and undo a later one.
      */
-    private Committed commitOrBar(IngestManifest manifest) {
+    private Committed commitOrAbort(IngestManifest manifest) {
         try {
             return calls.commit(manifest);
         } catch (TrixelException refusal) {

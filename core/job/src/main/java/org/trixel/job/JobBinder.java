@@ -24,7 +24,7 @@ import org.trixel.model.error.TrixelException;
 /** Resolves a job's names against datasets, and has each section of its text read and checked. */
 final class JobBinder {
     private static final Pattern ALIAS = Pattern.compile("[A-Za-z_]\\w*");
-    private static final int MOST_JOINS = 64;
+    private static final int MAX_JOINS = 64;
 
     private final JobSpec spec;
     private final Function<String, Optional<Dataset>> datasets;
@@ -74,9 +74,9 @@ final class JobBinder {
     /** The driver first, then the joins in order. */
     private Map<String, Dataset> aliases(Dataset driver) {
         Map<String, JobField> joins = spec.get("join").members();
-        if (joins.size() > MOST_JOINS) {
+        if (joins.size() > MAX_JOINS) {
             throw spec.get("join")
-                    .refusal("there are %d joins, and the limit is %d. Split the job.", joins.size(), MOST_JOINS);
+                    .refusal("there are %d joins, and the limit is %d. Split the job.", joins.size(), MAX_JOINS);
         }
         Map<String, Dataset> aliases = new LinkedHashMap<>();
         aliases.put(driver.name(), driver);

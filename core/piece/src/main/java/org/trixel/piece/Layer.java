@@ -13,7 +13,7 @@ import org.trixel.model.cells.Packing;
 public interface Layer {
 
     int WORDS = Patch.MAX_CELLS / Long.SIZE;
-    int LARGEST_PALETTE = 16;
+    int MAX_PALETTE = 16;
 
     /**
      * Throws {@link org.trixel.model.error.ErrorCode#CORRUPT_DATA} unless the other methods keep their promises for a
@@ -68,7 +68,7 @@ public interface Layer {
 
     /**
      * Writes some numbers, of which each non-zero value is one, and returns how many; 0 if that would take more than
-     * {@link #LARGEST_PALETTE}. Those that no cell has need not be finite.
+     * {@link #MAX_PALETTE}. Those that no cell has need not be finite.
      */
     int palette(int step, double[] values);
 

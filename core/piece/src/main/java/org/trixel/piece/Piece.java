@@ -70,7 +70,7 @@ public final class Piece {
         return Math.clamp(header.bytesHeld(), 0, Integer.MAX_VALUE);
     }
 
-    /** Checks every checksum and every bound. It holds one patch at a time, since a rim may have millions. */
+    /** Checks every checksum and every bound. It holds one patch at a time, since a halo supplement may have millions. */
     public static void verify(byte[] bytes) {
         verify(PieceBytes.of(bytes));
     }

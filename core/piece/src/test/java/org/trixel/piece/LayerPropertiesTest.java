@@ -67,7 +67,7 @@ class LayerPropertiesTest {
     }
 
     private static void checkPalette(Layer layer, double[] nonZeros, int anySet) {
-        double[] palette = new double[Layer.LARGEST_PALETTE];
+        double[] palette = new double[Layer.MAX_PALETTE];
         int size = layer.palette(0, palette);
         if (size > 1) {
             int chosen = anySet & (1 << size) - 1;

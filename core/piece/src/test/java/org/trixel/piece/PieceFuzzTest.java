@@ -89,7 +89,7 @@ class PieceFuzzTest {
         int count = layer.nonZeros(step, values);
         double[] bounds = new double[2];
         layer.bound(step, bounds);
-        double[] palette = new double[Layer.LARGEST_PALETTE];
+        double[] palette = new double[Layer.MAX_PALETTE];
         int paletteSize = layer.palette(step, palette);
         double quantum = layer.floatQuantum(step);
         float[] floats = new float[Patch.MAX_CELLS + 16];

@@ -78,11 +78,11 @@ public final class ModelWire {
         return PieceKeyProto.newBuilder()
                 .setBatch(encode(key.batch()))
                 .setTile(encode(key.tile()))
-                .setRim(encode(key.rim()))
+                .setSupplement(encode(key.supplement()))
                 .build();
     }
 
     public static PieceKey decode(PieceKeyProto key) {
-        return new PieceKey(decode(key.getBatch()), decode(key.getTile()), decode(key.getRim()));
+        return new PieceKey(decode(key.getBatch()), decode(key.getTile()), decode(key.getSupplement()));
     }
 }

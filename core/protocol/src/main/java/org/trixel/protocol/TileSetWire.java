@@ -14,7 +14,7 @@ import org.trixel.protocol.v1.TileSetProto;
 /** Sets of tiles as runs of trixel ids, so that a global footprint takes a few bytes. */
 public final class TileSetWire {
     /** Bounds what a malformed message can make us allocate. */
-    private static final int MOST_TILES = 1 << 22;
+    private static final int MAX_TILES = 1 << 22;
 
     private TileSetWire() {}
 
@@ -44,7 +44,7 @@ public final class TileSetWire {
             TimeRange period = ModelWire.decode(runs.getPeriod());
             for (int run = 0; run + 1 < runs.getRunsCount(); run += 2) {
                 long length = runs.getRuns(run + 1);
-                checkArgument(length <= MOST_TILES - tiles.size(), "A set may have %s tiles at most", MOST_TILES);
+                checkArgument(length <= MAX_TILES - tiles.size(), "A set may have %s tiles at most", MAX_TILES);
                 for (long offset = 0; offset < length; offset++) {
                     tiles.add(new Tile(new Trixel(runs.getRuns(run) + offset), period));
                 }

@@ -39,13 +39,13 @@ public interface Catalog extends AutoCloseable {
     /**
      * Lets jobs rely on a halo whose widening was begun; does nothing if the usable halo covers it. Refuses with {@code
      * WIDENING_CANCELLED} if a widening was cancelled since the dataset was seen. Two widenings at once, one in space and one in
-     * time, do not add up to their union: the later is refused ({@code BAD_ARGUMENT}), and must gather rims for both.
+     * time, do not add up to their union: the later is refused ({@code BAD_ARGUMENT}), and must gather halo supplements for both.
      */
     void finishWidening(Dataset seen, Halo halo, Duration timeout);
 
     /**
      * Returns the ingest's version, which is the same for a repeat. Refuses with {@code STALE_INGEST} if it was
-     * barred, if the halo is too narrow by now, or if the receipts that have not lapsed break the copy rule for any tile.
+     * aborted, if the halo is too narrow by now, or if the receipts that have not lapsed break the copy rule for any tile.
      * Refuses with {@code WRITE_CONFLICT} if one of its units was written or deleted after its {@code seen_version}.
      * {@link IngestRegistry#outcomeOf} says how many units it replaced.
      */

@@ -62,10 +62,10 @@ public final class RatisCatalog extends LoggedCatalog {
             CatalogThreads catalogThreads) {
         super(catalogThreads.threads());
         this.catalogThreads = catalogThreads;
-        Federation founders = settings.seedMembers().founders();
+        Federation initialMembers = settings.seedMembers().initialMembers();
         // The replica comes first: its lock keeps a second process away from the folder.
-        CatalogReplica replica =
-                new CatalogReplica(folder, founders, settings.retention().entries(), catalogThreads::announceChange);
+        CatalogReplica replica = new CatalogReplica(
+                folder, initialMembers, settings.retention().entries(), catalogThreads::announceChange);
         try {
             // Long enough for a new leader to find a voter silent, and give its seat to another.
             SeatOffer offer = new SeatOffer(settings.longestSilence().multipliedBy(2));
@@ -118,7 +118,7 @@ public final class RatisCatalog extends LoggedCatalog {
                             credentials,
                             bindAddress,
                             LogRetention.DEFAULT,
-                            RaftSettings.LONGEST_SILENCE,
+                            RaftSettings.MAX_SILENCE,
                             LocalHealth.ofProcess()),
                     folder,
                     permit,

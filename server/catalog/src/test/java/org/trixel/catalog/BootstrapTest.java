@@ -10,15 +10,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Founders with empty disks cannot know whether later nodes, of which they were never told, carry the federation on. */
+/** Initial members with empty disks cannot know whether later nodes, of which they were never told, carry the federation on. */
 class BootstrapTest {
     @TempDir
     Path root;
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void wipedFoundersFoundAgainOnlyWhenTheyAreToldTo(int founders) throws Exception {
-        try (TestFederation nodes = new TestFederation(root, founders)) {
+    void wipedInitialMembersFoundAgainOnlyWhenTheyAreToldTo(int initialMembers) throws Exception {
+        try (TestFederation nodes = new TestFederation(root, initialMembers)) {
             nodes.found();
             nodes.ingest("a1", 0);
             each(nodes.names(), nodes::stop);
@@ -28,7 +28,7 @@ class BootstrapTest {
             Path permit = nodes.permit("a1").file();
             assertThat(nodes.start("a1").awaitFatal()).hasMessageContaining(permit.toString());
             assertThat(nodes.names())
-                    .allMatch(name -> nodes.describe(name).getFoundingId().isEmpty());
+                    .allMatch(name -> nodes.describe(name).getBootstrapId().isEmpty());
             each(nodes.names(), nodes::stop);
 
             Files.createFile(permit);

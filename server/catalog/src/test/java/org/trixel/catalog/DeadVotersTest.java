@@ -174,7 +174,7 @@ class DeadVotersTest {
             each(first, nodes::wipe);
             each(first, nodes::start);
             Thread.sleep(SILENCE);
-            assertThat(nodes.describe("a1").getFoundingId()).isEmpty();
+            assertThat(nodes.describe("a1").getBootstrapId()).isEmpty();
 
             each(heirs, nodes::start);
             nodes.catalog("a1").sync(PATIENCE);

@@ -35,8 +35,8 @@ import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.raft.SeedMembers;
 import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.Entry;
-import org.trixel.catalog.v1.Founding;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
@@ -61,7 +61,7 @@ final class FakeLeader implements AutoCloseable {
         Federation federation = new TestFederation(root, 3).federation;
         Member member = federation.member(seat.node());
         NodeCredentials keys = TestNode.credentials(root);
-        Founding founding = Founding.newBuilder()
+        Bootstrap bootstrap = Bootstrap.newBuilder()
                 .setId(group.toString())
                 .addSeats(seat.id())
                 .addSeats(LEADER.id())
@@ -73,7 +73,7 @@ final class FakeLeader implements AutoCloseable {
                 keys,
                 TestNode.LOOPBACK,
                 LogRetention.DEFAULT,
-                RaftSettings.LONGEST_SILENCE,
+                RaftSettings.MAX_SILENCE,
                 health);
         ChannelCredentials tls = TlsChannelCredentials.newBuilder()
                 .keyManager(keys.certificate().toFile(), keys.key().toFile())
@@ -81,7 +81,7 @@ final class FakeLeader implements AutoCloseable {
                 .build();
         this.seat = seat;
         this.replica = new CatalogReplica(root.resolve("replica"), federation, 100, () -> {});
-        this.voter = RaftVoter.start(settings, founding, seat, root.resolve("raft"), replica, -1);
+        this.voter = RaftVoter.start(settings, bootstrap, seat, root.resolve("raft"), replica, -1);
         this.channel = Grpc.newChannelBuilderForAddress(member.host(), member.raftPort(), tls)
                 .build();
     }

@@ -26,8 +26,8 @@ import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.raft.SeedMembers;
 import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.Command;
-import org.trixel.catalog.v1.Founding;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.error.ErrorCode;
@@ -194,7 +194,7 @@ class LostDisksTest {
         try (TestFederation nodes = new TestFederation(root, 3);
                 CatalogReplica empty = new CatalogReplica(root.resolve("new"), nodes.federation, 100, () -> {})) {
             nodes.found();
-            Founding founding = nodes.describe("a1").getFounding();
+            Bootstrap bootstrap = nodes.describe("a1").getBootstrap();
             each(nodes.names(), nodes::stop);
             RaftSettings settings = new RaftSettings(
                     SeedMembers.of(nodes.federation),
@@ -202,11 +202,11 @@ class LostDisksTest {
                     TestNode.credentials(root),
                     TestNode.LOOPBACK,
                     LogRetention.DEFAULT,
-                    RaftSettings.LONGEST_SILENCE,
+                    RaftSettings.MAX_SILENCE,
                     new LocalHealth());
 
             try (RaftVoter _ = RaftVoter.start(
-                    settings, founding, new VoterSeat("a3", "new"), root.resolve("new/raft"), empty, -1)) {
+                    settings, bootstrap, new VoterSeat("a3", "new"), root.resolve("new/raft"), empty, -1)) {
                 each(nodes.allBut("a3"), nodes::start);
                 nodes.awaitReady(nodes.allBut("a3"));
                 String leader = nodes.leaderKnownTo("a1");

@@ -116,19 +116,21 @@ class RatisCatalogTest {
     }
 
     @Test
-    void foundingWaitsForEveryVoterAndSurvivesAStopHalfWay() throws Exception {
+    void bootstrapWaitsForEveryVoterAndSurvivesAStopHalfWay() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 3)) {
             each(List.of("a1", "a2"), nodes::start);
             assertRefused(
                     ErrorCode.CATALOG_UNAVAILABLE, () -> nodes.catalog("a1").sync(Duration.ofSeconds(3)));
-            assertThat(nodes.describe("a1").getFoundingId()).isEmpty();
+            assertThat(nodes.describe("a1").getBootstrapId()).isEmpty();
 
-            // a3 is counted among the founders, but comes back as if it had never heard of that.
+            // a3 is counted among the initial members, but comes back as if it had never heard of that.
             nodes.start("a3");
             nodes.stop("a3");
             nodes.backUp("a3");
             nodes.start("a3");
-            await("a1 has founded", () -> !nodes.describe("a1").getFoundingId().isEmpty());
+            await(
+                    "a1 has bootstrapped",
+                    () -> !nodes.describe("a1").getBootstrapId().isEmpty());
             each(nodes.names(), nodes::stop);
             nodes.rollBack("a3");
 

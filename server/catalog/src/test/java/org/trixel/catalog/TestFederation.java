@@ -64,7 +64,7 @@ final class TestFederation implements AutoCloseable {
     private final Map<String, TestNode> nodes = new ConcurrentHashMap<>();
     private final Map<String, Process> processes = new ConcurrentHashMap<>();
     private LogRetention retention = LogRetention.DEFAULT;
-    private Duration longestSilence = RaftSettings.LONGEST_SILENCE;
+    private Duration longestSilence = RaftSettings.MAX_SILENCE;
 
     interface Act {
         void on(String node) throws Exception;
@@ -258,7 +258,7 @@ final class TestFederation implements AutoCloseable {
             return CatalogPeerGrpc.newBlockingStub(channel)
                     .withDeadlineAfter(Duration.ofSeconds(5))
                     .describe(
-                            DescribeRequest.newBuilder().setWantsFounding(true).build());
+                            DescribeRequest.newBuilder().setWantsBootstrap(true).build());
         } catch (IOException | StatusRuntimeException e) {
             return Description.getDefaultInstance();
         }

@@ -108,7 +108,7 @@ final class TestNode implements AutoCloseable {
                 federation.member(arguments[1]),
                 Path.of(arguments[0]),
                 LogRetention.DEFAULT,
-                RaftSettings.LONGEST_SILENCE);
+                RaftSettings.MAX_SILENCE);
         System.in.transferTo(OutputStream.nullOutputStream());
         Runtime.getRuntime().halt(0);
     }

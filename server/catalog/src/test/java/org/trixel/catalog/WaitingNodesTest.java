@@ -14,18 +14,19 @@ class WaitingNodesTest {
     Path root;
 
     @Test
-    void nodesThatAwaitTheFoundingAskOnlyAFewOthersEachTime() throws Exception {
+    void nodesThatAwaitTheBootstrapAskOnlyAFewOthersEachTime() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 3, 3, 3)) {
             List<String> waiting = nodes.allBut("a1", "c3");
-            TestNode founder = nodes.start("a1");
+            TestNode initialMember = nodes.start("a1");
             each(waiting, nodes::start);
 
-            // Each round asks the founder, and two of the seven others. A survey of all would ask six of these.
-            long roundsBefore = founder.timesSurveyed.get();
+            // Each round asks the initial member, and two of the seven others. A survey of all would ask six of these.
+            long roundsBefore = initialMember.timesSurveyed.get();
             long questionsBefore = timesSurveyed(nodes, waiting);
-            TestFederation.await("many rounds have passed", () -> founder.timesSurveyed.get() > roundsBefore + 70);
+            TestFederation.await(
+                    "many rounds have passed", () -> initialMember.timesSurveyed.get() > roundsBefore + 70);
             long questions = timesSurveyed(nodes, waiting) - questionsBefore;
-            long rounds = founder.timesSurveyed.get() - roundsBefore;
+            long rounds = initialMember.timesSurveyed.get() - roundsBefore;
             assertThat(questions).isLessThan(5 * rounds);
 
             nodes.start("c3");

@@ -23,8 +23,8 @@ final class PieceKeyCodec {
                 .putLong(key.tile().period().start())
                 .putLong(key.tile().period().end())
                 .putLong(key.tile().trixel().id())
-                .putLong(key.rim().millimetres())
-                .putLong(key.rim().millis())
+                .putLong(key.supplement().millimetres())
+                .putLong(key.supplement().millis())
                 .array();
     }
 

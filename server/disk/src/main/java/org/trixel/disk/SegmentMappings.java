@@ -9,18 +9,18 @@ import org.jspecify.annotations.Nullable;
 /** The {@link SegmentMapping}s of the segments that were last scanned. Thread-safe. */
 final class SegmentMappings implements AutoCloseable {
     /** Page tables take up to a 512th of what is mapped, and so a 32nd of what the heap may. */
-    private static final long MOST_KIBIBYTES = 16 * (Runtime.getRuntime().maxMemory() >> 10);
+    private static final long MAX_KIBIBYTES = 16 * (Runtime.getRuntime().maxMemory() >> 10);
 
     /** Each mapping counts as this at least, since a process may have only so many. */
-    private static final int LEAST_KIBIBYTES = 32 << 10;
+    private static final int MIN_KIBIBYTES = 32 << 10;
 
     /** Closing a mapping stops every thread for a moment, so a growing segment is not mapped again for each put. */
-    private static final long LEAST_GROWTH = 4 << 20;
+    private static final long MIN_GROWTH = 4 << 20;
 
     private final Cache<Integer, SegmentMapping> bySegment = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
-            .maximumWeight(MOST_KIBIBYTES)
-            .<Integer, SegmentMapping>weigher((_, mapping) -> (int) Math.max(LEAST_KIBIBYTES, mapping.length() >> 10))
+            .maximumWeight(MAX_KIBIBYTES)
+            .<Integer, SegmentMapping>weigher((_, mapping) -> (int) Math.max(MIN_KIBIBYTES, mapping.length() >> 10))
             .removalListener(removed -> removed.getValue().close())
             .build();
     private boolean isClosed;
@@ -29,7 +29,7 @@ final class SegmentMappings implements AutoCloseable {
     @Nullable
     SegmentMapping find(int segment, long length) {
         SegmentMapping known = bySegment.getIfPresent(segment);
-        return known != null && known.length() + LEAST_GROWTH > length ? known : null;
+        return known != null && known.length() + MIN_GROWTH > length ? known : null;
     }
 
     /** As {@link #find}, but null only if the file cannot be mapped. */

@@ -23,7 +23,7 @@ import org.trixel.piece.codec.Corruption;
 final class StoredBytes implements PieceBytes {
     private static final int READS_BEFORE_MAPPING = 4;
     /** A piece is asked about in up to 64 parts, of at least 2 to this power of bytes. */
-    private static final int LEAST_PART_BITS = 19;
+    private static final int MIN_PART_BITS = 19;
     /** A scan may pause for long, and its pages be evicted meanwhile. */
     private static final long TRUSTED_NANOS = 50_000_000;
 
@@ -74,7 +74,7 @@ final class StoredBytes implements PieceBytes {
             if (readUnlessMoved(segments, location, RecordHeader.BYTES + offset, length, into)) {
                 return;
             }
-            // A rim that was built again may have the same cells in another order.
+            // A halo supplement that was built again may have the same cells in another order.
             latest.set(locate(segments, inventory, record.key())
                     .filter(moved -> moved.pieceChecksum() == record.pieceChecksum()
                             && moved.location().length() == location.length())
@@ -92,7 +92,7 @@ final class StoredBytes implements PieceBytes {
     }
 
     private boolean copy(int offset, int length, byte[] into) {
-        int partBits = Math.max(LEAST_PART_BITS, Integer.SIZE - 6 - Integer.numberOfLeadingZeros(length()));
+        int partBits = Math.max(MIN_PART_BITS, Integer.SIZE - 6 - Integer.numberOfLeadingZeros(length()));
         long wanted = (2L << (offset + length - 1 >> partBits)) - (1L << (offset >> partBits));
         Parts known = parts;
         long now = System.nanoTime();

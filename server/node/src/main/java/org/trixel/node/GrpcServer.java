@@ -66,7 +66,7 @@ public final class GrpcServer implements AutoCloseable {
                 .install(NettyServerBuilder.forAddress(
                         new InetSocketAddress(address, self.port()), TlsContexts.forServer(credentials)))
                 .executor(Executors.newVirtualThreadPerTaskExecutor())
-                .maxInboundMessageSize(NodeConnection.LARGEST_MESSAGE_BYTES)
+                .maxInboundMessageSize(NodeConnection.MAX_MESSAGE_BYTES)
                 // A compressed request could be of any size.
                 .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
                 .maxConnectionIdle(MAX_IDLE_MINUTES, TimeUnit.MINUTES)

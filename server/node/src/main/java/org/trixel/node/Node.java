@@ -47,7 +47,7 @@ public final class Node implements AutoCloseable {
     /** Returns once the node listens; it joins the catalog in the background. */
     public static Node start(Path configFile) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
-        NodeConfig.checkSize(config.members().founders(), config.allowSmall());
+        NodeConfig.checkSize(config.members().initialMembers(), config.allowSmall());
         CarrierThreads.reserve();
         Node node = new Node();
         try {
@@ -69,7 +69,7 @@ public final class Node implements AutoCloseable {
         PieceStore store = own(DiskPieceStore.open(dir.resolve("pieces")));
         Dialer dialer = Dialer.with(TlsContexts.forPeer(config.credentials()));
         GrpcNetwork network = own(new GrpcNetwork(
-                config.members().founders(), self, dialer, routes, config.repairMbit() * 1e6 / Byte.SIZE));
+                config.members().initialMembers(), self, dialer, routes, config.repairMbit() * 1e6 / Byte.SIZE));
         Catalog catalog = own(RatisCatalog.start(
                 config.members(),
                 self,

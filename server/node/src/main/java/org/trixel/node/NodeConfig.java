@@ -121,19 +121,19 @@ public record NodeConfig(
     }
 
     private static Member find(SeedMembers members, String name) {
-        return new Federation(members.all(), members.founders().tiling()).member(name);
+        return new Federation(members.all(), members.initialMembers().tiling()).member(name);
     }
 
     /** The same, but for what it says of later nodes. */
     public NodeConfig withJoined(List<Member> joined) {
-        return copy(name, dir, new SeedMembers(members.founders(), joined, members.weight()), credentials);
+        return copy(name, dir, new SeedMembers(members.initialMembers(), joined, members.weight()), credentials);
     }
 
     /** For a new node of the same federation, with the same settings. */
     public NodeConfig forNewcomer(Member newcomer, double weight, Path itsDir, NodeCredentials itsCredentials) {
         List<Member> joined =
                 Stream.concat(members.joined().stream(), Stream.of(newcomer)).toList();
-        return copy(newcomer.name(), itsDir, new SeedMembers(members.founders(), joined, weight), itsCredentials);
+        return copy(newcomer.name(), itsDir, new SeedMembers(members.initialMembers(), joined, weight), itsCredentials);
     }
 
     private NodeConfig copy(String itsName, Path itsDir, SeedMembers itsMembers, NodeCredentials itsCredentials) {
@@ -203,8 +203,8 @@ public record NodeConfig(
                         credentials.sealKey().toString(),
                         tokens.token(),
                         tokens.loaderToken(),
-                        members.founders().tiling().level(),
-                        Durations.format(members.founders().tiling().bucketMillis()),
+                        members.initialMembers().tiling().level(),
+                        Durations.format(members.initialMembers().tiling().bucketMillis()),
                         limits.resultBytes(),
                         limits.crossSiteBytes(),
                         repairMbit,
@@ -212,7 +212,7 @@ public record NodeConfig(
                         Durations.format(firstRetention.versions().toMillis()),
                         Durations.format(firstRetention.jobs().toMillis()),
                         allowSmall,
-                        members.founders().members(),
+                        members.initialMembers().members(),
                         members.joined(),
                         members.weight()));
     }

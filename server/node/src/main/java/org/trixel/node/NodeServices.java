@@ -90,7 +90,7 @@ public final class NodeServices implements AutoCloseable {
     private final LocalPieces pieces;
     private final PieceRemovalGuard removals;
     private final DatasetLookup datasets;
-    private final HaloExchange rims;
+    private final HaloExchange supplements;
     private final RepairService repairService;
     private final SweepService sweepService;
     private final JobLeaseRenewer jobLeaseRenewer;
@@ -115,12 +115,12 @@ public final class NodeServices implements AutoCloseable {
         pieceTaskRunner = new PieceTaskRunner(cpu, heap);
         pieces = new LocalPieces(store);
         datasets = new DatasetLookup(catalog);
-        rims = new HaloExchange(network, catalog.view(), datasets, pieces, pieceTaskRunner);
+        supplements = new HaloExchange(network, catalog.view(), datasets, pieces, pieceTaskRunner);
         PieceFetcher pieceFetcher = new PieceFetcher(
                 network,
                 catalog.view(),
                 pieces,
-                rims,
+                supplements,
                 cpu,
                 pieceTaskRunner,
                 heap,
@@ -146,7 +146,7 @@ public final class NodeServices implements AutoCloseable {
         routes.unary(
                 PeersGrpc.getBuildMethod(),
                 new CompactedPieceBuilder(network.self(), catalog, pieces, pieceTaskRunner)::build);
-        routeUpkeep(pieceFetcher);
+        routeMaintenance(pieceFetcher);
         routeDatasets();
         routeTiles(store);
         routeIngests(sealKey);
@@ -154,7 +154,7 @@ public final class NodeServices implements AutoCloseable {
         routeJobs(limits, kept, guard);
     }
 
-    private void routeUpkeep(PieceFetcher pieceFetcher) {
+    private void routeMaintenance(PieceFetcher pieceFetcher) {
         StatusService statusService = new StatusService(network, catalog, repairService, pieceFetcher, pieces);
         routes.unary(
                 ClientsGrpc.getPingMethod(),
@@ -187,7 +187,7 @@ public final class NodeServices implements AutoCloseable {
             };
             catalog.create(
                     UUID.fromString(request.getId()),
-                    InlineAttempt.orElse(check, () -> cpu.compute(cpu.upkeep(), check::get)),
+                    InlineAttempt.orElse(check, () -> cpu.compute(cpu.maintenance(), check::get)),
                     Duration.ofMillis(request.getTimeoutMillis()));
             return Empty.getDefaultInstance();
         });
@@ -302,7 +302,7 @@ public final class NodeServices implements AutoCloseable {
                 catalog.view(),
                 plans,
                 pieces,
-                rims,
+                supplements,
                 trixelSummaryService,
                 cpu,
                 load,
@@ -333,7 +333,7 @@ public final class NodeServices implements AutoCloseable {
         routes.stream(
                 PeersGrpc.getSummariseMethod(),
                 guard.guard(request -> request.getJob().getId(), trixelSummaryService::summarise));
-        routes.stream(PeersGrpc.getExtractMethod(), rims::extract);
+        routes.stream(PeersGrpc.getExtractMethod(), supplements::extract);
     }
 
     private static Empty write(LeaseRequest request, BiConsumer<UUID, Duration> write) {

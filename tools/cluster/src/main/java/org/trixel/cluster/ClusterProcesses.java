@@ -17,7 +17,7 @@ import org.trixel.node.Node;
 
 /** Starts and stops a cluster's processes, and keeps the roster in step with them. */
 final class ClusterProcesses {
-    private static final int FEWEST_PROCESSORS = 4;
+    private static final int MIN_PROCESSORS = 4;
     private static final Duration PORT_PATIENCE = Duration.ofSeconds(10);
 
     private final ClusterFolder folder;
@@ -104,7 +104,7 @@ final class ClusterProcesses {
     private static List<String> jvmOptions(ClusterSpec spec) {
         int cores = Runtime.getRuntime().availableProcessors();
         // A job may run at one site alone, so each site's nodes together can fill the machine.
-        int share = Math.max(Math.min(cores, FEWEST_PROCESSORS), Math.ceilDiv(cores, spec.nodesPerSite()));
+        int share = Math.max(Math.min(cores, MIN_PROCESSORS), Math.ceilDiv(cores, spec.nodesPerSite()));
         int processors = spec.processors() > 0 ? spec.processors() : share;
         return List.of("-Xmx" + spec.heap(), "-Xms64m", "-XX:+UseParallelGC", "-XX:ActiveProcessorCount=" + processors);
     }

@@ -17,7 +17,7 @@ import org.trixel.node.maintenance.gc.SweepService;
 import org.trixel.node.query.coordinator.JobLimits;
 
 /**
- * The shape in which a federation on one machine is founded.
+ * The shape in which a federation on one machine is bootstrapped.
  *
  * @param heap each node's, as for {@code -Xmx}
  * @param processors that each node may use; 0 to let each site's nodes together fill the machine
@@ -32,16 +32,16 @@ public record ClusterSpec(
         long sweepAfterMillis,
         int processors) {
     private static final List<String> SITE_NAMES = List.of("tallgrass", "fjordvik", "oakmere");
-    private static final int MOST_NODES = 200;
+    private static final int MAX_NODES = 200;
 
     public static final ClusterSpec DEFAULT = of(3, 5);
 
     public ClusterSpec {
-        if (sites < 1 || nodesPerSite < 1 || (long) sites * nodesPerSite > MOST_NODES) {
+        if (sites < 1 || nodesPerSite < 1 || (long) sites * nodesPerSite > MAX_NODES) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "A cluster on one machine has 1 to %d nodes, not %d sites of %d.",
-                    MOST_NODES,
+                    MAX_NODES,
                     sites,
                     nodesPerSite);
         }
@@ -101,9 +101,9 @@ public record ClusterSpec(
 
     /** @param others how many nodes there are already */
     Member newMember(String name, String site, int others) throws IOException {
-        if (others >= MOST_NODES) {
+        if (others >= MAX_NODES) {
             throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT, "A cluster on one machine has at most %d nodes.", MOST_NODES);
+                    ErrorCode.BAD_ARGUMENT, "A cluster on one machine has at most %d nodes.", MAX_NODES);
         }
         List<Integer> ports = PortAllocator.take(2);
         return new Member(name, site, hostOf(site), ports.getFirst(), ports.getLast());

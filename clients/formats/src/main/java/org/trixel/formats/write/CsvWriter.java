@@ -21,7 +21,7 @@ final class CsvWriter implements TableWriter {
     private static final int VALUES_PER_TASK = 1 << 14;
 
     private static final int TASKS_AT_ONCE = 64;
-    private static final int LONGEST_CACHED_AXIS = 1 << 16;
+    private static final int MAX_CACHED_AXIS = 1 << 16;
 
     private final OutputStream file;
     private final List<ResultLayout.Entry> entries;
@@ -75,7 +75,7 @@ final class CsvWriter implements TableWriter {
         for (ResultDimension dimension : table.dimensions()) {
             header.add(dimension.name());
             labels.add(
-                    dimension.length() > LONGEST_CACHED_AXIS
+                    dimension.length() > MAX_CACHED_AXIS
                             ? dimension.labels()
                             : IntStream.range(0, dimension.length())
                                     .mapToObj(dimension.labels())

@@ -20,9 +20,9 @@ import org.trixel.model.error.TrixelException;
  */
 final class NetcdfWriter implements TableWriter {
     /** Not every reader takes the 4 GiB that the format allows. */
-    private static final long LARGEST_FIXED_BYTES = Integer.MAX_VALUE;
+    private static final long MAX_FIXED_BYTES = Integer.MAX_VALUE;
 
-    private static final long LARGEST_RECORD_BYTES = (1L << 32) - 4;
+    private static final long MAX_RECORD_BYTES = (1L << 32) - 4;
     private static final int BUFFER_BYTES = 1 << 20;
 
     private final FileChannel file;
@@ -47,7 +47,7 @@ final class NetcdfWriter implements TableWriter {
     }
 
     static NetcdfWriter open(Path path, ResultTable table) throws IOException {
-        return open(path, table, LARGEST_FIXED_BYTES);
+        return open(path, table, MAX_FIXED_BYTES);
     }
 
     static NetcdfWriter open(Path path, ResultTable table, long largestFixedBytes) throws IOException {
@@ -96,7 +96,7 @@ final class NetcdfWriter implements TableWriter {
                 * Double.BYTES
                 * table.entries().size();
         long free = path.getParent().toFile().getUsableSpace();
-        if (groupsPerRecord * Double.BYTES > LARGEST_RECORD_BYTES) {
+        if (groupsPerRecord * Double.BYTES > MAX_RECORD_BYTES) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "One period of this result takes more than 4 GiB, which NetCDF-3 cannot hold. Write it as .zarr.");

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  */
 final class SlabWriter {
     private static final int VALUES_IN_MEMORY = 1 << 22;
-    private static final int LARGEST_SLAB = 1 << 19;
+    private static final int MAX_SLAB = 1 << 19;
 
     private final int[] shape;
     private final int[] slabShape;
@@ -34,7 +34,7 @@ final class SlabWriter {
 
     static int[] slabShape(int[] shape, int entries) {
         int[] slab = new int[shape.length];
-        int room = Math.min(LARGEST_SLAB, VALUES_IN_MEMORY / entries);
+        int room = Math.min(MAX_SLAB, VALUES_IN_MEMORY / entries);
         for (int dimension = shape.length - 1; dimension >= 0; dimension--) {
             slab[dimension] = Math.clamp(room, 1, shape[dimension]);
             room /= shape[dimension];
@@ -49,8 +49,8 @@ final class SlabWriter {
     /** Gives the coordinate values of a dimension to a target, in slabs. */
     static void writeCoordinate(ResultDimension dimension, Target target) throws IOException {
         SlabWriter slabs = new SlabWriter(new int[] {dimension.length()}, 1, target);
-        for (long first = 0; first < dimension.length(); first += LARGEST_SLAB) {
-            int end = (int) Math.min(first + LARGEST_SLAB, dimension.length());
+        for (long first = 0; first < dimension.length(); first += MAX_SLAB) {
+            int end = (int) Math.min(first + MAX_SLAB, dimension.length());
             slabs.append(
                     new double[][] {
                         IntStream.range((int) first, end)

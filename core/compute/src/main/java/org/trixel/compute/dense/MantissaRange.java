@@ -10,8 +10,8 @@ record MantissaRange(double quantum, long first, float scale, float addend) {
     static final MantissaRange NONE = new MantissaRange(Double.NaN, 0, 0, 0);
 
     private static final int SIZE = 1 << 23;
-    private static final double LEAST_RESULT = 0x1p17;
-    private static final double RESULT_QUANTUM = LEAST_RESULT / SIZE;
+    private static final double MIN_RESULT = 0x1p17;
+    private static final double RESULT_QUANTUM = MIN_RESULT / SIZE;
     private static final double FARTHEST_FIRST = 0x1p30;
 
     /** One that holds some multiples of a power of two, with as much room again on either side, if there is any. */
@@ -20,7 +20,7 @@ record MantissaRange(double quantum, long first, float scale, float addend) {
         // Smaller values may have a finer quantum.
         double quantum = 6 * spread < SIZE * divisor ? divisor / 2 : divisor;
         double first = 8 * Math.rint((least + greatest) / quantum / 16) - 0.5 * SIZE;
-        double addend = LEAST_RESULT - first * RESULT_QUANTUM;
+        double addend = MIN_RESULT - first * RESULT_QUANTUM;
         boolean suits = 3 * spread < SIZE * quantum
                 && quantum >= Float.MIN_NORMAL
                 && Math.abs(first) < FARTHEST_FIRST

@@ -14,7 +14,7 @@ final class NarrowBins {
     static final int COMPLEMENT = 5;
 
     /** So many mantissas fit in a bin, and half as many products of their parts. */
-    private static final int MOST_TERMS = 512;
+    private static final int MAX_TERMS = 512;
 
     private static final int LOW_HALF = 40;
 
@@ -22,20 +22,20 @@ final class NarrowBins {
     private final GroupRouter router;
     private final RowBands bands;
     private final int[][] parts;
-    private final int[] counts = new int[RowBands.MOST_BINS];
+    private final int[] counts = new int[RowBands.MAX_BINS];
     /** No bin has more. */
     private int terms;
 
-    private final int[] runs = new int[RowBands.MOST_BINS];
-    private final int[] places = new int[RowBands.MOST_BINS];
-    private final long[] runCounts = new long[RowBands.MOST_BINS];
-    private final double[] runSums = new double[RowBands.MOST_BINS];
+    private final int[] runs = new int[RowBands.MAX_BINS];
+    private final int[] places = new int[RowBands.MAX_BINS];
+    private final long[] runCounts = new long[RowBands.MAX_BINS];
+    private final double[] runSums = new double[RowBands.MAX_BINS];
 
     NarrowBins(Moments state, GroupRouter router, RowBands bands) {
         this.state = state;
         this.router = router;
         this.bands = bands;
-        parts = partsFor(state, RowBands.MOST_BINS);
+        parts = partsFor(state, RowBands.MAX_BINS);
     }
 
     /** Those that the state does not need are empty. */
@@ -54,7 +54,7 @@ final class NarrowBins {
     }
 
     private int mostTerms() {
-        return state.needsSquares() ? MOST_TERMS / 2 : MOST_TERMS;
+        return state.needsSquares() ? MAX_TERMS / 2 : MAX_TERMS;
     }
 
     /** Adds totals by rank among some cells. */

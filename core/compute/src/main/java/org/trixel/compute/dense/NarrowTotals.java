@@ -16,7 +16,7 @@ import org.trixel.piece.codec.bitmap.BitStreams;
  * bits, straight from the stored codes: the low 27 are then the mantissas' sum, and the top five tell their number.
  */
 public final class NarrowTotals {
-    private static final int MOST_STEPS = 16;
+    private static final int MAX_STEPS = 16;
 
     private final Moments state;
     private final NarrowBins bins;
@@ -50,7 +50,7 @@ public final class NarrowTotals {
             step.count = BitStreams.count(cells);
         }
         if (steps++ == 0) {
-            mostSteps = Math.min(MOST_STEPS, bins.mostSteps());
+            mostSteps = Math.min(MAX_STEPS, bins.mostSteps());
         }
         if (step.count == GridPatch.MAX_CELLS) {
             System.arraycopy(kept, 0, step.kept, 0, kept.length);

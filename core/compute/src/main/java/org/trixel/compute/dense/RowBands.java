@@ -9,17 +9,17 @@ import org.trixel.piece.GridPatch;
  * each column of each band. A <i>run</i> is the bins of neighbouring columns that are in the same groups.
  */
 public final class RowBands {
-    static final int MOST_BINS = GridPatch.MAX_CELLS;
+    static final int MAX_BINS = GridPatch.MAX_CELLS;
 
     /** By band, the row after its last. */
     final int[] ends = new int[GridPatch.ROWS];
     /** By row, the bin of its column 0. */
     final int[] firstBins = new int[GridPatch.ROWS];
     /** By run, the place of one of its cells. */
-    final int[] runPlaces = new int[MOST_BINS];
+    final int[] runPlaces = new int[MAX_BINS];
 
-    final short[] runStarts = new short[MOST_BINS];
-    final short[] runEnds = new short[MOST_BINS];
+    final short[] runStarts = new short[MAX_BINS];
+    final short[] runEnds = new short[MAX_BINS];
     int count;
     int tallest;
     int runs;

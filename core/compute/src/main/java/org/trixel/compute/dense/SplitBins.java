@@ -3,16 +3,16 @@ package org.trixel.compute.dense;
 /**
  * Two doubles for each bin, which add values under a <i>ceiling</i>, a power of two. The high one takes each value
  * rounded to a multiple of 2^-37 of the ceiling, and the low one the rest. If all are multiples of 2^-75 of the ceiling,
- * then {@link #MOST_TERMS} of them add up to 53 bits at most in either, in any order, so nothing is ever rounded.
+ * then {@link #MAX_TERMS} of them add up to 53 bits at most in either, in any order, so nothing is ever rounded.
  */
 record SplitBins(double[] high, double[] low) {
-    static final int MOST_TERMS = 1 << 16;
+    static final int MAX_TERMS = 1 << 16;
 
     /** Adding this multiple of the ceiling, and taking it away again, gives the high part. */
     static final double SPLITTER = 0x1.8p15;
 
     static SplitBins of(boolean isNeeded) {
-        int bins = isNeeded ? RowBands.MOST_BINS : 0;
+        int bins = isNeeded ? RowBands.MAX_BINS : 0;
         return new SplitBins(new double[bins], new double[bins]);
     }
 }

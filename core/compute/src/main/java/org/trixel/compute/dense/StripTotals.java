@@ -30,7 +30,7 @@ public final class StripTotals {
     private final StripSums loops;
     private final List<GroupRouter.Feed> feeds;
 
-    private final double[] counts = new double[RowBands.MOST_BINS];
+    private final double[] counts = new double[RowBands.MAX_BINS];
     private final SplitBins sums;
     private final SplitBins squares;
     private final SplitBins errors;
@@ -42,15 +42,15 @@ public final class StripTotals {
 
     /** What all the totals of a scan may share. */
     public static final class Scratch {
-        private final int[] places = new int[RowBands.MOST_BINS];
-        private final int[] runs = new int[RowBands.MOST_BINS];
-        private final long[] counts = new long[RowBands.MOST_BINS];
-        private final double[] values = new double[RowBands.MOST_BINS];
+        private final int[] places = new int[RowBands.MAX_BINS];
+        private final int[] runs = new int[RowBands.MAX_BINS];
+        private final long[] counts = new long[RowBands.MAX_BINS];
+        private final double[] values = new double[RowBands.MAX_BINS];
     }
 
     public StripTotals(Moments state, GroupRouter router, CellStrips strips, RowBands bands, Scratch scratch) {
         int arrays = 1 + (state.needsSums() ? 2 : 0) + (state.needsSquares() ? 4 : 0) + (state.needsExtremes() ? 2 : 0);
-        MemoryAccount.current().add(MemoryUse.FORMULAS, (long) arrays * Double.BYTES * RowBands.MOST_BINS);
+        MemoryAccount.current().add(MemoryUse.FORMULAS, (long) arrays * Double.BYTES * RowBands.MAX_BINS);
         this.state = state;
         this.router = router;
         this.strips = strips;
@@ -61,7 +61,7 @@ public final class StripTotals {
         sums = SplitBins.of(state.needsSums());
         squares = SplitBins.of(state.needsSquares());
         errors = SplitBins.of(state.needsSquares());
-        minima = new double[state.needsExtremes() ? RowBands.MOST_BINS : 0];
+        minima = new double[state.needsExtremes() ? RowBands.MAX_BINS : 0];
         maxima = new double[minima.length];
         Arrays.fill(minima, Double.POSITIVE_INFINITY);
         Arrays.fill(maxima, Double.NEGATIVE_INFINITY);
@@ -70,7 +70,7 @@ public final class StripTotals {
     /** @param areFloats whether the values are known to be float32, whose squares are float64 */
     public void add(double[] values, boolean areFloats) {
         int length = strips.count * CellStrips.WIDTH;
-        if (terms + length > SplitBins.MOST_TERMS) {
+        if (terms + length > SplitBins.MAX_TERMS) {
             drain();
         }
         terms += length;

@@ -28,7 +28,7 @@ final class FusedInstruction implements IntConsumer {
             UnaryOperator.ABS, '|',
             UnaryOperator.NEGATE, '~');
 
-    private static final int MOST_OPERATIONS = 20;
+    private static final int MAX_OPERATIONS = 20;
     /** Tests lower it, so that they meet both ways. */
     private static final long CELLS_BEFORE_COMPILING = Long.getLong("trixel.cellsBeforeCompiling", 100_000_000);
 
@@ -122,7 +122,7 @@ final class FusedInstruction implements IntConsumer {
 
         private double[] addOperand(Expression operand) {
             boolean isConstant = ExpressionInputs.of(operand).isConstant();
-            if (!isConstant && isArithmetic(operand) && !isShared.test(operand) && operations < MOST_OPERATIONS) {
+            if (!isConstant && isArithmetic(operand) && !isShared.test(operand) && operations < MAX_OPERATIONS) {
                 return addOperation(operand, ExpressionProgram.newRegister());
             }
             double[] register = registerOf.apply(operand);

@@ -34,9 +34,9 @@ public final class LayerCondition {
     private final long[] stream = new long[Layer.WORDS];
     private final int[] places = new int[ExpressionProgram.LENGTH];
     private final double[] bounds = new double[2];
-    private final double[] palette = new double[Layer.LARGEST_PALETTE];
+    private final double[] palette = new double[Layer.MAX_PALETTE];
     /** The palette that was last tested, which the next frame mostly has too, and the places in it that passed. */
-    private final double[] knownPalette = new double[Layer.LARGEST_PALETTE];
+    private final double[] knownPalette = new double[Layer.MAX_PALETTE];
 
     private int knownPassing;
 
@@ -48,7 +48,7 @@ public final class LayerCondition {
         whenZero = wordFor(condition, 0);
         whenMissing = wordFor(condition, Double.NaN);
         whenOne = wordFor(condition, 1);
-        passingClasses = IntStream.range(0, Layer.LARGEST_PALETTE)
+        passingClasses = IntStream.range(0, Layer.MAX_PALETTE)
                 .map(number -> (int) wordFor(condition, number) & 1 << number)
                 .sum();
         ignoresSize = ignoresSize(condition);

@@ -18,9 +18,9 @@ import org.trixel.compute.wire.WireWriter;
  */
 public final class ExactSums {
     /** Above this, the rounding error of a product is itself a float64. */
-    private static final double LEAST_SAFE_PRODUCT = 0x1p-900;
+    private static final double MIN_SAFE_PRODUCT = 0x1p-900;
 
-    private static final long LARGEST_SQUARED_COUNT = 1 << 26;
+    private static final long MAX_SQUARED_COUNT = 1 << 26;
 
     private static final int HAS_LOW = 1;
     private static final int HAS_WIDE = 2;
@@ -119,7 +119,7 @@ public final class ExactSums {
     /** Adds the product as if it were never rounded, even if it is too large or too small for a float64. */
     public void addProduct(int index, double left, double right) {
         double product = left * right;
-        if (Math.abs(product) >= LEAST_SAFE_PRODUCT && Double.isFinite(product)) {
+        if (Math.abs(product) >= MIN_SAFE_PRODUCT && Double.isFinite(product)) {
             add(index, product);
             double error = Math.fma(left, right, -product);
             if (error != 0) {
@@ -208,7 +208,7 @@ public final class ExactSums {
 
     /** The population variance of {@code count} values, rounded once; infinite if it is too large. */
     public static double variance(ExactSums values, ExactSums squares, int index, long count) {
-        double quick = values.isWide(index) || squares.isWide(index) || count > LARGEST_SQUARED_COUNT
+        double quick = values.isWide(index) || squares.isWide(index) || count > MAX_SQUARED_COUNT
                 ? Double.NaN
                 : quickVariance(values.parts[2 * index], values.parts[2 * index + 1], squares, index, (double) count);
         return Double.isNaN(quick) ? plainVariance(values, squares, index, count) : quick;

@@ -10,9 +10,9 @@ import org.trixel.piece.GridPatch;
  * are then counted for each class.
  */
 final class ClassCounts {
-    private static final int MOST_BITMAPS = GridPatch.MAX_STEPS;
+    private static final int MAX_BITMAPS = GridPatch.MAX_STEPS;
 
-    private final long[] bitmaps = new long[MOST_BITMAPS * GridPatch.ROWS];
+    private final long[] bitmaps = new long[MAX_BITMAPS * GridPatch.ROWS];
     private final long[] cellDigits = new long[RowBitmaps.DIGITS * GridPatch.ROWS];
     private final long[] carries = new long[2 * GridPatch.ROWS];
     private final long[] digits = new long[Integer.SIZE];
@@ -23,7 +23,7 @@ final class ClassCounts {
     }
 
     boolean isFull() {
-        return size == MOST_BITMAPS;
+        return size == MAX_BITMAPS;
     }
 
     /** Its cells must all lie in the chunk. */

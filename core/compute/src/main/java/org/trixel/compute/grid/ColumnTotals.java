@@ -16,7 +16,7 @@ import org.trixel.piece.Layer;
  */
 final class ColumnTotals {
     /** A bit fewer than there are, since the bounds themselves are added with rounding. */
-    private static final double MOST_QUANTA = 0x1p52;
+    private static final double MAX_QUANTA = 0x1p52;
 
     private static final long[] NO_CELLS = new long[GridPatch.ROWS];
 
@@ -62,10 +62,10 @@ final class ColumnTotals {
         double finest = layer.floatQuantum(step);
         layer.bound(step, bounds);
         double more = Math.max(-bounds[0], bounds[1]) * classes.tallestBand();
-        if (finest == 0 || !(more <= finest * MOST_QUANTA)) {
+        if (finest == 0 || !(more <= finest * MAX_QUANTA)) {
             return false;
         }
-        if (reach + more > Math.min(quantum, finest) * MOST_QUANTA) {
+        if (reach + more > Math.min(quantum, finest) * MAX_QUANTA) {
             drain(classes);
         }
         reach += more;
@@ -84,9 +84,8 @@ final class ColumnTotals {
         int classCount = counts.drain(classes, places, times);
         router.withSlots(places, classCount, slots -> state.addCounts(slots, times, classCount));
         if (reach > 0) {
-            int count = reach * GridPatch.COLUMNS <= quantum * MOST_QUANTA
-                    ? addClasses(classes, classCount)
-                    : listColumns();
+            int count =
+                    reach * GridPatch.COLUMNS <= quantum * MAX_QUANTA ? addClasses(classes, classCount) : listColumns();
             router.withSlots(places, count, slots -> state.addSums(slots, totals, count));
         }
         reach = 0;

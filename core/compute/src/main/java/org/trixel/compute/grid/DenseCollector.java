@@ -21,11 +21,11 @@ import org.trixel.piece.GridPatch;
  */
 final class DenseCollector implements GridCollector {
     /** A layer is sparse if more than one in so many of its kept values is zero. */
-    private static final int MOST_ZEROS = 8;
+    private static final int MAX_ZEROS = 8;
     /** And then it is not asked again for so many steps. */
     private static final int STEPS_LEFT_ALONE = 24;
 
-    private static final int FEWEST_CELLS = 16;
+    private static final int MIN_CELLS = 16;
 
     /** About what narrow totals take, or what the strips of all aggregates share. */
     private static final int TOTALS_BYTES = 160 << 10;
@@ -81,7 +81,7 @@ final class DenseCollector implements GridCollector {
 
     private boolean addIfDense(GridStep at, DriverFrame frame, long[] kept) {
         if (frame.layer().hasOnlyNonZeros(frame.step())) {
-            return RowBitmaps.count(kept) >= FEWEST_CELLS && (addNarrow(at, frame, kept) || addStrips(at, kept));
+            return RowBitmaps.count(kept) >= MIN_CELLS && (addNarrow(at, frame, kept) || addStrips(at, kept));
         }
         long[] nonZero = frame.nonZero();
         long[] missing = frame.missing();
@@ -93,11 +93,11 @@ final class DenseCollector implements GridCollector {
             count += Long.bitCount(chosen[row]);
             zeroCount += Long.bitCount(zeros[row]);
         }
-        if (MOST_ZEROS * zeroCount > count + zeroCount) {
+        if (MAX_ZEROS * zeroCount > count + zeroCount) {
             stepsToLeave = STEPS_LEFT_ALONE;
             return false;
         }
-        if (count < FEWEST_CELLS) {
+        if (count < MIN_CELLS) {
             return false;
         }
         if (!addNarrow(at, frame, chosen)) {

@@ -16,7 +16,7 @@ import org.trixel.piece.GridPatch;
 final class RectangleAxes {
     static final int OUTSIDE = -1;
 
-    private static final int MOST_KEPT = 64;
+    private static final int MAX_KEPT = 64;
 
     /**
      * @param indexes for each row, its row of groups, if they form a grid; or {@link #OUTSIDE}. Likewise for columns.
@@ -51,13 +51,13 @@ final class RectangleAxes {
 
     private record Starts(long bands, long runs) {}
 
-    private final RecentValues<Starts, int[]> sheets = new RecentValues<>(MOST_KEPT / 2, (_, _) -> 1);
+    private final RecentValues<Starts, int[]> sheets = new RecentValues<>(MAX_KEPT / 2, (_, _) -> 1);
     private final Job job;
     private final RectilinearGrid grid;
     private final SpaceGroups space;
     private final Box region;
-    private final RecentValues<Integer, Rows> rows = new RecentValues<>(MOST_KEPT, (_, _) -> 1);
-    private final RecentValues<Integer, Columns> columns = new RecentValues<>(MOST_KEPT, (_, _) -> 1);
+    private final RecentValues<Integer, Rows> rows = new RecentValues<>(MAX_KEPT, (_, _) -> 1);
+    private final RecentValues<Integer, Columns> columns = new RecentValues<>(MAX_KEPT, (_, _) -> 1);
 
     RectangleAxes(Job job, Chunk chunk) {
         this.job = job;

@@ -29,7 +29,7 @@ final class StripCollector {
             Set.of(UnaryOperator.EXP, UnaryOperator.LOG, UnaryOperator.SIN, UnaryOperator.COS, BinaryOperator.POW);
 
     /** With fewer than one in so many of the strips' cells kept, it is quicker to pick them. */
-    private static final int LEAST_SHARE = 5;
+    private static final int MIN_SHARE = 5;
 
     private final ExpressionProgram program;
     private final ExpressionProgram.Input[] inputs;
@@ -63,7 +63,7 @@ final class StripCollector {
     boolean add(GridStep at, long[] kept) {
         int count = RowBitmaps.count(kept);
         int length = strips.list(kept);
-        if (LEAST_SHARE * count < length) {
+        if (MIN_SHARE * count < length) {
             return false;
         }
         for (int input = 0; input < inputs.length; input++) {

@@ -24,12 +24,12 @@ final class CellLinker implements PartnerLinker {
     static final int COLUMN_BITS = Integer.numberOfTrailingZeros(GridPatch.COLUMNS);
 
     /** Under a larger extent, most blocks may have no partner in them. */
-    private static final int MOST_BLOCKS_UNDER_EXTENT = 12;
+    private static final int MAX_BLOCKS_UNDER_EXTENT = 12;
 
     private final Join join;
     private final GridExtents extents;
     private final GridPages pages;
-    private final int[] blocks = new int[MOST_PAGES];
+    private final int[] blocks = new int[MAX_PAGES];
     private final int[] columns = new int[Patch.MAX_CELLS];
 
     CellLinker(Job job, Join join, TileInput tile) {
@@ -50,7 +50,7 @@ final class CellLinker implements PartnerLinker {
         int firstColumn = across.first() >> COLUMN_BITS;
         int height = (rows.intervalOf(extent.north()) >> ROW_BITS) - firstRow + 1;
         int width = (across.intervalOf(extent.east() - 1) >> COLUMN_BITS) - firstColumn + 1;
-        if ((long) height * width > MOST_BLOCKS_UNDER_EXTENT) {
+        if ((long) height * width > MAX_BLOCKS_UNDER_EXTENT) {
             return linkEach(points, links);
         }
         for (int block = 0; block < height * width; block++) {
@@ -86,7 +86,7 @@ final class CellLinker implements PartnerLinker {
             if (block != last) {
                 last = block;
                 page = seen.add(block);
-                if (page == MOST_PAGES) {
+                if (page == MAX_PAGES) {
                     return null;
                 }
                 blocks[page] = block;

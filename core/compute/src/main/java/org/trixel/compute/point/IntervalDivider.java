@@ -7,12 +7,12 @@ import org.trixel.model.dataset.EvenIntervals;
  * offset's highest 15 bits is too low by less than one, and is then mended.
  */
 record IntervalDivider(int origin, int size, int shift, int factor, int added) {
-    static final int MOST_INTERVALS = 1 << 11;
+    static final int MAX_INTERVALS = 1 << 11;
     static final int FRACTION_BITS = 19;
 
     private static final int KEPT_BITS = 15;
 
-    /** For values from the origin to the greatest, in at most {@link #MOST_INTERVALS}. Numbers count from {@code base}. */
+    /** For values from the origin to the greatest, in at most {@link #MAX_INTERVALS}. Numbers count from {@code base}. */
     static IntervalDivider of(EvenIntervals evenIntervals, int greatest, int base) {
         int shift =
                 Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(greatest - evenIntervals.origin()) - KEPT_BITS);

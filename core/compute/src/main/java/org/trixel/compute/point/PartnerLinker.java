@@ -15,7 +15,7 @@ import org.trixel.piece.PointPatch;
  * <i>links</i>: the number of a {@link PartnerPage} times {@link PartnerPage#CELLS}, plus an offset there. Page 0 stands for no partner.
  */
 interface PartnerLinker {
-    int MOST_PAGES = 128;
+    int MAX_PAGES = 128;
     int NO_STEP = -1;
     int VARIOUS_STEPS = -2;
 
@@ -35,7 +35,7 @@ interface PartnerLinker {
                         && join.dataset().schema().geometry() instanceof Geometry.Swath);
     }
 
-    /** Writes a link for each cell. Null if the partners are too scattered for {@link #MOST_PAGES}. */
+    /** Writes a link for each cell. Null if the partners are too scattered for {@link #MAX_PAGES}. */
     @Nullable
     Linked link(PointPatch driver, PointBuffer points, int[] links);
 

@@ -24,7 +24,7 @@ final class PatchPartners {
     /** Those of all the pages, one after another. */
     private int[] outcomes = {};
 
-    private final double[] @Nullable [] values = new double[PartnerLinker.MOST_PAGES][];
+    private final double[] @Nullable [] values = new double[PartnerLinker.MAX_PAGES][];
     private Tile tile;
     private @Nullable PartnerLinker linker;
     private PartnerLinker.Linked linked;

@@ -15,7 +15,7 @@ import org.trixel.piece.PointBuffer;
  */
 record PatchSlice(int step, int period, int[] partnerSteps, long[] cells) {
     /** Each slice costs a good part of what the whole patch does. */
-    private static final int MOST_OF_A_SWATH = 8;
+    private static final int MAX_OF_A_SWATH = 8;
 
     /** Of a curvilinear grid's cells. */
     static List<PatchSlice> ofSteps(Patch patch, long[] cells, PeriodFinder periods, PatchPartners[] joins) {
@@ -51,7 +51,7 @@ record PatchSlice(int step, int period, int[] partnerSteps, long[] cells) {
         for (int cell = 0; cell < points.count(); cell++) {
             if (cell == 0 || times[cell] != times[cell - 1]) {
                 members = find(slices, periods.periodOf(times[cell]), stepsAt(times[cell], joins)).cells;
-                if (slices.size() > MOST_OF_A_SWATH) {
+                if (slices.size() > MAX_OF_A_SWATH) {
                     return null;
                 }
             }

@@ -43,7 +43,7 @@ final class PointPlacement {
             EvenIntervals across = rulerFrom(Box.WORLD.west(), extent.west(), degrees.microdegrees());
             int height = rows.intervalOf(extent.north()) + 1;
             int width = across.intervalOf(extent.east() - 1) + 1;
-            if ((long) height * width < Math.min(IntervalDivider.MOST_INTERVALS, 64 + 4 * points.count())) {
+            if ((long) height * width < Math.min(IntervalDivider.MAX_INTERVALS, 64 + 4 * points.count())) {
                 PointLoops loops = PointLoops.best();
                 loops.divide(points.latitudes(), points.count(), IntervalDivider.of(rows, extent.north(), 0), sheet);
                 loops.divide(

@@ -21,8 +21,8 @@ public record QuantileQuery(int pass, long[] keys, @Nullable KeyRange[][] window
     /** The histograms of a scan or a merger take at most this, unless they would then be too coarse to make progress. */
     private static final long HISTOGRAM_BYTES = 32 << 20;
 
-    private static final int FEWEST_BUCKETS = 32;
-    private static final int MOST_BUCKETS = 16_384;
+    private static final int MIN_BUCKETS = 32;
+    private static final int MAX_BUCKETS = 16_384;
 
     public boolean isFirst() {
         return pass == 0;
@@ -32,14 +32,14 @@ public record QuantileQuery(int pass, long[] keys, @Nullable KeyRange[][] window
     public int bucketLimit(int groupsOfChunk, int quantiles) {
         long histograms = Math.max(1, (long) quantiles * (isFirst() ? groupsOfChunk : keys.length));
         long share = HISTOGRAM_BYTES / KeyHistogram.BYTES_PER_BUCKET / histograms;
-        return Integer.highestOneBit(Math.clamp(share, FEWEST_BUCKETS, MOST_BUCKETS));
+        return Integer.highestOneBit(Math.clamp(share, MIN_BUCKETS, MAX_BUCKETS));
     }
 
     /** The most that a merger's quantiles take in any pass. */
     public static long bytesNeeded(int groupsOfChunk, int quantiles) {
         long histograms = (long) groupsOfChunk * quantiles;
-        long finest = Math.min(histograms * MOST_BUCKETS * KeyHistogram.BYTES_PER_BUCKET, HISTOGRAM_BYTES);
-        return Math.max(finest, histograms * FEWEST_BUCKETS * KeyHistogram.BYTES_PER_BUCKET)
+        long finest = Math.min(histograms * MAX_BUCKETS * KeyHistogram.BYTES_PER_BUCKET, HISTOGRAM_BYTES);
+        return Math.max(finest, histograms * MIN_BUCKETS * KeyHistogram.BYTES_PER_BUCKET)
                 + KeyHistogram.EMPTY_BYTES * histograms;
     }
 

@@ -25,9 +25,9 @@ class PointLoopsTest {
     @Property(tries = 500)
     void dividingIsExactOnEitherSideOfEveryEdge(@ForAll Random random) {
         int size = random.nextInt(1, 2 << random.nextInt(28));
-        int count = 2 * random.nextInt(Math.clamp(360_000_000 / size, 1, IntervalDivider.MOST_INTERVALS)) + 2;
+        int count = 2 * random.nextInt(Math.clamp(360_000_000 / size, 1, IntervalDivider.MAX_INTERVALS)) + 2;
         EvenIntervals evenIntervals = new EvenIntervals(-180_000_000, size, 5);
-        int[] values = new int[2 * IntervalDivider.MOST_INTERVALS];
+        int[] values = new int[2 * IntervalDivider.MAX_INTERVALS];
         Arrays.setAll(values, i -> evenIntervals.origin() + i / 2 * size + i % 2 * (size - 1));
         int[] expected =
                 Arrays.stream(values, 0, count).map(evenIntervals::intervalOf).toArray();

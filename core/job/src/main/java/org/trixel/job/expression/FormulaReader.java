@@ -9,20 +9,20 @@ import org.trixel.job.text.JobField;
 
 /** Reads a job's {@code where} and {@code compute}. */
 public final class FormulaReader {
-    private static final int MOST_ENTRIES = 1000;
-    private static final int MOST_AGGREGATES = 1000;
+    private static final int MAX_ENTRIES = 1000;
+    private static final int MAX_AGGREGATES = 1000;
     /** A scan keeps an array of 16 kB for each. */
-    private static final int MOST_DISTINCT_STEPS = 4000;
+    private static final int MAX_DISTINCT_STEPS = 4000;
 
-    private static final int LONGEST_NAME_BYTES = 128;
+    private static final int MAX_NAME_BYTES = 128;
     /** What NetCDF, and a folder of a Zarr store, can be called. */
     private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.+@%()-]*");
 
     private FormulaReader() {}
 
     public static JobFormulas read(JobField where, JobField compute, NameResolver nameResolver) {
-        if (compute.members().isEmpty() || compute.members().size() > MOST_ENTRIES) {
-            throw compute.refusal("give from 1 to %d entries, as in 'total: sum(rain.rate)'.", MOST_ENTRIES);
+        if (compute.members().isEmpty() || compute.members().size() > MAX_ENTRIES) {
+            throw compute.refusal("give from 1 to %d entries, as in 'total: sum(rain.rate)'.", MAX_ENTRIES);
         }
         List<Aggregate> aggregates = new ArrayList<>();
         List<ComputeEntry> entries = new ArrayList<>();
@@ -30,28 +30,28 @@ public final class FormulaReader {
             checkName(name, field.required("Give a formula, as in sum(rain.rate)."));
             entries.add(new ComputeEntry(
                     name, field.text(), new ExpressionBuilder(field, nameResolver, aggregates).entry()));
-            if (aggregates.size() > MOST_AGGREGATES) {
-                throw compute.refusal("there are more than %d aggregates. Split the job.", MOST_AGGREGATES);
+            if (aggregates.size() > MAX_AGGREGATES) {
+                throw compute.refusal("there are more than %d aggregates. Split the job.", MAX_AGGREGATES);
             }
         });
         JobFormulas formulas = new JobFormulas(
                 where.optional().map(field -> new ExpressionBuilder(field, nameResolver, aggregates).condition()),
                 List.copyOf(aggregates),
                 List.copyOf(entries));
-        if (formulas.distinctSteps() > MOST_DISTINCT_STEPS) {
+        if (formulas.distinctSteps() > MAX_DISTINCT_STEPS) {
             throw compute.refusal(
-                    "the formulas have more than %,d different steps in all. Split the job.", MOST_DISTINCT_STEPS);
+                    "the formulas have more than %,d different steps in all. Split the job.", MAX_DISTINCT_STEPS);
         }
         return formulas;
     }
 
     private static void checkName(String name, JobField field) {
-        if (name.getBytes(StandardCharsets.UTF_8).length > LONGEST_NAME_BYTES
+        if (name.getBytes(StandardCharsets.UTF_8).length > MAX_NAME_BYTES
                 || !NAME.matcher(name).matches()
                 || !Normalizer.isNormalized(name, Normalizer.Form.NFC)) {
             throw field.refusal(
                     "a result file cannot hold a variable of this name. Use up to %d letters, digits and _.",
-                    LONGEST_NAME_BYTES);
+                    MAX_NAME_BYTES);
         }
     }
 }

@@ -13,7 +13,7 @@ import org.trixel.model.work.YieldPoint;
 
 /** Resolves {@code alias.variable} to a layer, with the job's {@code select} choosing along further dimensions. */
 public final class NameResolver {
-    private static final int MOST_LISTED = 30;
+    private static final int MAX_LISTED = 30;
 
     private final Map<String, Dataset> datasets;
     private final List<String> aliases;
@@ -107,7 +107,7 @@ public final class NameResolver {
     }
 
     private static String list(List<?> items) {
-        return items.stream().limit(MOST_LISTED).map(String::valueOf).collect(Collectors.joining(", "))
-                + (items.size() > MOST_LISTED ? " and %d more".formatted(items.size() - MOST_LISTED) : "");
+        return items.stream().limit(MAX_LISTED).map(String::valueOf).collect(Collectors.joining(", "))
+                + (items.size() > MAX_LISTED ? " and %d more".formatted(items.size() - MAX_LISTED) : "");
     }
 }

@@ -5,20 +5,20 @@ import org.trixel.model.error.TrixelException;
 
 /** Bounds on a result's shape, whatever the federation's limits on bytes: its axes must fit in every node's memory. */
 final class ResultLimits {
-    private static final int LONGEST_AXIS = 1 << 22;
-    private static final long MOST_GROUPS = 1L << 38;
+    private static final int MAX_AXIS = 1 << 22;
+    private static final long MAX_GROUPS = 1L << 38;
 
     private ResultLimits() {}
 
     static int checkAxis(String name, long length) {
-        if (length > LONGEST_AXIS) {
+        if (length > MAX_AXIS) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "The result's '%s' axis would have %,d values, and the limit is %,d. "
                             + "Use coarser groups, or narrow the job's 'time' or 'region'.",
                     name,
                     length,
-                    LONGEST_AXIS);
+                    MAX_AXIS);
         }
         return (int) length;
     }
@@ -35,14 +35,14 @@ final class ResultLimits {
     }
 
     static void checkGroups(int periods, long spaceGroups) {
-        if (spaceGroups > MOST_GROUPS / periods) {
+        if (spaceGroups > MAX_GROUPS / periods) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "The result would have %,d periods of %,d groups each, and the limit is %,d groups in all. "
                             + "Use coarser groups, or narrow the job's 'time' or 'region'.",
                     periods,
                     spaceGroups,
-                    MOST_GROUPS);
+                    MAX_GROUPS);
         }
     }
 }

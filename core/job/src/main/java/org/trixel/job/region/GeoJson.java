@@ -26,8 +26,8 @@ record GeoJson(
         String name,
         List<GeoJson> children,
         @Nullable Object coordinates) {
-    private static final int MOST_PARTS = 500_000;
-    private static final int LONGEST_NAME = 128;
+    private static final int MAX_PARTS = 500_000;
+    private static final int MAX_NAME = 128;
     private static final int MAX_STRING_LENGTH = 1 << 20;
     private static final int BYTES_PER_PART = 100;
     private static final int POSITIONS_PER_CHARGE = 1024;
@@ -109,7 +109,7 @@ record GeoJson(
 
         private String label() throws IOException {
             parser.skipChildren();
-            String label = Ascii.truncate(parser.getValueAsString(""), LONGEST_NAME, "");
+            String label = Ascii.truncate(parser.getValueAsString(""), MAX_NAME, "");
             MemoryAccount.current().add(MemoryUse.REGIONS, 2L * label.length());
             return label;
         }
@@ -161,8 +161,8 @@ record GeoJson(
         private void countPart() throws IOException {
             MemoryAccount.current().add(MemoryUse.REGIONS, BYTES_PER_PART);
             YieldPoint.offer();
-            if (++parts > MOST_PARTS) {
-                throw problem("it passes the limit of %,d features, polygons and rings".formatted(MOST_PARTS));
+            if (++parts > MAX_PARTS) {
+                throw problem("it passes the limit of %,d features, polygons and rings".formatted(MAX_PARTS));
             }
         }
 

@@ -14,17 +14,17 @@ import org.trixel.model.error.TrixelException;
  * @param names empty for a feature that has none
  */
 public record RegionFile(List<String> names, RegionIndex index) {
-    private static final int LONGEST_TEXT = 32 << 20;
+    private static final int MAX_TEXT = 32 << 20;
 
     /** @param fileName for messages */
     public static RegionFile read(String fileName, String geoJson) {
-        if (geoJson.length() > LONGEST_TEXT) {
+        if (geoJson.length() > MAX_TEXT) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "The regions file '%s' has %,d characters, and the limit is %,d. Simplify its outlines.",
                     fileName,
                     geoJson.length(),
-                    LONGEST_TEXT);
+                    MAX_TEXT);
         }
         try {
             return of(GeoJson.read(geoJson));

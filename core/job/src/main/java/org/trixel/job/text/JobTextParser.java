@@ -21,7 +21,7 @@ import org.trixel.model.work.YieldPoint;
 
 /** Reads YAML or JSON into {@link JobField}s, in bounded time and memory whatever the text. */
 public final class JobTextParser {
-    private static final int LONGEST_TEXT = 256 * 1024;
+    private static final int MAX_TEXT = 256 * 1024;
     private static final int DEEPEST_NESTING = 8;
     private static final int BYTES_PER_FIELD = 200;
     private static final JsonFactory JSON = new JsonFactory();
@@ -30,12 +30,12 @@ public final class JobTextParser {
     private JobTextParser() {}
 
     public static JobField read(String text) {
-        if (text.length() > LONGEST_TEXT) {
+        if (text.length() > MAX_TEXT) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "The job has %,d characters, and the limit is %,d. Split it into several jobs.",
                     text.length(),
-                    LONGEST_TEXT);
+                    MAX_TEXT);
         }
         try {
             return readEither(text.startsWith("\uFEFF") ? text.substring(1) : text);

@@ -6,7 +6,7 @@ import java.util.Iterator;
 
 /** A few arrays that a source has been given back. The processor's cache holds them, as it would no new one. */
 public final class FloatArrayPool {
-    private static final int MOST_KEPT = 8;
+    private static final int MAX_KEPT = 8;
     private static final int LONGEST_KEPT = 1 << 20;
 
     private final Deque<float[]> spares = new ArrayDeque<>();
@@ -14,7 +14,7 @@ public final class FloatArrayPool {
     public void take(LayerValues values) {
         if (values instanceof LayerValues.Floats floats && floats.length() <= LONGEST_KEPT) {
             spares.addFirst(floats.stored());
-            if (spares.size() > MOST_KEPT) {
+            if (spares.size() > MAX_KEPT) {
                 spares.removeLast();
             }
         }

@@ -12,7 +12,7 @@ public sealed interface IngestUnit {
         public static final Step TIMELESS = at(0);
 
         /** Bounds that reach further than this are not worth a copy in every bucket. */
-        public static final int MOST_BUCKETS_SPANNED = 3;
+        public static final int MAX_BUCKETS_SPANNED = 3;
 
         public static Step at(long time) {
             return new Step(time, new TimeRange(time, time));
@@ -26,7 +26,7 @@ public sealed interface IngestUnit {
 
         /** A long step is found by its bounds in a second copy, which lies in timeless tiles, and not in buckets. */
         public boolean isLong(long bucketMillis) {
-            return span().length() > MOST_BUCKETS_SPANNED * bucketMillis;
+            return span().length() > MAX_BUCKETS_SPANNED * bucketMillis;
         }
     }
 

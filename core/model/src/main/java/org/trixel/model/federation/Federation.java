@@ -10,7 +10,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tiling;
 
 /**
- * The nodes at one moment, and the tiling. The configurations give the founders; the catalog knows the present ones.
+ * The nodes at one moment, and the tiling. The configurations give the initial members; the catalog knows the present ones.
  *
  * @param members in the order in which they joined; draining ones too
  * @param standings by name, where it is not the default
@@ -18,8 +18,8 @@ import org.trixel.model.tile.Tiling;
  */
 public record Federation(
         List<Member> members, Tiling tiling, Map<String, MemberSettings> standings, List<Member> gone) {
-    public Federation(List<Member> founders, Tiling tiling) {
-        this(founders, tiling, Map.of(), List.of());
+    public Federation(List<Member> initialMembers, Tiling tiling) {
+        this(initialMembers, tiling, Map.of(), List.of());
     }
 
     /** In order of first mention. */

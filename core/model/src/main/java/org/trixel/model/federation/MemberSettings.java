@@ -11,16 +11,16 @@ import org.trixel.model.error.TrixelException;
  */
 public record MemberSettings(double weight, boolean draining) {
     public static final MemberSettings DEFAULT = new MemberSettings(1, false);
-    private static final double LEAST_WEIGHT = 0.01;
-    private static final double MOST_WEIGHT = 100;
+    private static final double MIN_WEIGHT = 0.01;
+    private static final double MAX_WEIGHT = 100;
 
     public MemberSettings {
-        if (!(weight >= LEAST_WEIGHT && weight <= MOST_WEIGHT)) {
+        if (!(weight >= MIN_WEIGHT && weight <= MAX_WEIGHT)) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "A weight lies between %s and %.0f, where 1 is an ordinary node; %s does not. To empty a node, drain it.",
-                    LEAST_WEIGHT,
-                    MOST_WEIGHT,
+                    MIN_WEIGHT,
+                    MAX_WEIGHT,
                     weight);
         }
     }

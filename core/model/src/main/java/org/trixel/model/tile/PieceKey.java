@@ -5,10 +5,10 @@ import org.trixel.model.dataset.Halo;
 /**
  * Names immutable bytes: the cells that one batch gave one tile.
  *
- * @param rim {@link Halo#NONE} for the piece as it was ingested. Otherwise this names a <i>rim</i>: all of the batch's
+ * @param supplement {@link Halo#NONE} for the piece as it was ingested. Otherwise this names a <i>halo supplement</i>: all of the batch's
  *     cells that other tiles own within that halo, gathered later because the dataset's halo was widened.
  */
-public record PieceKey(BatchId batch, Tile tile, Halo rim) {
+public record PieceKey(BatchId batch, Tile tile, Halo supplement) {
     public PieceKey(BatchId batch, Tile tile) {
         this(batch, tile, Halo.NONE);
     }

@@ -12,7 +12,7 @@ public final class Durations {
     private static final Pattern FORM = Pattern.compile("(\\d{1,12}(?:\\.\\d{1,9})?) ?([smhd])");
     private static final String UNITS = "smhd";
     private static final long[] UNIT_MILLIS = {1000, 60_000, Calendar.HOUR_MILLIS, Calendar.DAY_MILLIS};
-    private static final BigDecimal LONGEST_MILLIS = BigDecimal.valueOf(1L << 50);
+    private static final BigDecimal MAX_MILLIS = BigDecimal.valueOf(1L << 50);
 
     private Durations() {}
 
@@ -22,7 +22,7 @@ public final class Durations {
         if (match.matches()) {
             BigDecimal unit = BigDecimal.valueOf(UNIT_MILLIS[UNITS.indexOf(match.group(2))]);
             BigDecimal millis = new BigDecimal(match.group(1)).multiply(unit);
-            if (millis.compareTo(LONGEST_MILLIS) <= 0) {
+            if (millis.compareTo(MAX_MILLIS) <= 0) {
                 return Duration.ofMillis(millis.longValue());
             }
         }

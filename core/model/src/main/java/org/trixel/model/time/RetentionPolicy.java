@@ -17,7 +17,7 @@ public record RetentionPolicy(Duration versions, Duration jobs) {
 
     public static final RetentionPolicy DEFAULT = new RetentionPolicy(Duration.ofDays(7), Duration.ofDays(1));
 
-    private static final Duration LEAST_SLACK = Duration.ofSeconds(5);
+    private static final Duration MIN_SLACK = Duration.ofSeconds(5);
     private static final int SLACK_SHARE = 12;
     private static final int RENEWALS_IN_SLACK = 4;
 
@@ -39,7 +39,7 @@ public record RetentionPolicy(Duration versions, Duration jobs) {
     /** A job is kept this much longer than promised, so that a fetch at the last moment has time to renew it. */
     public Duration jobSlack() {
         Duration share = jobs.dividedBy(SLACK_SHARE);
-        return share.compareTo(LEAST_SLACK) > 0 ? share : LEAST_SLACK;
+        return share.compareTo(MIN_SLACK) > 0 ? share : MIN_SLACK;
     }
 
     /** How often a job that is being computed is to be renewed. */

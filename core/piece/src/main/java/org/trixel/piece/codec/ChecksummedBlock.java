@@ -19,7 +19,7 @@ public final class ChecksummedBlock {
     /** Room for the most steps of the most cells of float64, or for the most positions. */
     public static final int MAX_BYTES = 640 << 10;
 
-    private static final int SHORTEST_COMPRESSED = 96;
+    private static final int MIN_COMPRESSED = 96;
 
     /** Every scan pays for decompressing, so it must save a good part of the bytes. */
     public static final double WORTHWHILE_SHARE = 0.8;
@@ -41,7 +41,7 @@ public final class ChecksummedBlock {
     public static byte[] seal(ByteWriter content, double share, boolean maySample) {
         int length = content.size();
         checkArgument(length + TRAILER_BYTES <= MAX_BYTES, "A block cannot hold %s bytes", length);
-        if (length >= SHORTEST_COMPRESSED && !(maySample && isNoise(content.array(), length, share))) {
+        if (length >= MIN_COMPRESSED && !(maySample && isNoise(content.array(), length, share))) {
             Optional<byte[]> packed = BlockCompression.compress(content.array(), length, (int) (length * share));
             if (packed.isPresent()) {
                 return withTrailer(packed.get(), packed.get().length, length);

@@ -5,12 +5,12 @@ import java.util.stream.IntStream;
 /** Tells noise by counting a sample's bytes, in a fraction of the time that Zstandard takes to fail on it. */
 final class EntropyEstimate {
     /** Fewer bytes look less random than they are. */
-    private static final int SHORTEST_SAMPLE = 1 << 10;
+    private static final int MIN_SAMPLE = 1 << 10;
 
-    private static final int LONGEST_SAMPLE = 4 << 10;
+    private static final int MAX_SAMPLE = 4 << 10;
 
     /** For each count, itself times its logarithm in bytes. */
-    private static final double[] WEIGHTS = IntStream.rangeClosed(0, LONGEST_SAMPLE)
+    private static final double[] WEIGHTS = IntStream.rangeClosed(0, MAX_SAMPLE)
             .mapToDouble(count -> count == 0 ? 0 : count * StrictMath.log(count) / StrictMath.log(1 << Byte.SIZE))
             .toArray();
 
@@ -18,8 +18,8 @@ final class EntropyEstimate {
 
     /** Whether any code for single bytes would leave more than a share of their middle. The same everywhere. */
     static boolean exceeds(byte[] bytes, int size, double share) {
-        int length = Math.min(size, LONGEST_SAMPLE);
-        if (length < SHORTEST_SAMPLE) {
+        int length = Math.min(size, MAX_SAMPLE);
+        if (length < MIN_SAMPLE) {
             return false;
         }
         int start = (size - length) / 2;

@@ -18,10 +18,10 @@ final class BandFrames {
     private static final int SELECTIONS_PER_TASK = 96;
 
     /** Reading is a third of the work or more, and is done in turn, so further threads would only wait. */
-    private static final int MOST_STRIPS_AT_ONCE = 3;
+    private static final int MAX_STRIPS_AT_ONCE = 3;
 
     /** Longer ones come from files with large chunks, and fit no cache anyway. */
-    private static final int LONGEST_UNSHARED_STRIP = 512 << 10;
+    private static final int MAX_UNSHARED_STRIP = 512 << 10;
 
     /** It grows only to the number of threads that encode at once. */
     private static final Queue<Scratch> SCRATCH = new ConcurrentLinkedQueue<>();
@@ -74,13 +74,13 @@ final class BandFrames {
         List<RowStrip> strips = RowStrip.covering(band, selections, source.columns(), source.chunkRows(layer));
         StripReader reader = new StripReader(source, unit, layer, strips);
         ParallelLoop.alongside(
-                Math.min(strips.size(), MOST_STRIPS_AT_ONCE),
+                Math.min(strips.size(), MAX_STRIPS_AT_ONCE),
                 (long) band.rowCount() * source.columns(),
                 () -> reader.forEach((strip, values) -> encodeStrip(strip, values, layer, selections)));
     }
 
     private void encodeStrip(RowStrip strip, LayerValues values, int layer, List<? extends PatchSelection> selections) {
-        ParallelLoop tasks = new ParallelLoop(values.length() > LONGEST_UNSHARED_STRIP ? values.length() : 0);
+        ParallelLoop tasks = new ParallelLoop(values.length() > MAX_UNSHARED_STRIP ? values.length() : 0);
         for (int first = strip.firstSelection(); first < strip.endSelection(); first += SELECTIONS_PER_TASK) {
             int from = first;
             int to = Math.min(strip.endSelection(), first + SELECTIONS_PER_TASK);

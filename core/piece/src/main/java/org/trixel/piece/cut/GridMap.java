@@ -19,10 +19,10 @@ import org.trixel.piece.GridShape;
  */
 final class GridMap {
     /** Asking about a block costs as much as asking about a few cells. */
-    private static final int SMALLEST_BLOCK_CELLS = 2;
+    private static final int MIN_BLOCK_CELLS = 2;
 
     /** As many as meet at a corner. */
-    private static final int MOST_TRIXELS_SIFTED = 6;
+    private static final int MAX_TRIXELS_SIFTED = 6;
 
     private final RectilinearGrid grid;
     private final GridExtents extents;
@@ -105,7 +105,7 @@ final class GridMap {
                 for (int row = top; row < bottom; row++) {
                     masks[row - firstRow] |= -1L >>> -width << left;
                 }
-            } else if (near.size() <= MOST_TRIXELS_SIFTED || height * width <= SMALLEST_BLOCK_CELLS) {
+            } else if (near.size() <= MAX_TRIXELS_SIFTED || height * width <= MIN_BLOCK_CELLS) {
                 sift(top, bottom, left, right, near);
             } else if (height > width) {
                 narrowAndAssign(top, top + height / 2, left, right, near);

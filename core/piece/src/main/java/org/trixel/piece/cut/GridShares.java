@@ -15,14 +15,14 @@ import org.trixel.piece.GridPatch;
 /** What one trixel keeps of a rectilinear grid's patch. Every batch asks the same again, so answers are remembered. */
 final class GridShares {
     /** At 700 bytes each. */
-    private static final int MOST_REMEMBERED = 32_768;
+    private static final int MAX_REMEMBERED = 32_768;
 
-    private static final int SMALLEST_BLOCK_CELLS = 2;
+    private static final int MIN_BLOCK_CELLS = 2;
 
     private record Rectangle(Object gridToken, long millimetres, Trixel trixel, int firstRow, int firstColumn) {}
 
     private static final Cache<Rectangle, CellShare> REMEMBERED = CacheBuilder.newBuilder()
-            .maximumSize(MOST_REMEMBERED)
+            .maximumSize(MAX_REMEMBERED)
             .concurrencyLevel(16)
             .build();
 
@@ -91,7 +91,7 @@ final class GridShares {
             if (!rule.mayReach(trixel, box)) {
                 return;
             }
-            if (height * width <= SMALLEST_BLOCK_CELLS) {
+            if (height * width <= MIN_BLOCK_CELLS) {
                 for (int cell = 0; cell < height * width; cell++) {
                     place(top + cell / width, left + cell % width);
                 }

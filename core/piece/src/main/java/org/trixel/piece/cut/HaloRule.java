@@ -13,7 +13,7 @@ import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 
-/** Which cells a tile keeps beside its own. Ingests and rims both ask here, so that they cannot disagree. */
+/** Which cells a tile keeps beside its own. Ingests and halo supplements both ask here, so that they cannot disagree. */
 public record HaloRule(Halo halo) {
     /** A cell may be said to reach a little too far. Its box must then reach too, or its fate would depend on the box. */
     private static final long BOX_MARGIN_MILLIMETRES = 1000;
@@ -26,7 +26,8 @@ public record HaloRule(Halo halo) {
         int latitude = grid.latitude(row);
         int longitude = grid.longitude(column);
         GridExtents extents = GridExtents.of(grid);
-        // An extent may be said to touch too much. Rims look no further than the radius, so nor may an ingest.
+        // An extent may be said to touch too much. Halo supplements look no further than the radius, so nor may an
+        // ingest.
         return reaches(trixel, latitude, longitude)
                 || (TrixelCover.mayTouch(trixel, extents.extent(row, column))
                         && TrixelCover.mayBeWithin(trixel, latitude, longitude, extents.largestRadiusMillimetres()));

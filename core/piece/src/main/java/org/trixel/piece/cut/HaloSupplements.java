@@ -19,8 +19,8 @@ import org.trixel.piece.Piece;
 
 /**
  * Gathers a halo after the ingest, from the pieces that own its cells: to widen a dataset's halo, or for one job. The
- * rims from all other pieces of a batch hold just the cells that the {@link PieceCutter} would have put in that halo.
- * The second copy of long steps has no rims and gives to none, since every node has all of it.
+ * halo supplements from all other pieces of a batch hold just the cells that the {@link PieceCutter} would have put in that halo.
+ * The second copy of long steps has no halo supplements and gives to none, since every node has all of it.
  */
 public final class HaloSupplements {
     private record Vicinity(Trixel trixel, long millimetres) {
@@ -64,19 +64,19 @@ public final class HaloSupplements {
      */
     public static Optional<byte[]> extract(Piece source, Dataset dataset, Tile target, Halo halo, Tiling tiling) {
         PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
-        DerivedPiece rim = new DerivedPiece();
+        DerivedPiece supplement = new DerivedPiece();
         PatchCutter.forEachPatch(source, dataset, patch -> {
             if (patch.isOwned()) {
                 cutter.partsOf(patch).apply(target).stream()
                         .filter(part -> !part.isOwned())
-                        .forEach(part -> part.addTo(rim));
+                        .forEach(part -> part.addTo(supplement));
             }
         });
-        return rim.isEmpty() ? Optional.empty() : Optional.of(rim.toBytes());
+        return supplement.isEmpty() ? Optional.empty() : Optional.of(supplement.toBytes());
     }
 
-    /** Makes one piece of any number of rims from one ingest. It may be of any size. */
-    public static byte[] join(List<byte[]> rims) {
-        return Piece.concatenate(rims);
+    /** Makes one piece of any number of halo supplements from one ingest. It may be of any size. */
+    public static byte[] join(List<byte[]> supplements) {
+        return Piece.concatenate(supplements);
     }
 }

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 
 /** Spreads work over the cores, unless there is too little to be worth handing over. */
 final class ParallelLoop {
-    private static final int FEWEST_CELLS = 1 << 16;
+    private static final int MIN_CELLS = 1 << 16;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     private final boolean isSpread;
@@ -60,6 +60,6 @@ final class ParallelLoop {
     }
 
     private static boolean isWorthSpreading(long cells) {
-        return CORES > 1 && cells >= FEWEST_CELLS;
+        return CORES > 1 && cells >= MIN_CELLS;
     }
 }

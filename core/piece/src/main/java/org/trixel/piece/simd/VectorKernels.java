@@ -35,7 +35,7 @@ public final class VectorKernels<T> {
     /** The pauses leave the processor to the compiler, and grow, so that it has some minutes in all. */
     private static final Duration PAUSE_GROWTH = Duration.ofNanos(100_000);
 
-    private static final int MOST_PAUSES = 2_000;
+    private static final int MAX_PAUSES = 2_000;
 
     private final T plain;
     private final Supplier<T> vectorised;
@@ -73,7 +73,7 @@ public final class VectorKernels<T> {
         }
         T candidate = vectorised.get();
         Runnable task = rehearsal.apply(candidate);
-        for (int pauses = 0; pauses < MOST_PAUSES; pauses++) {
+        for (int pauses = 0; pauses < MAX_PAUSES; pauses++) {
             if (takeTurn(task)) {
                 best = candidate;
                 return;

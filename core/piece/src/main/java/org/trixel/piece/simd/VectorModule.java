@@ -9,8 +9,8 @@ import jdk.incubator.vector.IntVector;
  */
 public final class VectorModule {
     private static final String NAME = "jdk.incubator.vector";
-    private static final int FEWEST_BITS = 256;
-    private static final boolean IS_USABLE = load() && Width.BITS >= FEWEST_BITS;
+    private static final int MIN_BITS = 256;
+    private static final boolean IS_USABLE = load() && Width.BITS >= MIN_BITS;
 
     private VectorModule() {}
 

@@ -56,7 +56,7 @@ class HaloPropertiesTest {
     }
 
     @Property(tries = 60)
-    void rimsHoldJustTheHaloOfAWiderCut(@ForAll long seed) {
+    void supplementsHoldJustTheHaloOfAWiderCut(@ForAll long seed) {
         Scenario wide = Scenario.random(seed);
         List<Batch> narrow = wide.withHalo(Halo.NONE).cut();
         Map<Tile, List<Cell>> halos = wide.storedCells(patch -> !patch.isOwned());
@@ -64,28 +64,28 @@ class HaloPropertiesTest {
         targets.removeIf(wide::isSecondCopy);
         Collections.shuffle(targets, new Random(seed));
         for (Tile target : targets.subList(0, Math.min(8, targets.size()))) {
-            byte[] rim = gather(narrow, wide, target);
-            Piece.verify(rim);
-            assertThat(Cell.of(rim, wide.dataset(), Patch::isOwned)).isEmpty();
-            CutterPropertiesTest.assertSameCells(Cell.of(rim, wide.dataset(), _ -> true), halos.get(target));
+            byte[] supplement = gather(narrow, wide, target);
+            Piece.verify(supplement);
+            assertThat(Cell.of(supplement, wide.dataset(), Patch::isOwned)).isEmpty();
+            CutterPropertiesTest.assertSameCells(Cell.of(supplement, wide.dataset(), _ -> true), halos.get(target));
         }
     }
 
     /** Has cells 22 cm north of the equator, which are within rounding of the southern trixels. */
     @Example
-    void rimsAgreeOnCellsThatOnlyJustReach() {
-        rimsHoldJustTheHaloOfAWiderCut(-1433805);
+    void supplementsAgreeOnCellsThatOnlyJustReach() {
+        supplementsHoldJustTheHaloOfAWiderCut(-1433805);
     }
 
     /** Has cells 90 degrees wide, whose corners lie in the bounds of trixels that they do not touch. */
     @Example
-    void rimsAgreeOnVeryLargeCells() {
-        rimsHoldJustTheHaloOfAWiderCut(-25707);
+    void supplementsAgreeOnVeryLargeCells() {
+        supplementsHoldJustTheHaloOfAWiderCut(-25707);
     }
 
     private static byte[] gather(List<Batch> batches, Scenario wide, Tile target) {
         Dataset dataset = wide.dataset();
-        List<byte[]> rims = new ArrayList<>();
+        List<byte[]> supplements = new ArrayList<>();
         for (Batch batch : batches) {
             batch.pieces().forEach((source, piece) -> {
                 boolean isNearInTime = batch.ownedTimes().stream()
@@ -97,11 +97,11 @@ class HaloPropertiesTest {
                                 .contains(source.trixel())) {
                     HaloSupplements.extract(
                                     Piece.open(PieceBytes.of(piece)), dataset, target, dataset.halo(), wide.tiling())
-                            .ifPresent(rims::add);
+                            .ifPresent(supplements::add);
                 }
             });
         }
-        return HaloSupplements.join(rims);
+        return HaloSupplements.join(supplements);
     }
 
     private static List<Miss> misses(Scenario scenario, Halo reach, Random random) {

@@ -33,12 +33,13 @@ class LongAxesTest {
     private record TallPiece(Dataset dataset, Tile tile, byte[] bytes) {}
 
     @Test
-    void aRimIsVerifiedWithoutHoldingAllItsPatches() {
+    void aSupplementIsVerifiedWithoutHoldingAllItsPatches() {
         // 100,000 patches, which take 40 MB once they are read.
-        byte[] rim = HaloSupplements.join(Collections.nCopies(100, tallPiece().bytes()));
+        byte[] supplement =
+                HaloSupplements.join(Collections.nCopies(100, tallPiece().bytes()));
         MemoryAccount small = new MemoryAccount(8 << 20, bytes -> bytes, new CacheAllowance(new AtomicLong()));
 
-        small.run(() -> Piece.verify(rim));
+        small.run(() -> Piece.verify(supplement));
     }
 
     @Test

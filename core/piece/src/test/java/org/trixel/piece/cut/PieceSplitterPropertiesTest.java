@@ -112,7 +112,7 @@ class PieceSplitterPropertiesTest {
     }
 
     @Property
-    void aRimFromATileAroundItsTargetLeavesOutWhatTheTargetOwns(@ForAll long seed) {
+    void aSupplementFromATileAroundItsTargetLeavesOutWhatTheTargetOwns(@ForAll long seed) {
         Scenario wide = Scenario.random(seed);
         List<Batch> narrow = wide.withHalo(Halo.NONE).cut();
         for (Tile base : someTiles(narrow, new Random(seed))) {
@@ -120,7 +120,7 @@ class PieceSplitterPropertiesTest {
             Set<Cell> ownedByBase = new HashSet<>(cellsOf(wide, pieces, OWNED));
             List<Tile> targets = children(base, base.trixel().level() + 1, base.isTimeless() ? 1 : 2);
             recut(wide, pieces, targets).forEach((target, found) -> {
-                List<byte[]> rims = pieces.stream()
+                List<byte[]> supplements = pieces.stream()
                         .flatMap(
                                 piece -> HaloSupplements.extract(
                                         open(piece),
@@ -131,7 +131,7 @@ class PieceSplitterPropertiesTest {
                                         .stream())
                         .toList();
                 CutterPropertiesTest.assertSameCells(
-                        cellsOf(wide, rims, _ -> true),
+                        cellsOf(wide, supplements, _ -> true),
                         cellsOf(wide, found, HALO).stream()
                                 .filter(ownedByBase::contains)
                                 .toList());

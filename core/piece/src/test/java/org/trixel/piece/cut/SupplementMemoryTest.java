@@ -33,7 +33,7 @@ import org.trixel.piece.PieceWriter;
 import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.ChecksummedBlock;
 
-/** A rim may be far larger than its source, since some cells of a block need not compress as all of them did. */
+/** A halo supplement may be far larger than its source, since some cells of a block need not compress as all of them did. */
 class SupplementMemoryTest {
     private static final int ROWS = 32;
     private static final int COLUMNS = Long.SIZE;
@@ -51,26 +51,26 @@ class SupplementMemoryTest {
             new CacheAllowance(new AtomicLong()));
 
     @Test
-    void aRimIsChargedForItsOwnSizeAndNotItsSources() {
+    void aSupplementIsChargedForItsOwnSizeAndNotItsSources() {
         byte[] source = piece(500);
 
-        byte[] rim = rimOf(source, 500);
+        byte[] supplement = supplementOf(source, 500);
 
-        assertThat(rim.length).isGreaterThan(10 * source.length);
+        assertThat(supplement.length).isGreaterThan(10 * source.length);
         account.release(MemoryUse.OPEN_BLOCKS);
-        assertThat(account.total()).isGreaterThanOrEqualTo(rim.length);
+        assertThat(account.total()).isGreaterThanOrEqualTo(supplement.length);
     }
 
     /** Its source has 3 MB, and decodes to 120 MB. */
     @Test
-    void aRimThatGrowsTooLargeIsRefusedWithinBoundedMemory() {
-        assertThatThrownBy(() -> rimOf(piece(10_000), 10_000))
+    void aSupplementThatGrowsTooLargeIsRefusedWithinBoundedMemory() {
+        assertThatThrownBy(() -> supplementOf(piece(10_000), 10_000))
                 .isInstanceOfSatisfying(
                         TrixelException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
         assertThat(peakBytes).hasValueBetween(DerivedPiece.MAX_BYTES, 48 << 20);
     }
 
-    private byte[] rimOf(byte[] source, int layers) {
+    private byte[] supplementOf(byte[] source, int layers) {
         Schema schema = Scenario.schema(
                 new RectilinearGrid(axis(10_000, ROWS), axis(90_010_000, COLUMNS)), Schema.Timing.INSTANTS, layers);
         Dataset dataset = new Dataset("dense", schema, Halo.NONE, Map.of());

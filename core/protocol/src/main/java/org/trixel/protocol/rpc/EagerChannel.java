@@ -20,15 +20,15 @@ import org.slf4j.LoggerFactory;
  */
 final class EagerChannel extends Dialer.Line {
     private static final Logger LOG = LoggerFactory.getLogger(EagerChannel.class);
-    private static final Duration LONGEST_CONNECT = Duration.ofSeconds(12);
+    private static final Duration MAX_CONNECT = Duration.ofSeconds(12);
 
     private final ManagedChannelBuilder<?> builder;
     private ManagedChannel current;
     private @Nullable ManagedChannel watched;
 
     EagerChannel(NettyChannelBuilder builder) {
-        this.builder = builder.maxInboundMessageSize(NodeConnection.LARGEST_MESSAGE_BYTES)
-                .maxInboundMetadataSize(NodeConnection.LARGEST_HEADERS_BYTES)
+        this.builder = builder.maxInboundMessageSize(NodeConnection.MAX_MESSAGE_BYTES)
+                .maxInboundMetadataSize(NodeConnection.MAX_HEADERS_BYTES)
                 .keepAliveTime(15, TimeUnit.SECONDS)
                 .keepAliveTimeout(45, TimeUnit.SECONDS)
                 .idleTimeout(10, TimeUnit.MINUTES)
@@ -47,7 +47,7 @@ final class EagerChannel extends Dialer.Line {
             ManagedChannel connecting = current;
             watched = connecting;
             Thread.startVirtualThread(() -> {
-                InterruptibleWaits.sleep(LONGEST_CONNECT);
+                InterruptibleWaits.sleep(MAX_CONNECT);
                 replaceIfStuck(connecting);
             });
         }
@@ -64,7 +64,7 @@ final class EagerChannel extends Dialer.Line {
             LOG.warn(
                     "A connection to {} was not made in {} s, and is tried anew.",
                     authority(),
-                    LONGEST_CONNECT.toSeconds());
+                    MAX_CONNECT.toSeconds());
             current.shutdownNow();
             current = builder.build();
         }

@@ -25,8 +25,8 @@ import org.trixel.protocol.v1.Pong;
  * A ping's deadline is stretched by {@link LocalHealth}.
  */
 public final class NodeConnection implements AutoCloseable {
-    public static final int LARGEST_MESSAGE_BYTES = 64 << 20;
-    public static final int LARGEST_HEADERS_BYTES = 64 << 10;
+    public static final int MAX_MESSAGE_BYTES = 64 << 20;
+    public static final int MAX_HEADERS_BYTES = 64 << 10;
 
     /** How many replies of a call are in the caller's heap at most, unless it asks for fewer. */
     public static final int REPLIES_AHEAD = 4;

@@ -17,7 +17,7 @@ import org.trixel.protocol.security.PinnedTrust;
 public final class RpcFailures {
     private static final Metadata.Key<String> CODE = Metadata.Key.of("trixel-error", Metadata.ASCII_STRING_MARSHALLER);
     /** The message travels in a header, escaped, and headers are limited in size. */
-    private static final int LONGEST_MESSAGE = 4000;
+    private static final int MAX_MESSAGE = 4000;
 
     private RpcFailures() {}
 
@@ -29,7 +29,7 @@ public final class RpcFailures {
             case 3 -> Status.UNAVAILABLE;
             default -> Status.INTERNAL;
         };
-        return status.withDescription(Ascii.truncate(String.valueOf(failure.getMessage()), LONGEST_MESSAGE, "..."))
+        return status.withDescription(Ascii.truncate(String.valueOf(failure.getMessage()), MAX_MESSAGE, "..."))
                 .asRuntimeException(trailers);
     }
 

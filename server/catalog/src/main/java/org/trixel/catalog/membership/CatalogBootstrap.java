@@ -13,8 +13,8 @@ import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.Description;
-import org.trixel.catalog.v1.Founding;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -22,7 +22,7 @@ import org.trixel.model.federation.Member;
 /**
  * Finds the catalog that this node belongs to. Only the very first voter ever founds one, and only when no node knows
  * of another, all the first voters answer, the silent nodes are too few to be running one with seats that have passed
- * to them, and it has a {@link BootstrapPermit}: there may be later nodes that none of these remember. It writes the founding down before it tells anyone, so a crash half way loses nothing.
+ * to them, and it has a {@link BootstrapPermit}: there may be later nodes that none of these remember. It writes the bootstrap down before it tells anyone, so a crash half way loses nothing.
  */
 final class CatalogBootstrap {
     private final CatalogNodeContext node;
@@ -32,47 +32,47 @@ final class CatalogBootstrap {
     CatalogBootstrap(CatalogNodeContext node, BootstrapPermit permit) {
         this.node = node;
         this.permit = permit;
-        this.voters = InitialVoters.of(node.seedMembers().founders());
+        this.voters = InitialVoters.of(node.seedMembers().initialMembers());
     }
 
-    /** Whom to ask about the founding, and about this node's past. */
+    /** Whom to ask about the bootstrap, and about this node's past. */
     List<Member> whomToAsk(CatalogPeerClient peers) {
-        return node.identity().founding().isEmpty() && mayFound() ? eligibleBut(Set.of()) : peers.contacts();
+        return node.identity().bootstrap().isEmpty() && mayFound() ? eligibleBut(Set.of()) : peers.contacts();
     }
 
     /** Whether this node can do nothing until a peer {@link #hasNews has news}. */
-    boolean awaitsFounder() {
-        return node.identity().founding().isEmpty() && !mayFound();
+    boolean awaitsInitialMember() {
+        return node.identity().bootstrap().isEmpty() && !mayFound();
     }
 
-    /** Whether a peer knows of a founding, or has a configuration that would bar one. */
+    /** Whether a peer knows of a bootstrap, or has a configuration that would abort one. */
     boolean hasNews(Description answer) {
-        return !answer.getFoundingId().isEmpty()
-                || !answer.getFounding().getFederationList().equals(node.federationText());
+        return !answer.getBootstrapId().isEmpty()
+                || !answer.getBootstrap().getFederationList().equals(node.federationText());
     }
 
-    /** Returns whether this node belongs to a founding now. Throws if it cannot belong with those who answered. */
+    /** Returns whether this node belongs to a bootstrap now. Throws if it cannot belong with those who answered. */
     boolean settle(Map<Member, Description> answers) throws IOException {
-        if (node.identity().founding().isPresent()) {
-            checkSameFounding(Maps.filterKeys(answers, node.voters()::contains).values());
+        if (node.identity().bootstrap().isPresent()) {
+            checkSameBootstrap(Maps.filterKeys(answers, node.voters()::contains).values());
             return true;
         }
-        Optional<Founding> known = answers.values().stream()
-                .filter(answer -> !answer.getFoundingId().isEmpty())
-                .map(Description::getFounding)
+        Optional<Bootstrap> known = answers.values().stream()
+                .filter(answer -> !answer.getBootstrapId().isEmpty())
+                .map(Description::getBootstrap)
                 .findFirst();
         known.ifPresent(this::checkFederation);
-        Optional<Founding> founding = known.isPresent() ? known : found(answers);
-        if (founding.isPresent()) {
+        Optional<Bootstrap> bootstrap = known.isPresent() ? known : found(answers);
+        if (bootstrap.isPresent()) {
             permit.withdraw();
-            node.identity().join(founding.get());
+            node.identity().join(bootstrap.get());
         }
-        return founding.isPresent();
+        return bootstrap.isPresent();
     }
 
-    void checkFederation(Founding founding) {
+    void checkFederation(Bootstrap bootstrap) {
         List<String> ours = node.federationText();
-        List<String> theirs = founding.getFederationList();
+        List<String> theirs = bootstrap.getFederationList();
         if (!ours.equals(theirs)) {
             int line = Arrays.mismatch(ours.toArray(), theirs.toArray());
             throw new TrixelException(
@@ -85,10 +85,10 @@ final class CatalogBootstrap {
         }
     }
 
-    private Optional<Founding> found(Map<Member, Description> allAnswers) throws IOException {
+    private Optional<Bootstrap> found(Map<Member, Description> allAnswers) throws IOException {
         Map<Member, Description> answers = Maps.filterKeys(allAnswers, voters::contains);
-        List<Founding> differing = answers.values().stream()
-                .map(Description::getFounding)
+        List<Bootstrap> differing = answers.values().stream()
+                .map(Description::getBootstrap)
                 .filter(idea -> !idea.getFederationList().equals(node.federationText()))
                 .toList();
         if (2 * differing.size() >= voters.size()) {
@@ -97,16 +97,16 @@ final class CatalogBootstrap {
         if (!mayFound() || answers.size() < voters.size() - 1 || !differing.isEmpty()) {
             return Optional.empty();
         }
-        if (InitialVoters.couldBeMajority(node.seedMembers().founders(), eligibleBut(allAnswers.keySet()))) {
+        if (InitialVoters.couldBeMajority(node.seedMembers().initialMembers(), eligibleBut(allAnswers.keySet()))) {
             return Optional.empty();
         }
         checkNeverFounded(allAnswers.values());
-        Founding.Builder founding = Founding.newBuilder()
+        Bootstrap.Builder bootstrap = Bootstrap.newBuilder()
                 .setId(UUID.randomUUID().toString())
                 .addAllFederation(node.federationText())
                 .addSeats(node.identity().seat().id());
-        answers.forEach((member, answer) -> founding.addSeats(new VoterSeat(member.name(), answer.getDisk()).id()));
-        return Optional.of(founding.build());
+        answers.forEach((member, answer) -> bootstrap.addSeats(new VoterSeat(member.name(), answer.getDisk()).id()));
+        return Optional.of(bootstrap.build());
     }
 
     private void checkNeverFounded(Collection<Description> answers) throws IOException {
@@ -124,27 +124,27 @@ final class CatalogBootstrap {
         }
     }
 
-    /** If nodes have joined, there is a catalog already, and its seats may be with them whatever became of the founders. */
+    /** If nodes have joined, there is a catalog already, and its seats may be with them whatever became of the initial members. */
     private boolean mayFound() {
         return node.self().equals(voters.getFirst())
                 && node.seedMembers().joined().isEmpty();
     }
 
     private List<Member> eligibleBut(Set<Member> left) {
-        return InitialVoters.eligible(node.seedMembers().founders()).stream()
+        return InitialVoters.eligible(node.seedMembers().initialMembers()).stream()
                 .filter(member -> !member.equals(node.self()) && !left.contains(member))
                 .toList();
     }
 
-    private void checkSameFounding(Collection<Description> answers) {
+    private void checkSameBootstrap(Collection<Description> answers) {
         long strangers = answers.stream()
-                .map(Description::getFoundingId)
-                .filter(id -> !id.isEmpty() && !id.equals(node.identity().foundingId()))
+                .map(Description::getBootstrapId)
+                .filter(id -> !id.isEmpty() && !id.equals(node.identity().bootstrapId()))
                 .count();
         if (2 * strangers > node.voters().size()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
-                    "The data of node %s belongs to another federation than the one now running, which was founded on"
+                    "The data of node %s belongs to another federation than the one now running, which was bootstrapped on"
                             + " empty disks. To join this one, move the node's data folder away and start it again.",
                     node.self());
         }

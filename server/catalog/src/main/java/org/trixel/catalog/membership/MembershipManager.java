@@ -20,7 +20,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
- * Takes a node from whatever its disk holds to its place in the catalog, and keeps it there: it finds the founding,
+ * Takes a node from whatever its disk holds to its place in the catalog, and keeps it there: it finds the bootstrap,
  * enrols a new node, starts Ratis if the node votes and may, and registers the disk.
  */
 public final class MembershipManager implements AutoCloseable {
@@ -57,8 +57,8 @@ public final class MembershipManager implements AutoCloseable {
         this.keeper = new VoterSupervisor(node, settings, logFolder, makeRoom);
         this.voterAssignment = new VoterAssignment(node, peers, settings.longestSilence(), health);
         this.watchdog = new StuckLogWatchdog(node.replica()::index, health);
-        node.identity().founding().ifPresent(founding -> {
-            catalogBootstrap.checkFederation(founding);
+        node.identity().bootstrap().ifPresent(bootstrap -> {
+            catalogBootstrap.checkFederation(bootstrap);
             permit.withdraw();
         });
     }
@@ -142,7 +142,7 @@ public final class MembershipManager implements AutoCloseable {
     }
 
     private void join() throws InterruptedException, IOException {
-        if (catalogBootstrap.awaitsFounder() && !peers.sampleHasNews(catalogBootstrap::hasNews)) {
+        if (catalogBootstrap.awaitsInitialMember() && !peers.sampleHasNews(catalogBootstrap::hasNews)) {
             return;
         }
         Map<Member, Description> answers = peers.survey(catalogBootstrap.whomToAsk(peers));

@@ -10,7 +10,7 @@ import org.trixel.protocol.rpc.LocalHealth;
  */
 final class StuckLogWatchdog {
     /** Ten seconds or more. Checks are counted rather than timed, so that a pause of the process is not held against it. */
-    private static final int MOST_CHECKS = 20;
+    private static final int MAX_CHECKS = 20;
 
     private final LongSupplier replicaIndex;
     private final LocalHealth health;
@@ -28,7 +28,7 @@ final class StuckLogWatchdog {
         if (!now.equals(last) || now.committed() >= replicaIndex.getAsLong()) {
             last = now;
             checks = 0;
-        } else if (expectsEntries && ++checks >= MOST_CHECKS * health.factor()) {
+        } else if (expectsEntries && ++checks >= MAX_CHECKS * health.factor()) {
             checks = 0;
             return true;
         }

@@ -18,8 +18,8 @@ import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.LogReplay;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.RaftVoter;
+import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.Description;
-import org.trixel.catalog.v1.Founding;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -28,7 +28,7 @@ import org.trixel.model.federation.Member;
 final class VoterSupervisor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(VoterSupervisor.class);
     /** A port may be held for a moment by the process that this one replaces. */
-    private static final int MOST_TRIES_TO_BIND = 40;
+    private static final int MAX_TRIES_TO_BIND = 40;
 
     /** Ratis sets aside a megabyte for its log at each start. */
     private static final long FREE_BYTES_TO_START = 2 << 20;
@@ -62,7 +62,8 @@ final class VoterSupervisor implements AutoCloseable {
     /** Starts Ratis if these answers allow it. */
     Verdict start(Map<Member, Description> answers) throws InterruptedException {
         Map<Member, Description> ours = Maps.filterValues(
-                answers, answer -> answer.getFoundingId().equals(node.identity().foundingId()));
+                answers,
+                answer -> answer.getBootstrapId().equals(node.identity().bootstrapId()));
         Collection<Description> witnesses = ours.values();
         if (unfit || witnesses.stream().anyMatch(Description::getAskerIsRolledBack)) {
             return distrust("Its peers remember a later start than it does");
@@ -77,12 +78,12 @@ final class VoterSupervisor implements AutoCloseable {
         long acknowledged = witnesses.stream()
                 .mapToLong(Description::getAskerAcknowledged)
                 .reduce(node.replica().head().getAcknowledgedOrDefault(seat.id(), -1), Math::max);
-        Founding founding = node.identity().founding().orElseThrow();
-        if (lacks(FREE_BYTES_TO_START) || !reachCheckpoint(founding, seatFolder) || !canBind()) {
+        Bootstrap bootstrap = node.identity().bootstrap().orElseThrow();
+        if (lacks(FREE_BYTES_TO_START) || !reachCheckpoint(bootstrap, seatFolder) || !canBind()) {
             return Verdict.UNDECIDED;
         }
         try {
-            node.setVoter(RaftVoter.start(settings, founding, seat, seatFolder, node.replica(), acknowledged));
+            node.setVoter(RaftVoter.start(settings, bootstrap, seat, seatFolder, node.replica(), acknowledged));
             seatIsUnused = false;
             return Verdict.SOUND;
         } catch (IOException e) {
@@ -131,8 +132,8 @@ final class VoterSupervisor implements AutoCloseable {
         running.ifPresent(RaftVoter::close);
     }
 
-    private boolean reachCheckpoint(Founding founding, Path seatFolder) {
-        if (LogReplay.reachCheckpoint(founding, seatFolder, node.replica())) {
+    private boolean reachCheckpoint(Bootstrap bootstrap, Path seatFolder) {
+        if (LogReplay.reachCheckpoint(bootstrap, seatFolder, node.replica())) {
             return true;
         }
         stopIfAlone("Its state has lost entries that its log no longer has");
@@ -178,7 +179,7 @@ final class VoterSupervisor implements AutoCloseable {
             triesToBind = 0;
             return true;
         } catch (IOException e) {
-            if (++triesToBind < MOST_TRIES_TO_BIND) {
+            if (++triesToBind < MAX_TRIES_TO_BIND) {
                 return false;
             }
             throw new TrixelException(

@@ -117,15 +117,15 @@ public final class CatalogNodeContext {
     }
 
     public List<String> federationText() {
-        return textOf(seedMembers.founders());
+        return textOf(seedMembers.initialMembers());
     }
 
-    /** A federation as a founding records it. */
-    public static List<String> textOf(Federation founders) {
-        Tiling tiling = founders.tiling();
+    /** A federation as a bootstrap records it. */
+    public static List<String> textOf(Federation initialMembers) {
+        Tiling tiling = initialMembers.tiling();
         return Stream.concat(
                         Stream.of("tiles of level %d and %d ms".formatted(tiling.level(), tiling.bucketMillis())),
-                        founders.members().stream()
+                        initialMembers.members().stream()
                                 .map(member -> "node %s of site %s at %s, ports %d and %d"
                                         .formatted(
                                                 member.name(),

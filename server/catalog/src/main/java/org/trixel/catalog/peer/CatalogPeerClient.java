@@ -59,7 +59,7 @@ public final class CatalogPeerClient {
     /**
      * Whether any of a few contacts has news: the first voter, and others at random. A node that waits polls by this, as
      * in gossip, and surveys all only then. If all waiting nodes kept asking all others, the calls would grow with the
-     * square of their number, and starve the founding or the election that they wait for.
+     * square of their number, and starve the bootstrap or the election that they wait for.
      */
     public boolean sampleHasNews(Predicate<Description> isNews) throws InterruptedException {
         List<Member> contacts = new ArrayList<>(contacts());
@@ -96,7 +96,7 @@ public final class CatalogPeerClient {
     private DescribeRequest.Builder question() {
         return DescribeRequest.newBuilder()
                 .setAsker(node.identity().registration())
-                .setWantsFounding(node.identity().founding().isEmpty());
+                .setWantsBootstrap(node.identity().bootstrap().isEmpty());
     }
 
     private Map<Member, Description> ask(
@@ -125,8 +125,8 @@ public final class CatalogPeerClient {
 
     /** It cannot read that in the log, which is closed to it from then on. */
     private boolean saysThisNodeHasLeft(Description answer) {
-        String founding = node.identity().foundingId();
-        return answer.getAskerHasLeft() && (founding.isEmpty() || founding.equals(answer.getFoundingId()));
+        String bootstrap = node.identity().bootstrapId();
+        return answer.getAskerHasLeft() && (bootstrap.isEmpty() || bootstrap.equals(answer.getBootstrapId()));
     }
 
     /** The timeout is stretched on a starved machine. The result completes on a socket's thread; cancelling it cancels the call. */

@@ -15,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.RaftVoter;
+import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.CopyStateRequest;
 import org.trixel.catalog.v1.DescribeRequest;
@@ -22,7 +23,6 @@ import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.FollowReply;
 import org.trixel.catalog.v1.FollowRequest;
-import org.trixel.catalog.v1.Founding;
 import org.trixel.catalog.v1.ProposeReply;
 import org.trixel.catalog.v1.ProposeRequest;
 import org.trixel.catalog.v1.StatePage;
@@ -66,7 +66,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
         CompletableFuture<Void> abandoned = new CompletableFuture<>();
         ((ServerCallStreamObserver<ProposeReply>) reply).setOnCancelHandler(() -> abandoned.complete(null));
         handleAtOnce(reply, () -> {
-            checkFounding(request.getFoundingId());
+            checkBootstrap(request.getBootstrapId());
             CompletableFuture<ProposeReply> proposed = node.propose(request.getProposal());
             var _ = abandoned.thenRun(() -> proposed.cancel(false));
             proposed.whenComplete((answer, failure) -> {
@@ -82,7 +82,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
     @Override
     public void follow(FollowRequest request, StreamObserver<FollowReply> reply) {
         handleApart(reply, () -> {
-            checkFounding(request.getFoundingId());
+            checkBootstrap(request.getBootstrapId());
             boolean ahead = node.replica().await(head -> head.getIndex() > request.getAfterIndex(), FOLLOW_WAIT);
             List<Entry> entries = node.replica().entriesAfter(request.getAfterIndex());
             complete(
@@ -102,7 +102,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
         stream.setOnReadyHandler(wakeUps::release);
         stream.setOnCancelHandler(wakeUps::release);
         handleApart(reply, () -> {
-            checkFounding(request.getFoundingId());
+            checkBootstrap(request.getBootstrapId());
             node.replica().export(page -> {
                 awaitRoom(stream, wakeUps);
                 stream.onNext(page);
@@ -114,7 +114,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
     private Description describe(DescribeRequest request) {
         NodeIdentity identity = node.identity();
         Federation federation = node.federation();
-        Optional<Founding> founding = identity.founding();
+        Optional<Bootstrap> bootstrap = identity.bootstrap();
         String seat =
                 new VoterSeat(request.getAsker().getNode(), request.getAsker().getDisk()).id();
         long heard = node.voter()
@@ -123,7 +123,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
                 .orElse(-1L);
         Description.Builder description = Description.newBuilder()
                 .setDisk(identity.seat().disk())
-                .setFoundingId(founding.map(Founding::getId).orElse(""))
+                .setBootstrapId(bootstrap.map(Bootstrap::getId).orElse(""))
                 .setIndex(node.replica().index())
                 .setLeader(node.leader())
                 .setRegistered(node.replica().isRegistered(identity.registration()))
@@ -135,17 +135,17 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
                         .isPresent())
                 .setAskerIsRolledBack(node.replica().isRolledBack(request.getAsker()))
                 .setAskerAcknowledged(Math.max(heard, node.replica().head().getAcknowledgedOrDefault(seat, -1)));
-        if (request.getWantsFounding()) {
-            description.setFounding(founding.orElseGet(() -> Founding.newBuilder()
+        if (request.getWantsBootstrap()) {
+            description.setBootstrap(bootstrap.orElseGet(() -> Bootstrap.newBuilder()
                     .addAllFederation(node.federationText())
                     .build()));
         }
         return description.build();
     }
 
-    private void checkFounding(String id) {
+    private void checkBootstrap(String id) {
         checkState(
-                !id.isEmpty() && id.equals(node.identity().foundingId()),
+                !id.isEmpty() && id.equals(node.identity().bootstrapId()),
                 "%s is not part of that catalog",
                 node.self());
     }

@@ -119,7 +119,7 @@ public final class CommandWriter {
             return node.propose(proposal);
         }
         ProposeRequest request = ProposeRequest.newBuilder()
-                .setFoundingId(node.identity().foundingId())
+                .setBootstrapId(node.identity().bootstrapId())
                 .setProposal(proposal)
                 .build();
         return peers.call(leader, timeout, (stub, reply) -> stub.propose(request, reply));

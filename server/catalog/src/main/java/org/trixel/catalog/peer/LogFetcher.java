@@ -25,8 +25,8 @@ import org.trixel.model.federation.Member;
 /** Brings the replica what a source has beyond it: entries, or the whole state if those are gone. For one thread. */
 final class LogFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(LogFetcher.class);
-    private static final Duration SHORTEST_TIMEOUT = CatalogService.FOLLOW_WAIT.plusMillis(1500);
-    private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(40);
+    private static final Duration MIN_TIMEOUT = CatalogService.FOLLOW_WAIT.plusMillis(1500);
+    private static final Duration MAX_TIMEOUT = Duration.ofSeconds(40);
 
     /** A cold JVM takes a millisecond or more to apply an entry, and a tenth of a second to copy a small state. */
     private static final int MAX_REPLAYED_BY_NEWCOMER = 100;
@@ -49,9 +49,9 @@ final class LogFetcher {
 
     /** Waits a moment if the source has nothing new yet. Empty if it fails. */
     Optional<Fetched> fetch(Member source) throws InterruptedException {
-        Duration timeout = longerTimeouts.getOrDefault(source, SHORTEST_TIMEOUT);
+        Duration timeout = longerTimeouts.getOrDefault(source, MIN_TIMEOUT);
         FollowRequest request = FollowRequest.newBuilder()
-                .setFoundingId(node.identity().foundingId())
+                .setBootstrapId(node.identity().bootstrapId())
                 .setAfterIndex(node.replica().index())
                 .build();
         try {
@@ -74,7 +74,7 @@ final class LogFetcher {
         } catch (ExecutionException | StatusException | TimeoutException | IOException e) {
             LOG.info("Could not fetch the catalog's log from {}: {}", source, e.getMessage());
             if (Status.fromThrowable(e).getCode() == Status.Code.DEADLINE_EXCEEDED) {
-                longerTimeouts.put(source, Comparators.min(timeout.multipliedBy(2), LONGEST_TIMEOUT));
+                longerTimeouts.put(source, Comparators.min(timeout.multipliedBy(2), MAX_TIMEOUT));
             }
             return Optional.empty();
         }
@@ -83,7 +83,7 @@ final class LogFetcher {
     private void copyState(Member source) throws IOException, StatusException, TimeoutException, InterruptedException {
         BlockingClientCall<?, StatePage> pages = CatalogPeerGrpc.newBlockingV2Stub(peers.channel(source))
                 .copyState(CopyStateRequest.newBuilder()
-                        .setFoundingId(node.identity().foundingId())
+                        .setBootstrapId(node.identity().bootstrapId())
                         .build());
         try (StateCopy copy = node.replica().beginCopy()) {
             for (StatePage page;

@@ -54,7 +54,7 @@ public final class LogLearner {
             if (known.isPresent()) {
                 checkForStandstill(known.get());
             }
-        } else if (node.identity().founding().isPresent() && System.nanoTime() - lastFedNanos >= ELECTION.toNanos()) {
+        } else if (node.identity().bootstrap().isPresent() && System.nanoTime() - lastFedNanos >= ELECTION.toNanos()) {
             Optional<Member> source = chooseSource();
             if (source.isPresent() && follow(source.get())) {
                 return;
@@ -112,7 +112,7 @@ public final class LogLearner {
     }
 
     private boolean isOurs(Description answer) {
-        return answer.getFoundingId().equals(node.identity().foundingId());
+        return answer.getBootstrapId().equals(node.identity().bootstrapId());
     }
 
     private boolean isUseful(Description answer) {

@@ -6,12 +6,12 @@ import java.util.HexFormat;
 import java.util.Optional;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.store.DurableFile;
-import org.trixel.catalog.v1.Founding;
+import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.IdentityRecord;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.model.federation.Member;
 
-/** Who this node is to the catalog: its disk's incarnation, how often it has started, and the founding it belongs to. */
+/** Who this node is to the catalog: its disk's incarnation, how often it has started, and the bootstrap it belongs to. */
 public final class NodeIdentity {
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -43,17 +43,17 @@ public final class NodeIdentity {
                 .build();
     }
 
-    public Optional<Founding> founding() {
-        return Optional.of(record).filter(IdentityRecord::hasFounding).map(IdentityRecord::getFounding);
+    public Optional<Bootstrap> bootstrap() {
+        return Optional.of(record).filter(IdentityRecord::hasBootstrap).map(IdentityRecord::getBootstrap);
     }
 
-    /** Empty before the founding. */
-    public String foundingId() {
-        return record.getFounding().getId();
+    /** Empty before the bootstrap. */
+    public String bootstrapId() {
+        return record.getBootstrap().getId();
     }
 
-    public synchronized void join(Founding founding) {
-        save(record.toBuilder().setFounding(founding));
+    public synchronized void join(Bootstrap bootstrap) {
+        save(record.toBuilder().setBootstrap(bootstrap));
     }
 
     /** Gives up this disk's seat and receipts, as if it had been emptied. */

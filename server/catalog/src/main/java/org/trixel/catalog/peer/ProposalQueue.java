@@ -29,7 +29,7 @@ final class ProposalQueue {
     /** Above the shared writes that 180 nodes can have under way. A writer that is refused backs off. */
     static final int MAX_WAITING = 2048;
 
-    static final long MAX_WAITING_BYTES = 4L * ProposalCodec.MOST_PACKED_BYTES;
+    static final long MAX_WAITING_BYTES = 4L * ProposalCodec.MAX_PACKED_BYTES;
 
     /** Raft ends every append by itself. If it ever failed to, that must not close the queue for good. */
     private static final Duration MAX_APPEND_TIME = Duration.ofMinutes(2);

@@ -14,7 +14,7 @@ import org.trixel.model.federation.Member;
  * site. A smaller federation asks for as many as outlive the losses that its catalog outlives.
  */
 public final class CopyRule {
-    private static final int MOST_NODES_LOST = 2;
+    private static final int MAX_NODES_LOST = 2;
 
     private final boolean spansSites;
     /** How many more voters may go, after a site if the rule spans sites. Negative if a site takes the majority along. */
@@ -22,12 +22,12 @@ public final class CopyRule {
 
     private CopyRule(boolean spansSites, int spareVoters) {
         this.spansSites = spansSites;
-        this.spareVoters = Math.min(MOST_NODES_LOST, spareVoters);
+        this.spareVoters = Math.min(MAX_NODES_LOST, spareVoters);
     }
 
     /** The rule with which a federation starts. */
-    public static CopyRule of(Federation founders) {
-        return of(SeatPlan.of(InitialVoters.of(founders)));
+    public static CopyRule of(Federation initialMembers) {
+        return of(SeatPlan.of(InitialVoters.of(initialMembers)));
     }
 
     static CopyRule of(SeatPlan plan) {
@@ -54,7 +54,7 @@ public final class CopyRule {
 
     /** Whether the federation survives a site and two more nodes. */
     public boolean isFullSize() {
-        return spansSites && spareVoters == MOST_NODES_LOST;
+        return spansSites && spareVoters == MAX_NODES_LOST;
     }
 
     /** What an acknowledged ingest survives, as the object of "survives". */

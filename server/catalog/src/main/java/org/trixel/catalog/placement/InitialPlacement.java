@@ -10,26 +10,26 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 
 /**
- * Deals the slots to a federation's founders: two nodes at each of three sites, or three nodes if there is only one
+ * Deals the slots to a federation's initial members: two nodes at each of three sites, or three nodes if there is only one
  * site. The catalog stores only the slots that have moved since, so a change to this dealing loses data.
  */
 final class InitialPlacement {
     private final Map<String, List<Member>> membersBySite = new LinkedHashMap<>();
     private final Map<String, Integer> turns = new HashMap<>();
 
-    private InitialPlacement(Federation founders) {
-        founders.sites().forEach(site -> membersBySite.put(site, founders.membersAt(site)));
+    private InitialPlacement(Federation initialMembers) {
+        initialMembers.sites().forEach(site -> membersBySite.put(site, initialMembers.membersAt(site)));
     }
 
-    static List<List<Member>> bySlot(Federation founders) {
-        InitialPlacement dealer = new InitialPlacement(founders);
-        CopyRule rule = CopyRule.of(founders);
+    static List<List<Member>> bySlot(Federation initialMembers) {
+        InitialPlacement dealer = new InitialPlacement(initialMembers);
+        CopyRule rule = CopyRule.of(initialMembers);
         List<List<Member>> table = new ArrayList<>(TileMap.SLOTS);
         for (int slot = 0; slot < TileMap.SLOTS; slot++) {
             List<Member> holders = dealer.deal(dealer.emptiestSites());
             if (!rule.isMet(holders)) {
                 // Sites of a single node cannot always make up the rule. The voters' sites can.
-                holders = dealer.deal(founders.sites().subList(0, InitialVoters.SITES));
+                holders = dealer.deal(initialMembers.sites().subList(0, InitialVoters.SITES));
             }
             holders.stream().map(Member::site).distinct().forEach(site -> dealer.turns.merge(site, 1, Integer::sum));
             table.add(holders);

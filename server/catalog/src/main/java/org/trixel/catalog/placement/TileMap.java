@@ -55,10 +55,14 @@ public final class TileMap {
         this.splits = splits;
     }
 
-    /** As it is when the federation is founded. */
-    public static TileMap of(Federation founders) {
+    /** As it is when the federation is bootstrapped. */
+    public static TileMap of(Federation initialMembers) {
         return new TileMap(
-                founders, 0, InitialPlacement.bySlot(founders), new TreeMap<>(), new SplitIndex(founders.tiling()));
+                initialMembers,
+                0,
+                InitialPlacement.bySlot(initialMembers),
+                new TreeMap<>(),
+                new SplitIndex(initialMembers.tiling()));
     }
 
     /** Of the log entry that changed it last. */

@@ -20,9 +20,9 @@ import org.trixel.model.time.TimeRange;
  * @param isPending whether the children are still being filled. Until then, jobs and ingests use the tile itself.
  */
 public record TileSplit(Tile tile, int levels, int parts, List<Integer> slots, boolean isPending) {
-    public static final int MOST_CHILDREN = 256;
+    public static final int MAX_CHILDREN = 256;
     public static final int FINEST_LEVEL = 12;
-    public static final long SHORTEST_PERIOD_MILLIS = 60_000;
+    public static final long MIN_PERIOD_MILLIS = 60_000;
 
     private static final int FIXED_HEAP_BYTES = 256;
     private static final int HEAP_BYTES_A_CHILD = 20;
@@ -91,13 +91,13 @@ public record TileSplit(Tile tile, int levels, int parts, List<Integer> slots, b
             throw refusal("Tiles go no finer than level %d; this one is of level %d."
                     .formatted(FINEST_LEVEL, tile.trixel().level()));
         }
-        if (parts < 1 || tile.period().length() / parts < SHORTEST_PERIOD_MILLIS) {
+        if (parts < 1 || tile.period().length() / parts < MIN_PERIOD_MILLIS) {
             throw refusal("A tile must last a minute at least; this one lasts %s, and cannot have %d parts."
                     .formatted(Durations.format(tile.period().length()), parts));
         }
         long count = (long) parts << 2 * levels;
-        if (count < 2 || count > MOST_CHILDREN) {
-            throw refusal("A split makes from 2 to %d tiles, not %d.".formatted(MOST_CHILDREN, count));
+        if (count < 2 || count > MAX_CHILDREN) {
+            throw refusal("A split makes from 2 to %d tiles, not %d.".formatted(MAX_CHILDREN, count));
         }
         return (int) count;
     }

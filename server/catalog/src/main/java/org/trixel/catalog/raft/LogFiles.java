@@ -58,7 +58,7 @@ final class LogFiles {
                 LogSegment.readSegmentFile(
                         segment.getPath().toFile(),
                         segment.getStartEnd(),
-                        RaftSettings.LARGEST_ENTRY,
+                        RaftSettings.MAX_ENTRY,
                         CorruptionPolicy.EXCEPTION,
                         null,
                         visitor.andThen(entry -> indices.accept(entry.getIndex())));

@@ -11,21 +11,21 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.trixel.catalog.state.CatalogReplica;
-import org.trixel.catalog.v1.Founding;
+import org.trixel.catalog.v1.Bootstrap;
 
 /** Brings a replica that has lost writes back to its seat's checkpoint, where Ratis would begin, from that seat's own log. */
 public final class LogReplay {
     private LogReplay() {}
 
     /** Returns whether the replica is there now. If not, the log is purged or damaged, and only a peer can help. */
-    public static boolean reachCheckpoint(Founding founding, Path folder, CatalogReplica replica) {
+    public static boolean reachCheckpoint(Bootstrap bootstrap, Path folder, CatalogReplica replica) {
         Optional<TermIndex> place = new RaftCheckpoint(folder).place();
         if (place.isEmpty() || replica.index() >= place.get().getIndex()) {
             return true;
         }
         try {
             List<LogSegmentPath> segments =
-                    segmentsIn(folder.resolve(founding.getId()).resolve("current"));
+                    segmentsIn(folder.resolve(bootstrap.getId()).resolve("current"));
             // What a log has before a committed entry is committed too. Without that entry, it may be a deposed
             // leader's.
             if (beginBy(segments, replica.index() + 1) && holds(segments, place.get())) {

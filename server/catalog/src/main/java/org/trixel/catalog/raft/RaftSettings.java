@@ -44,10 +44,10 @@ public record RaftSettings(
         Duration longestSilence,
         LocalHealth health) {
     /** Longer than a restart takes, so that one moves no seat. */
-    public static final Duration LONGEST_SILENCE = Duration.ofSeconds(30);
+    public static final Duration MAX_SILENCE = Duration.ofSeconds(30);
 
     /** A proposal and its stamps. */
-    static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf(ProposalCodec.MOST_PACKED_BYTES + (64 << 10));
+    static final SizeInBytes MAX_ENTRY = SizeInBytes.valueOf(ProposalCodec.MAX_PACKED_BYTES + (64 << 10));
 
     static RaftPeer peer(VoterSeat seat, Federation federation) {
         Member member = federation.member(seat.node());
@@ -109,7 +109,7 @@ public record RaftSettings(
         Rpc.setTimeoutMin(properties, millis(1000));
         Rpc.setTimeoutMax(properties, millis(2000));
         // Until a leader is first heard of. Standing early is harmless, since a pre-vote comes first.
-        boolean alone = InitialVoters.of(seedMembers.founders()).size() == 1
+        boolean alone = InitialVoters.of(seedMembers.initialMembers()).size() == 1
                 && seedMembers.joined().isEmpty();
         Rpc.setFirstElectionTimeoutMin(properties, millis(alone ? 10 : 400));
         Rpc.setFirstElectionTimeoutMax(properties, millis(alone ? 20 : 1500));
@@ -122,11 +122,11 @@ public record RaftSettings(
     }
 
     private void setLog(RaftProperties properties) {
-        Log.Appender.setBufferByteLimit(properties, LARGEST_ENTRY);
-        Log.setWriteBufferSize(properties, SizeInBytes.valueOf(LARGEST_ENTRY.getSize() + Long.BYTES));
+        Log.Appender.setBufferByteLimit(properties, MAX_ENTRY);
+        Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY.getSize() + Long.BYTES));
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(retention.segmentBytes()));
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf(Math.min(retention.segmentBytes(), 1 << 20)));
-        // By default a write torn by a crash bars every later start. LogFiles sees to it that no more is cut off.
+        // By default a write torn by a crash aborts every later start. LogFiles sees to it that no more is cut off.
         Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
         // By default each append is chained to the one before, so one failure fails all later ones. See Turnstile.
         Log.setAppendEntriesComposeEnabled(properties, false);

@@ -39,7 +39,7 @@ import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.workarounds.StaleConnectionReset;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.tables.ProposalCodec;
-import org.trixel.catalog.v1.Founding;
+import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.protocol.rpc.LocalHealth;
@@ -83,25 +83,25 @@ public final class RaftVoter implements AutoCloseable {
      */
     public static RaftVoter start(
             RaftSettings settings,
-            Founding founding,
+            Bootstrap bootstrap,
             VoterSeat seat,
             Path folder,
             CatalogReplica replica,
             long acknowledged)
             throws IOException, InterruptedException {
         Files.createDirectories(folder);
-        RaftGroupId group = RaftGroupId.valueOf(UUID.fromString(founding.getId()));
+        RaftGroupId group = RaftGroupId.valueOf(UUID.fromString(bootstrap.getId()));
         RatisStateMachine feeder =
                 new RatisStateMachine(replica, new RaftCheckpoint(folder), settings.retention(), acknowledged);
-        List<RaftPeer> founders = founding.getSeatsList().stream()
+        List<RaftPeer> initialMembers = bootstrap.getSeatsList().stream()
                 .map(VoterSeat::parse)
-                .map(first -> RaftSettings.peer(first, settings.seedMembers().founders()))
+                .map(first -> RaftSettings.peer(first, settings.seedMembers().initialMembers()))
                 .toList();
         // Ratis wants a newcomer to start knowing nobody. A leader will find it.
-        boolean isFounder = founding.getSeatsList().contains(seat.id());
+        boolean isInitialMember = bootstrap.getSeatsList().contains(seat.id());
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(seat.id()))
-                .setGroup(RaftGroup.valueOf(group, isFounder ? founders : List.of()))
+                .setGroup(RaftGroup.valueOf(group, isInitialMember ? initialMembers : List.of()))
                 .setProperties(settings.properties(folder))
                 .setParameters(settings.parameters(seat, feeder))
                 .setStateMachine(feeder)
@@ -179,7 +179,7 @@ public final class RaftVoter implements AutoCloseable {
 
     /** Completes with the index at which the proposal was committed, or with none if this voter does not lead. */
     public CompletableFuture<OptionalLong> append(Proposal proposal) throws IOException {
-        checkArgument(proposal.getCommand().size() <= ProposalCodec.MOST_PACKED_BYTES, "The proposal is too large");
+        checkArgument(proposal.getCommand().size() <= ProposalCodec.MAX_PACKED_BYTES, "The proposal is too large");
         Proposal stamped = proposal.toBuilder()
                 .setTimeMillis(Duration.ofNanos(System.nanoTime()).toMillis())
                 .putAllAcknowledged(acknowledged())

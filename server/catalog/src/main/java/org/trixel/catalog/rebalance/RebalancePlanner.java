@@ -31,7 +31,7 @@ public final class RebalancePlanner {
     private static final double SITE_SLACK = 0.05;
 
     private static final double NODE_SLACK = 0.01;
-    private static final double LEAST_SLACK_SLOTS = 1.5;
+    private static final double MIN_SLACK_SLOTS = 1.5;
     private static final int SAMPLE = 64;
 
     /**
@@ -262,6 +262,6 @@ public final class RebalancePlanner {
     }
 
     private static boolean isFar(int load, double target, double slack) {
-        return Math.abs(load - target) > Math.max(LEAST_SLACK_SLOTS, slack * target);
+        return Math.abs(load - target) > Math.max(MIN_SLACK_SLOTS, slack * target);
     }
 }

@@ -58,21 +58,21 @@ public final class CatalogReplica implements AutoCloseable {
      * @param entriesKept how many of the latest entries followers can get from here, unless they are large
      * @param onChange called after all but jobs have changed; must not block
      */
-    public CatalogReplica(Path folder, Federation founders, long entriesKept, Runnable onChange) {
-        this(new RocksStore(folder.resolve("state")), founders, entriesKept, onChange);
+    public CatalogReplica(Path folder, Federation initialMembers, long entriesKept, Runnable onChange) {
+        this(new RocksStore(folder.resolve("state")), initialMembers, entriesKept, onChange);
     }
 
-    public CatalogReplica(KeyValueStore store, Federation founders, long entriesKept, Runnable onChange) {
+    public CatalogReplica(KeyValueStore store, Federation initialMembers, long entriesKept, Runnable onChange) {
         this.store = store;
-        this.view = viewOf(store, founders);
+        this.view = viewOf(store, initialMembers);
         this.catalogStateMachine = new CatalogStateMachine(store);
         this.recent = new RecentEntries(store, entriesKept);
         this.onChange = onChange;
     }
 
-    private static StateView viewOf(KeyValueStore store, Federation founders) {
+    private static StateView viewOf(KeyValueStore store, Federation initialMembers) {
         try {
-            return new StateView(store, founders);
+            return new StateView(store, initialMembers);
         } catch (RuntimeException e) {
             store.close();
             throw e;
@@ -121,7 +121,7 @@ public final class CatalogReplica implements AutoCloseable {
             store.sync();
         }
         switch (outcome.kind()) {
-            case CREATE, BEGIN_WIDENING, FINISH_WIDENING, DROP, COLLECT, JOIN, RESTAND, LEAVE, SETTLE ->
+            case CREATE, BEGIN_WIDENING, FINISH_WIDENING, DROP, COLLECT, JOIN, UPDATE_MEMBERS, LEAVE, SETTLE ->
                 view.publishAfterEntry(outcome.changedDataset());
             default -> view.publish(outcome.head(), outcome.map());
         }

@@ -24,7 +24,7 @@ import org.trixel.protocol.v1.Receipt;
 
 /** The catalog's side of compaction. Writes behave as those of {@link Catalog} do. Thread-safe. */
 public final class CompactionRegistry {
-    public static final Duration LONGEST_QUIET = Duration.ofDays(365);
+    public static final Duration MAX_QUIET = Duration.ofDays(365);
 
     private static final CompactionSettings DEFAULTS = CompactionSettings.newBuilder()
             .setEnabled(true)
@@ -73,10 +73,10 @@ public final class CompactionRegistry {
 
     /**
      * Puts batch 0 of an id in the place of its sources, and so releases their pieces. Refuses with {@code STALE_INGEST}
-     * if the id was barred, a source has gone, the halo was widened, or the receipts fall short of the copy rule. A repeat
+     * if the id was aborted, a source has gone, the halo was widened, or the receipts fall short of the copy rule. A repeat
      * does nothing.
      *
-     * @param ingestHalo the dataset's when the sources were chosen. The rewrite of a single batch needs none: no rim grows.
+     * @param ingestHalo the dataset's when the sources were chosen. The rewrite of a single batch needs none: no halo supplement grows.
      */
     public void commit(
             UUID id, Optional<Halo> ingestHalo, List<MergeSource> sources, List<Receipt> receipts, Duration timeout) {

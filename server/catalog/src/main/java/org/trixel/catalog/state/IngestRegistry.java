@@ -53,10 +53,10 @@ public final class IngestRegistry {
 
     public record Committed(long serial) implements Fate {}
 
-    public record Barred() implements Fate {}
+    public record Aborted() implements Fate {}
 
-    /** The pieces of one batch that a node holds as a stand-in. */
-    public record Loan(long serial, BatchId batch, List<Tile> tiles) {}
+    /** The pieces of one batch that a node holds as a handoff node. */
+    public record HintedCopy(long serial, BatchId batch, List<Tile> tiles) {}
 
     private final KeyValueStore store;
     private final Log log;
@@ -104,54 +104,54 @@ public final class IngestRegistry {
                 .orElse(List.of());
     }
 
-    /** A node's loans, oldest first: from the start, or after one. Stops once they have enough tiles. */
-    public List<Loan> loansTo(Member node, Optional<Loan> after, int enoughTiles) {
-        StoreKey all = CatalogTable.STAND_INS.key.and(node.name());
+    /** A node's hinted copies, oldest first: from the start, or after one. Stops once they have enough tiles. */
+    public List<HintedCopy> hintedCopiesTo(Member node, Optional<HintedCopy> after, int enoughTiles) {
+        StoreKey all = CatalogTable.HANDOFF_NODES.key.and(node.name());
         StoreKey from = after.map(last -> HintedCopyCommands.keyOf(
                         node.name(), last.serial(), last.batch().number() + 1))
                 .orElse(all);
-        List<Loan> loans = new ArrayList<>();
+        List<HintedCopy> hintedCopies = new ArrayList<>();
         AtomicInteger tiles = new AtomicInteger();
         store.scan(from, all.end(), (key, value) -> {
             long serial = key.numberFromEnd(1);
             Optional<BatchRecord> batch = record(serial, key.numberFromEnd(0));
             if (batch.isEmpty()) {
-                // It was removed, with its loans, after this scan began.
+                // It was removed, with its hinted copies, after this scan began.
                 return true;
             }
-            loans.add(new Loan(
+            hintedCopies.add(new HintedCopy(
                     serial,
                     ModelWire.decode(batch.get().getId()),
                     TileSetWire.decode(KeyValueStore.parse(value, TileSetProto.parser()))));
-            return tiles.addAndGet(loans.getLast().tiles().size()) < enoughTiles;
+            return tiles.addAndGet(hintedCopies.getLast().tiles().size()) < enoughTiles;
         });
-        return loans;
+        return hintedCopies;
     }
 
-    /** Refuses an ingest that was barred ({@code STALE_INGEST}). */
+    /** Refuses an ingest that was aborted ({@code STALE_INGEST}). */
     public void renew(UUID ingest, Duration timeout) {
         write(Command.newBuilder().setRenew(Command.Renew.newBuilder().setIngest(ingest.toString())), timeout);
     }
 
-    /** Bars an ingest, unless it has committed. */
+    /** Aborts an ingest, unless it has committed. */
     public void abandon(UUID ingest, Duration timeout) {
-        write(Command.newBuilder().setBar(bar(ingest)), timeout);
+        write(Command.newBuilder().setAbort(abort(ingest)), timeout);
     }
 
-    /** Bars an ingest, unless it has committed or was renewed since it was seen so. */
-    public void barIfStill(UUID ingest, Open seen, Duration timeout) {
-        write(Command.newBuilder().setBar(bar(ingest).setLease(seen.lease())), timeout);
+    /** Aborts an ingest, unless it has committed or was renewed since it was seen so. */
+    public void abortIfNotRenewed(UUID ingest, Open seen, Duration timeout) {
+        write(Command.newBuilder().setAbort(abort(ingest).setLease(seen.lease())), timeout);
     }
 
-    /** Ends a node's loans of the tiles for which every holder has given a receipt, from its current disk. */
-    public void handBack(Member node, TileMap map, Map<Loan, List<Receipt>> receipts, Duration timeout) {
-        Command.HandBack.Builder handBack =
-                Command.HandBack.newBuilder().setNode(node.name()).setMapIndex(map.index());
-        receipts.forEach((loan, its) -> handBack.addBatchesBuilder()
-                .setSerial(loan.serial())
-                .setNumber(loan.batch().number())
+    /** Ends a node's hinted copies of the tiles for which every holder has given a receipt, from its current disk. */
+    public void handoff(Member node, TileMap map, Map<HintedCopy, List<Receipt>> receipts, Duration timeout) {
+        Command.Handoff.Builder handoff =
+                Command.Handoff.newBuilder().setNode(node.name()).setMapIndex(map.index());
+        receipts.forEach((hintedCopy, its) -> handoff.addBatchesBuilder()
+                .setSerial(hintedCopy.serial())
+                .setNumber(hintedCopy.batch().number())
                 .addAllReceipts(its));
-        write(Command.newBuilder().setHandBack(handBack), timeout);
+        write(Command.newBuilder().setHandoff(handoff), timeout);
     }
 
     private void write(Command.Builder command, Duration timeout) {
@@ -162,7 +162,7 @@ public final class IngestRegistry {
         return store.get(CommitCommands.batchKey(serial, number), BatchRecord.parser());
     }
 
-    private static Command.Bar.Builder bar(UUID ingest) {
-        return Command.Bar.newBuilder().setIngest(ingest.toString());
+    private static Command.Abort.Builder abort(UUID ingest) {
+        return Command.Abort.newBuilder().setIngest(ingest.toString());
     }
 }

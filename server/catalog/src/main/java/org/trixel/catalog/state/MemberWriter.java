@@ -29,16 +29,17 @@ public final class MemberWriter {
     }
 
     /** Changes all of them or none. Refuses a drain that would leave too few for the copy rule ({@code BAD_ARGUMENT}). */
-    public void restand(Collection<Member> members, UnaryOperator<MemberSettings> change, Duration timeout) {
-        Command.Restand.Builder restand;
+    public void updateMembers(Collection<Member> members, UnaryOperator<MemberSettings> change, Duration timeout) {
+        Command.UpdateMembers.Builder updateMembers;
         do {
             MemberRegistry seen = roll.get();
-            restand = Command.Restand.newBuilder().setRollIndex(seen.index());
+            updateMembers = Command.UpdateMembers.newBuilder().setRegistryIndex(seen.index());
             for (Member member : members) {
-                restand.addMembers(MemberRegistry.encode(
+                updateMembers.addMembers(MemberRegistry.encode(
                         member, change.apply(seen.federation().standing(member))));
             }
-        } while (log.write(Command.newBuilder().setRestand(restand).build(), timeout) == MemberCommands.OUTDATED);
+        } while (log.write(Command.newBuilder().setUpdateMembers(updateMembers).build(), timeout)
+                == MemberCommands.OUTDATED);
     }
 
     /**

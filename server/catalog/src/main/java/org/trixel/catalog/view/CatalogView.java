@@ -79,7 +79,7 @@ public interface CatalogView {
     List<StoredBatch> batches(String dataset, TimeRange times, long snapshot);
 
     /**
-     * The newest version's {@link #batches}, for upkeep: one in memory at a time, in no useful order, until the visitor
+     * The newest version's {@link #batches}, for maintenance: one in memory at a time, in no useful order, until the visitor
      * returns false. Those that are merged or collected meanwhile may be missed. The visitor must not wait.
      */
     void visitBatches(String dataset, TimeRange times, Predicate<StoredBatch> visitor);
@@ -103,7 +103,7 @@ public interface CatalogView {
     List<Ingest> ingestsAfter(long serial, int limit);
 
     /**
-     * At least those ingests, in order, that have a piece or a rim in the period of one of some base tiles. Those of
+     * At least those ingests, in order, that have a piece or a halo supplement in the period of one of some base tiles. Those of
      * datasets that no job can read any more are left out.
      */
     Stream<Ingest> ingestsAround(List<Tile> baseTiles);

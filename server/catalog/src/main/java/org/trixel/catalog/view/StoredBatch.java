@@ -55,6 +55,6 @@ public interface StoredBatch {
     /** Whether a unit, named by its index in the ingest, is committed and neither replaced nor deleted at a snapshot, which the view must have reached. */
     boolean isVisible(int unit, long snapshot);
 
-    /** Those who keep the piece of a tile, or of one around it, as a loan. One may have handed it back since. */
-    List<Member> standIns(Tile tile);
+    /** Those who keep the piece of a tile, or of one around it, as a hinted copy. One may have handed it back since. */
+    List<Member> handoffNodes(Tile tile);
 }

@@ -112,7 +112,7 @@ final class LogFuzzer {
         } else {
             refused++;
         }
-        replicas.checkUpkeepGoesOn();
+        replicas.checkMaintenanceGoesOn();
     }
 
     private ReplicaPair newHistory() {

@@ -100,7 +100,7 @@ final class ReplicaPair implements AutoCloseable {
     }
 
     /** If these were refused once, they would be for ever: no job would be confirmed, and nothing collected. */
-    void checkUpkeepGoesOn() {
+    void checkMaintenanceGoesOn() {
         assertThat(apply(Command.newBuilder().setConfirm(Command.Confirm.getDefaultInstance())))
                 .isEmpty();
         assertThat(apply(Command.newBuilder().setCollect(Command.Collect.getDefaultInstance())))

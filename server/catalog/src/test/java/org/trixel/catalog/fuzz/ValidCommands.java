@@ -77,12 +77,12 @@ final class ValidCommands {
                                     registration(it.view.federation().members().getFirst())))
                     .put("renew", (it, command) -> command.getRenewBuilder().setIngest(it.newId()))
                     .put(
-                            "bar",
-                            (it, command) -> command.getBarBuilder()
+                            "abort",
+                            (it, command) -> command.getAbortBuilder()
                                     .setIngest(it.newId())
                                     .setLease(0))
                     .put("lagging", (_, command) -> command.getLaggingBuilder().addSeats("a1_disk"))
-                    .put("hand back", ValidCommands::handBack)
+                    .put("hand back", ValidCommands::handoff)
                     .put("compact", ValidCommands::compact)
                     .put("begin", ValidCommands::begin)
                     .put(
@@ -144,7 +144,7 @@ final class ValidCommands {
         }
         for (int round = 0; !view.ingestsAfter(-1, 1).isEmpty(); round++) {
             assertThat(round).as("rounds of collection").isLessThan(10_000);
-            replicas.checkUpkeepGoesOn();
+            replicas.checkMaintenanceGoesOn();
         }
         replicas.checkStateIsReadableAndAgreed();
     }
@@ -157,14 +157,14 @@ final class ValidCommands {
                 .setSeenVersion(view.version())
                 .addBatches(batch().addOwnedTimes(
                                 ModelWire.encode(new OwnedTimes(TILES.getFirst().period(), TIMES)))
-                        .addReceipts(Samples.receipt(view, standIn(), TILES)));
+                        .addReceipts(Samples.receipt(view, handoffNode(), TILES)));
     }
 
     private BatchManifest.Builder batch() {
         return Samples.batch(view, TIMES, TILES, IntStream.of(0));
     }
 
-    private Member standIn() {
+    private Member handoffNode() {
         return view.tileMap().candidates(TILES.getFirst(), "a").get(2);
     }
 
@@ -215,10 +215,10 @@ final class ValidCommands {
                 .setChangesSeen(replicas.replica().head().getExpiry().getChanges());
     }
 
-    private void handBack(Command.Builder command) {
+    private void handoff(Command.Builder command) {
         long serial = ingest().map(StoredBatch::serial).orElse(0L);
-        command.getHandBackBuilder()
-                .setNode(standIn().name())
+        command.getHandoffBuilder()
+                .setNode(handoffNode().name())
                 .setMapIndex(view.tileMap().index())
                 .addBatchesBuilder()
                 .setSerial(serial)
@@ -276,7 +276,7 @@ final class ValidCommands {
     private String drainNewMember(Command.Builder command) {
         MemberRecord.Builder member = newMember();
         replicas.apply(Command.newBuilder().setJoin(Command.Join.newBuilder().setMember(member)));
-        command.getRestandBuilder().setRollIndex(view.index()).addMembers(member.setDraining(true));
+        command.getUpdateMembersBuilder().setRegistryIndex(view.index()).addMembers(member.setDraining(true));
         return member.getName();
     }
 

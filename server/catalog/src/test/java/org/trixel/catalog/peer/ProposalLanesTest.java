@@ -58,7 +58,7 @@ class ProposalLanesTest {
 
     @Test
     void waitingProposalsAreBoundedByTheirBytes() {
-        ByteString largest = ByteString.copyFrom(new byte[ProposalCodec.MOST_PACKED_BYTES]);
+        ByteString largest = ByteString.copyFrom(new byte[ProposalCodec.MAX_PACKED_BYTES]);
         int room = (int) (ProposalQueue.MAX_WAITING_BYTES / largest.size());
         var replies = submit(CostClass.LARGE, 1 + room + 1, largest);
         assertThat(replies.getLast()).isCompletedExceptionally();

@@ -25,8 +25,8 @@ class SeatPlanTest {
             1 1 1 | 9 9     | {a=5, b=5}      | false
             3     | 2       | {a=2}           | false
             """)
-    void seatsChangeOnlyToKeepOrStrengthenTheRule(String founders, String active, String seats, boolean isKept) {
-        SeatPlan plan = SeatPlan.of(InitialVoters.of(federation(founders)));
+    void seatsChangeOnlyToKeepOrStrengthenTheRule(String initialMembers, String active, String seats, boolean isKept) {
+        SeatPlan plan = SeatPlan.of(InitialVoters.of(federation(initialMembers)));
         assertThat(plan.next(federation(active)).seatsBySite()).hasToString(seats);
         assertThat(plan.canBeKeptBy(federation(active))).isEqualTo(isKept);
     }

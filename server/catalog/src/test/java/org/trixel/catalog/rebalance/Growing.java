@@ -22,7 +22,7 @@ import org.trixel.model.federation.MemberSettings;
 
 /** A tile map whose members change, and whose moves are switched as soon as they are planned. */
 final class Growing {
-    private static final int MOST_ROUNDS = 400;
+    private static final int MAX_ROUNDS = 400;
 
     TileMap map;
     SeatPlan seats;
@@ -36,9 +36,9 @@ final class Growing {
     int rounds;
 
     Growing(int... nodesBySite) {
-        Federation founders = Samples.federation(nodesBySite);
-        map = TileMap.of(founders);
-        seats = SeatPlan.of(InitialVoters.of(founders));
+        Federation initialMembers = Samples.federation(nodesBySite);
+        map = TileMap.of(initialMembers);
+        seats = SeatPlan.of(InitialVoters.of(initialMembers));
     }
 
     Federation federation() {
@@ -54,13 +54,13 @@ final class Growing {
         return this;
     }
 
-    Growing restand(String name, double weight, boolean draining) {
+    Growing updateMembers(String name, double weight, boolean draining) {
         map = map.withFederation(federation().with(federation().member(name), new MemberSettings(weight, draining)));
         return this;
     }
 
     Growing drain(String... names) {
-        Stream.of(names).forEach(name -> restand(name, 1, true));
+        Stream.of(names).forEach(name -> updateMembers(name, 1, true));
         return this;
     }
 
@@ -70,7 +70,7 @@ final class Growing {
         copiesAcrossSites = 0;
         rounds = 0;
         for (var moves = nextRound(); !moves.isEmpty(); moves = nextRound()) {
-            assertThat(++rounds).isLessThan(MOST_ROUNDS);
+            assertThat(++rounds).isLessThan(MAX_ROUNDS);
             Map<Member, Integer> arriving = new HashMap<>();
             moves.forEach((slot, next) -> count(map.holdersOfSlot(slot), next, arriving));
             assertThat(arriving.keySet()).allMatch(isAble);

@@ -95,9 +95,9 @@ class RebalancePlannerTest {
     @Test
     void loadsFollowWeightsUpToOneCopyOfEverything() {
         Growing weighted = new Growing(5, 5, 5)
-                .restand("a1", 2, false)
-                .restand("b1", 50, false)
-                .restand("c1", 0.25, false)
+                .updateMembers("a1", 2, false)
+                .updateMembers("b1", 50, false)
+                .updateMembers("c1", 0.25, false)
                 .settle();
         assertThat(weighted.loads().get("a1")).isCloseTo(2 * TileMap.SLOTS * 2 / 6, withinPercentage(2));
         assertThat(weighted.loads().get("b1")).isCloseTo(TileMap.SLOTS, withinPercentage(2));
@@ -188,7 +188,7 @@ class RebalancePlannerTest {
             String name = nodes.get(random.nextInt(nodes.size())).name();
             switch (random.nextInt(3)) {
                 case 0 -> changing.join(String.valueOf((char) ('a' + random.nextInt(5))), 1 + random.nextInt(3), 1);
-                case 1 -> changing.restand(name, random.nextDouble(0.2, 4), false);
+                case 1 -> changing.updateMembers(name, random.nextDouble(0.2, 4), false);
                 default -> changing.drain(name);
             }
             if (!changing.seats.canBeKeptBy(changing.federation())) {

@@ -137,7 +137,7 @@ class EntryLimitsTest {
                             Duration.ZERO));
             catalog.create(UUID.randomUUID(), Samples.RAIN, Duration.ZERO);
             IngestManifest.Builder manifest = Samples.manifest(Samples.RAIN);
-            for (int bytes = 0, first = 0; bytes < ProposalCodec.MOST_BYTES * 0.97; first += 20) {
+            for (int bytes = 0, first = 0; bytes < ProposalCodec.MAX_BYTES * 0.97; first += 20) {
                 TimeRange times = new TimeRange(first * HOUR, (first + 19) * HOUR + 1);
                 List<Tile> tiles = Tiling.DEFAULT.bucketsOver(times.widenedBy(HOUR)).stream()
                         .flatMap(bucket -> Trixel.all(2).stream().map(trixel -> new Tile(trixel, bucket)))

@@ -35,7 +35,7 @@ class IngestRegistryTest {
     private IngestManifest.Builder manifest;
     private UUID ingest;
     private List<Member> holders;
-    private Member standIn;
+    private Member handoffNode;
 
     @BeforeEach
     void start(@TempDir Path folder) {
@@ -44,7 +44,7 @@ class IngestRegistryTest {
         manifest = Samples.steps(log.view, 0, 1);
         ingest = UUID.fromString(manifest.getIngest());
         holders = log.view.tileMap().holders(TILE);
-        standIn = log.view.tileMap().candidates(TILE, "a").get(2);
+        handoffNode = log.view.tileMap().candidates(TILE, "a").get(2);
     }
 
     @AfterEach
@@ -53,21 +53,21 @@ class IngestRegistryTest {
     }
 
     @Test
-    void aBarBeforeTheCommitRefusesItAndAnyRenewal() {
-        ingestRegistry.barIfStill(ingest, (IngestRegistry.Open) ingestRegistry.fateOf(ingest), SOON);
+    void anAbortBeforeTheCommitRefusesItAndAnyRenewal() {
+        ingestRegistry.abortIfNotRenewed(ingest, (IngestRegistry.Open) ingestRegistry.fateOf(ingest), SOON);
 
         assertRefused(ErrorCode.STALE_INGEST, () -> log.commit(manifest));
         assertRefused(ErrorCode.STALE_INGEST, () -> ingestRegistry.renew(ingest, SOON));
-        assertThat(ingestRegistry.fateOf(ingest)).isEqualTo(new IngestRegistry.Barred());
+        assertThat(ingestRegistry.fateOf(ingest)).isEqualTo(new IngestRegistry.Aborted());
         assertThat(log.view.version()).isZero();
     }
 
     @Test
-    void aBarAfterTheCommitDoesNothing() {
+    void anAbortAfterTheCommitDoesNothing() {
         IngestRegistry.Open seen = (IngestRegistry.Open) ingestRegistry.fateOf(ingest);
         long version = log.commit(manifest);
         long serial = log.view.index();
-        ingestRegistry.barIfStill(ingest, seen, SOON);
+        ingestRegistry.abortIfNotRenewed(ingest, seen, SOON);
         ingestRegistry.abandon(ingest, SOON);
         ingestRegistry.renew(ingest, SOON);
 
@@ -76,11 +76,11 @@ class IngestRegistryTest {
     }
 
     @Test
-    void aRenewalVoidsABarThatDidNotKnowOfIt() {
+    void aRenewalVoidsAnAbortThatDidNotKnowOfIt() {
         ingestRegistry.renew(ingest, SOON);
         IngestRegistry.Open seen = (IngestRegistry.Open) ingestRegistry.fateOf(ingest);
         ingestRegistry.renew(ingest, SOON);
-        ingestRegistry.barIfStill(ingest, seen, SOON);
+        ingestRegistry.abortIfNotRenewed(ingest, seen, SOON);
 
         assertThat(log.commit(manifest)).isEqualTo(1);
     }
@@ -90,19 +90,20 @@ class IngestRegistryTest {
         ingestRegistry.renew(ingest, SOON);
         ingestRegistry.abandon(ingest, SOON);
 
-        assertThat(ingestRegistry.fateOf(ingest)).isEqualTo(new IngestRegistry.Barred());
+        assertThat(ingestRegistry.fateOf(ingest)).isEqualTo(new IngestRegistry.Aborted());
     }
 
     @Test
-    void aLoanEndsOnlyWhenEveryHolderHasThePiece() {
-        IngestRegistry.Loan loan = commitWithStandIn();
-        ingestRegistry.handBack(standIn, log.view.tileMap(), Map.of(loan, receipts(holders.subList(1, 6))), SOON);
-        assertThat(loans()).containsExactly(loan);
+    void aHintedCopyEndsOnlyWhenEveryHolderHasThePiece() {
+        IngestRegistry.HintedCopy hintedCopy = commitWithHandoffNode();
+        ingestRegistry.handoff(
+                handoffNode, log.view.tileMap(), Map.of(hintedCopy, receipts(holders.subList(1, 6))), SOON);
+        assertThat(hintedCopies()).containsExactly(hintedCopy);
 
-        ingestRegistry.handBack(standIn, log.view.tileMap(), Map.of(loan, receipts(holders)), SOON);
-        ingestRegistry.handBack(standIn, log.view.tileMap(), Map.of(loan, receipts(holders)), SOON);
-        assertThat(loans()).isEmpty();
-        assertThat(ingestRegistry.lentTo(standIn, new IngestRegistry.Committed(loan.serial()), 0))
+        ingestRegistry.handoff(handoffNode, log.view.tileMap(), Map.of(hintedCopy, receipts(holders)), SOON);
+        ingestRegistry.handoff(handoffNode, log.view.tileMap(), Map.of(hintedCopy, receipts(holders)), SOON);
+        assertThat(hintedCopies()).isEmpty();
+        assertThat(ingestRegistry.lentTo(handoffNode, new IngestRegistry.Committed(hintedCopy.serial()), 0))
                 .isEmpty();
         assertThat(log.view
                         .ingestsAfter(0, 1)
@@ -110,25 +111,25 @@ class IngestRegistryTest {
                         .batches()
                         .iterator()
                         .next()
-                        .standIns(TILE))
+                        .handoffNodes(TILE))
                 .isEmpty();
     }
 
     @Test
-    void aReceiptFromADiskThatWasReplacedMeanwhileEndsNoLoan() {
-        IngestRegistry.Loan loan = commitWithStandIn();
+    void aReceiptFromADiskThatWasReplacedMeanwhileEndsNoHintedCopy() {
+        IngestRegistry.HintedCopy hintedCopy = commitWithHandoffNode();
         List<Receipt> receipts = receipts(holders);
         log.register(holders.getLast().name(), "an empty disk", 1, 0);
-        ingestRegistry.handBack(standIn, log.view.tileMap(), Map.of(loan, receipts), SOON);
+        ingestRegistry.handoff(handoffNode, log.view.tileMap(), Map.of(hintedCopy, receipts), SOON);
 
-        assertThat(loans()).containsExactly(loan);
+        assertThat(hintedCopies()).containsExactly(hintedCopy);
     }
 
     @Test
-    void aHandBackKeepsWhatADeleteHid() {
-        IngestRegistry.Loan loan = commitWithStandIn();
+    void aHandoffKeepsWhatADeleteHid() {
+        IngestRegistry.HintedCopy hintedCopy = commitWithHandoffNode();
         long version = log.delete(Samples.deleteHours(0, 1));
-        ingestRegistry.handBack(standIn, log.view.tileMap(), Map.of(loan, receipts(holders)), SOON);
+        ingestRegistry.handoff(handoffNode, log.view.tileMap(), Map.of(hintedCopy, receipts(holders)), SOON);
 
         StoredBatch batch = log.view.batches("rain", TILE.period(), version).getFirst();
         assertThat(List.of(batch.isVisible(0, version), batch.isVisible(1, version)))
@@ -137,10 +138,10 @@ class IngestRegistryTest {
 
     /** A step with long bounds has pieces in buckets and in timeless tiles, and one node may stand in for both. */
     @Test
-    void aStandInForATimelessTileTooKeepsItsLoan() {
+    void aHandoffNodeForATimelessTileTooKeepsItsHintedCopy() {
         Tile timeless = Trixel.all(TILE.trixel().level()).stream()
                 .map(Tile::timeless)
-                .filter(tile -> !log.view.tileMap().holders(tile).contains(standIn))
+                .filter(tile -> !log.view.tileMap().holders(tile).contains(handoffNode))
                 .findFirst()
                 .orElseThrow();
         List<Tile> tiles = List.of(timeless, TILE);
@@ -149,31 +150,34 @@ class IngestRegistryTest {
                 .setBatches(
                         0,
                         Samples.batch(log.view, new TimeRange(0, 744 * Samples.HOUR), tiles, IntStream.of(0, 1))
-                                .addReceipts(Samples.receipt(log.view, standIn, tiles)));
+                                .addReceipts(Samples.receipt(log.view, handoffNode, tiles)));
         log.commit(manifest);
-        IngestRegistry.Loan loan = new IngestRegistry.Loan(log.view.index(), new BatchId(ingest, 0), List.of(TILE));
-        assertThat(ingestRegistry.lentTo(standIn, new IngestRegistry.Committed(loan.serial()), 0))
+        IngestRegistry.HintedCopy hintedCopy =
+                new IngestRegistry.HintedCopy(log.view.index(), new BatchId(ingest, 0), List.of(TILE));
+        assertThat(ingestRegistry.lentTo(handoffNode, new IngestRegistry.Committed(hintedCopy.serial()), 0))
                 .containsExactly(TILE);
 
-        ingestRegistry.handBack(standIn, log.view.tileMap(), Map.of(loan, receipts(holders)), SOON);
+        ingestRegistry.handoff(handoffNode, log.view.tileMap(), Map.of(hintedCopy, receipts(holders)), SOON);
         StoredBatch batch =
                 log.view.ingestsAfter(0, 1).getFirst().batches().iterator().next();
-        assertThat(loans()).isEmpty();
-        assertThat(batch.standIns(TILE)).isEmpty();
-        assertThat(batch.standIns(timeless)).containsExactly(standIn);
+        assertThat(hintedCopies()).isEmpty();
+        assertThat(batch.handoffNodes(TILE)).isEmpty();
+        assertThat(batch.handoffNodes(timeless)).containsExactly(handoffNode);
     }
 
-    private IngestRegistry.Loan commitWithStandIn() {
-        manifest.getBatchesBuilder(0).removeReceipts(0).addAllReceipts(receipts(List.of(standIn)));
+    private IngestRegistry.HintedCopy commitWithHandoffNode() {
+        manifest.getBatchesBuilder(0).removeReceipts(0).addAllReceipts(receipts(List.of(handoffNode)));
         log.commit(manifest);
-        IngestRegistry.Loan loan = new IngestRegistry.Loan(log.view.index(), new BatchId(ingest, 0), List.of(TILE));
-        assertThat(loans()).containsExactly(loan);
-        assertThat(ingestRegistry.loansTo(standIn, Optional.of(loan), 1)).isEmpty();
-        return loan;
+        IngestRegistry.HintedCopy hintedCopy =
+                new IngestRegistry.HintedCopy(log.view.index(), new BatchId(ingest, 0), List.of(TILE));
+        assertThat(hintedCopies()).containsExactly(hintedCopy);
+        assertThat(ingestRegistry.hintedCopiesTo(handoffNode, Optional.of(hintedCopy), 1))
+                .isEmpty();
+        return hintedCopy;
     }
 
-    private List<IngestRegistry.Loan> loans() {
-        return ingestRegistry.loansTo(standIn, Optional.empty(), 100);
+    private List<IngestRegistry.HintedCopy> hintedCopies() {
+        return ingestRegistry.hintedCopiesTo(handoffNode, Optional.empty(), 100);
     }
 
     private List<Receipt> receipts(List<Member> nodes) {

@@ -34,12 +34,13 @@ public record MembersService(PeerNetwork network, Catalog catalog, CompletenessC
         MemberWriter memberWriter = catalog.enrolment();
         switch (request.getChangeCase()) {
             case WEIGHT ->
-                memberWriter.restand(nodes, old -> new MemberSettings(request.getWeight(), old.draining()), timeout);
+                memberWriter.updateMembers(
+                        nodes, old -> new MemberSettings(request.getWeight(), old.draining()), timeout);
             case DRAINING -> {
                 // A drain is repeated to wait for it, and then needs no second write.
                 if (!request.getDraining()
                         || nodes.stream().anyMatch(catalog.view().federation()::isActive)) {
-                    memberWriter.restand(
+                    memberWriter.updateMembers(
                             nodes, old -> new MemberSettings(old.weight(), request.getDraining()), timeout);
                 }
             }

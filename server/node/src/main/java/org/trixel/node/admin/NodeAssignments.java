@@ -31,8 +31,9 @@ public final class NodeAssignments {
                 .setWeight(federation.weight(node))
                 .setDraining(!federation.isActive(node))
                 .setSlots(slots.getOrDefault(node, 0L).intValue())
-                .setHasLoans(
-                        !catalog.custody().loansTo(node, Optional.empty(), 1).isEmpty())
+                .setHasHintedCopies(!catalog.custody()
+                        .hintedCopiesTo(node, Optional.empty(), 1)
+                        .isEmpty())
                 .setVoter(voters.contains(node))
                 .build();
     }

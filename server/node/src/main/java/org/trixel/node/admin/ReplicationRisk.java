@@ -13,7 +13,7 @@ import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.Risk;
 
 /**
- * How much of the tile map is at risk, judged from what each holder says it lacks. Copies at stand-ins are left out,
+ * How much of the tile map is at risk, judged from what each holder says it lacks. Copies at handoff nodes are left out,
  * so this errs towards alarm.
  */
 final class ReplicationRisk {

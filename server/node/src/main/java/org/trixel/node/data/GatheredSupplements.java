@@ -38,13 +38,13 @@ public final class GatheredSupplements {
             return;
         }
         bytes += part.size();
-        if (bytes > HaloExchange.LARGEST_RIM_BYTES) {
+        if (bytes > HaloExchange.MAX_SUPPLEMENT_BYTES) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "Looking %s into '%s' would fetch over %d MiB for a single tile. Reduce the join's reach.",
                     halo,
                     dataset.name(),
-                    HaloExchange.LARGEST_RIM_BYTES >> 20);
+                    HaloExchange.MAX_SUPPLEMENT_BYTES >> 20);
         }
         account.add(MemoryUse.HALOS, part.size() + BYTES_PER_PART);
         parts.computeIfAbsent(batch, _ -> new ArrayList<>()).add(part.toByteArray());
@@ -64,7 +64,7 @@ public final class GatheredSupplements {
         return lacking == null;
     }
 
-    /** Each batch's rim in parts. Fails with {@link ErrorCode#DATA_UNAVAILABLE} unless all sources have answered. */
+    /** Each batch's halo supplement in parts. Fails with {@link ErrorCode#DATA_UNAVAILABLE} unless all sources have answered. */
     public Map<BatchId, List<byte[]>> parts() {
         if (lacking != null) {
             throw new TrixelException(

@@ -41,11 +41,11 @@ import org.trixel.protocol.v1.PeersGrpc;
 
 /**
  * Gathers the halo cells that a batch was not cut with, from the tiles that own them. A job with {@code halo:
- * exchange} uses the rim once; a widening stores it.
+ * exchange} uses the halo supplement once; a widening stores it.
  */
 public final class HaloExchange {
-    /** A rim is held in memory, and several are gathered at once. */
-    public static final long LARGEST_RIM_BYTES = 64L << 20;
+    /** A halo supplement is held in memory, and several are gathered at once. */
+    public static final long MAX_SUPPLEMENT_BYTES = 64L << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(HaloExchange.class);
 
@@ -60,7 +60,7 @@ public final class HaloExchange {
     private final LocalPieces pieces;
     private final PieceTaskRunner work;
 
-    /** A tile, and the batches whose rims it needs. */
+    /** A tile, and the batches whose halo supplements it needs. */
     public record Target(Tile tile, List<StoredBatch> batches) {}
 
     private record Source(StoredBatch batch, Tile tile, Tile target) {}
@@ -82,7 +82,7 @@ public final class HaloExchange {
 
     /**
      * The batch's base tiles that may own cells within the halo of a target: the target's own too, if it was split from
-     * that. With none, its rim is empty.
+     * that. With none, its halo supplement is empty.
      */
     public static Stream<Tile> sources(Dataset dataset, StoredBatch batch, Tile target, Halo halo, Tiling tiling) {
         Trixel base = tiling.baseOf(target).trixel();
@@ -107,7 +107,7 @@ public final class HaloExchange {
     }
 
     /**
-     * As {@link #gatherAll}, for a job. It fails with {@link ErrorCode#DATA_UNAVAILABLE} if the rims are too large to hold
+     * As {@link #gatherAll}, for a job. It fails with {@link ErrorCode#DATA_UNAVAILABLE} if the halo supplements are too large to hold
      * together but are within the dataset's halo: repair is storing them, and another holder may have them.
      */
     public Map<Tile, GatheredSupplements> gather(
@@ -118,7 +118,7 @@ public final class HaloExchange {
             if (e.code() == ErrorCode.LIMIT_EXCEEDED && dataset.halo().covers(halo)) {
                 throw new TrixelException(
                                 ErrorCode.DATA_UNAVAILABLE,
-                                "This node has yet to store the rims of %s.",
+                                "This node has yet to store the halo supplements of %s.",
                                 targets.getFirst().tile())
                         .causedBy(e);
             }
@@ -126,7 +126,7 @@ public final class HaloExchange {
         }
     }
 
-    /** What a target's rims are expected to take at most: the whole of every piece that they draw on. */
+    /** What a target's halo supplements are expected to take at most: the whole of every piece that they draw on. */
     public long maxHeapBytes(Dataset dataset, Target target, Halo halo) {
         Tiling tiling = catalog.tileMap().tiling();
         return target.batches().stream()
@@ -139,8 +139,9 @@ public final class HaloExchange {
     /** The targets, whose tiles must differ, share their calls. One whose cells cannot be had does not fail the others. */
     public Map<Tile, GatheredSupplements> gatherAll(
             Dataset dataset, List<Target> targets, Halo halo, JobTrafficCounter jobTrafficCounter) {
-        Map<Tile, GatheredSupplements> rims = new HashMap<>();
-        targets.forEach(target -> rims.put(target.tile(), new GatheredSupplements(dataset, target.tile(), halo)));
+        Map<Tile, GatheredSupplements> supplements = new HashMap<>();
+        targets.forEach(
+                target -> supplements.put(target.tile(), new GatheredSupplements(dataset, target.tile(), halo)));
         Tiling tiling = catalog.tileMap().tiling();
         Iterator<Source> sources = Iterators.concat(Iterators.transform(
                 targets.iterator(),
@@ -154,16 +155,16 @@ public final class HaloExchange {
                     for (Answer answer : frame.getHalo().getAnswersList()) {
                         answers.accept(answer.getItemsList(), () -> {
                             Source source = items.get(answer.getItems(0));
-                            rims.get(source.target()).add(source.batch().id(), answer.getContent(), account);
+                            supplements.get(source.target()).add(source.batch().id(), answer.getContent(), account);
                         });
                     }
                 });
-        Iterator<Source> needed =
-                Iterators.filter(sources, source -> rims.get(source.target()).isWhole());
+        Iterator<Source> needed = Iterators.filter(
+                sources, source -> supplements.get(source.target()).isWhole());
         Iterators.partition(needed, MAX_SOURCES_AT_ONCE)
                 .forEachRemaining(some -> askForAll(some, task, dataset, halo, jobTrafficCounter)
-                        .forEach(lacking -> rims.get(lacking.target()).noteLacking(lacking.tile())));
-        return rims;
+                        .forEach(lacking -> supplements.get(lacking.target()).noteLacking(lacking.tile())));
+        return supplements;
     }
 
     /** Returns those that no node has. */
@@ -217,7 +218,7 @@ public final class HaloExchange {
         work.runEach(
                 items.size(),
                 item -> tryToExtract(items.get(item), dataset, halo, tiling),
-                (rim, item) -> rim.ifPresent(bytes -> answers.add(Answer.newBuilder()
+                (supplement, item) -> supplement.ifPresent(bytes -> answers.add(Answer.newBuilder()
                         .addItems(item)
                         .setContent(UnsafeByteOperations.unsafeWrap(bytes))
                         .build())));

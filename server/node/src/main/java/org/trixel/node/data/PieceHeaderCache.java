@@ -12,12 +12,11 @@ import org.trixel.piece.Piece;
  * block is checked as it is read. So an entry that is out of date may make a read fail, but never makes it wrong.
  */
 final class PieceHeaderCache {
-    private static final long MOST_BYTES =
-            Math.max(1 << 20, Runtime.getRuntime().maxMemory() / 24);
+    private static final long MAX_BYTES = Math.max(1 << 20, Runtime.getRuntime().maxMemory() / 24);
 
     private final Cache<PieceKey, Piece> pieces = Caffeine.newBuilder()
             .softValues()
-            .maximumWeight(MOST_BYTES)
+            .maximumWeight(MAX_BYTES)
             .<PieceKey, Piece>weigher((_, piece) -> piece.bytesHeld())
             .expireAfterWrite(Duration.ofMinutes(5))
             .executor(Runnable::run)

@@ -78,7 +78,7 @@ public final class LoaderService {
     public SealList merge(SealList some) {
         SealList.Builder merged = SealList.newBuilder();
         cpu.run(
-                cpu.upkeep(),
+                cpu.maintenance(),
                 () -> seals.open(
                         some.getSealsList(), (batch, statement) -> merged.addSeals(seals.seal(batch, statement))));
         return merged.build();
@@ -96,7 +96,7 @@ public final class LoaderService {
         }
     }
 
-    /** A batch that claimed a wider halo than it has would be given no rims when the dataset's is widened. */
+    /** A batch that claimed a wider halo than it has would be given no halo supplements when the dataset's is widened. */
     private Dataset datasetOf(CutProto cut, Duration timeout) {
         Halo halo = ModelWire.decode(cut.getHalo());
         Dataset dataset = datasets.requireById(cut.getDataset(), timeout);

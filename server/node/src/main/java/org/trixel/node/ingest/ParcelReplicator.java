@@ -40,7 +40,7 @@ import org.trixel.protocol.v1.TilePiece;
 public final class ParcelReplicator {
     private static final Logger LOG = LoggerFactory.getLogger(ParcelReplicator.class);
     /** What the copy rule can ask of one site. */
-    private static final int MOST_COPIES_AT_A_SITE = 3;
+    private static final int MAX_COPIES_AT_A_SITE = 3;
 
     /** Each node keeps to a few, since a far connection that is seldom used starts slowly every time. */
     private static final int RELAYS_AT_A_SITE = 3;
@@ -144,7 +144,7 @@ public final class ParcelReplicator {
         }
         List<Member> holders = catalog.tileMap().holders(tile);
         return holders.stream().anyMatch(holder -> failing.contains(holder.site()))
-                ? Math.min(nodes, MOST_COPIES_AT_A_SITE)
+                ? Math.min(nodes, MAX_COPIES_AT_A_SITE)
                 : (int) holders.stream()
                         .filter(holder -> holder.site().equals(site))
                         .count();

@@ -50,11 +50,11 @@ public final class ParcelVerifier {
         }
     }
 
-    /** For {@link VerifierWarmUp}. It runs as upkeep, and takes no turn that a loader's parcel could be waiting for. */
+    /** For {@link VerifierWarmUp}. It runs as maintenance, and takes no turn that a loader's parcel could be waiting for. */
     public void rehearse(Parcel sample, Dataset dataset) {
         try (ParentBudget.Lease lease = memory.newLease()) {
             lease.growWithin(sample.getSerializedSize() + maxHeapBytes(sample, dataset), Duration.ZERO);
-            cpu.run(cpu.upkeep(), () -> {
+            cpu.run(cpu.maintenance(), () -> {
                 if (dataset.schema().geometry() instanceof RectilinearGrid grid) {
                     owners.prefetch(grid);
                 }

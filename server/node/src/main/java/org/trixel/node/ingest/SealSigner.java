@@ -20,7 +20,7 @@ import org.trixel.protocol.v1.Seal;
 import org.trixel.protocol.v1.SealStatement;
 
 /**
- * Makes and opens seals: statements, under a MAC, of what an entry node verified and who stored it. A loader carries
+ * Makes and opens seals: statements, under a MAC, of what a coordinator verified and who stored it. A loader carries
  * them to the node that commits, so nodes keep no state for an ingest and need not ask each other. Thread-safe.
  */
 record SealSigner(SealKey key) {

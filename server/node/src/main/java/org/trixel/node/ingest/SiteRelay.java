@@ -28,7 +28,7 @@ import org.trixel.protocol.v1.Receipts;
 import org.trixel.protocol.v1.RelayRequest;
 import org.trixel.protocol.v1.TilePiece;
 
-/** Spreads a parcel within this node's site: to each piece's holders, and to stand-ins for those that fail. */
+/** Spreads a parcel within this node's site: to each piece's holders, and to handoff nodes for those that fail. */
 public final class SiteRelay {
     private static final Logger LOG = LoggerFactory.getLogger(SiteRelay.class);
 
@@ -58,7 +58,7 @@ public final class SiteRelay {
                     parcelReceipts.add(send(share.getKey(), share.getValue().build()));
                 } catch (TrixelException e) {
                     if (e.code() == ErrorCode.BAD_PIECE) {
-                        // The holder has other bytes for a piece. With a stand-in, the replicas would differ.
+                        // The holder has other bytes for a piece. With a handoff node, the replicas would differ.
                         throw e;
                     }
                     TrixelException.throwIfInterrupted();

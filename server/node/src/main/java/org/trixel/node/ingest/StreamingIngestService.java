@@ -122,7 +122,7 @@ public final class StreamingIngestService {
 
             @Override
             public <T> T compute(Supplier<T> work) {
-                return cpu.compute(cpu.upkeep(), work::get);
+                return cpu.compute(cpu.maintenance(), work::get);
             }
         };
         IngestPipeline.Settings settings = new IngestPipeline.Settings(

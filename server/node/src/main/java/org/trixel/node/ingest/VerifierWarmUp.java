@@ -11,7 +11,7 @@ import org.trixel.protocol.v1.Parcel;
 
 /**
  * Warms up a holder's verifier in the background, on one parcel of each dataset that loaders are feeding. Any node may be
- * a loader's next entry node, and a cold verifier takes thirty times as long (journal/verifying-loaders.md). Nothing
+ * a loader's next coordinator, and a cold verifier takes thirty times as long (journal/verifying-loaders.md). Nothing
  * depends on the outcome. Thread-safe.
  */
 public final class VerifierWarmUp {

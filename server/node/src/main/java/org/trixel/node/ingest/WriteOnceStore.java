@@ -18,7 +18,7 @@ import org.trixel.node.data.LocalPieces;
 import org.trixel.piece.verify.PieceVerifier;
 
 /**
- * Stores the pieces of ingests, so that a key never comes to name other bytes. Repair, compaction and rims do not pass
+ * Stores the pieces of ingests, so that a key never comes to name other bytes. Repair, compaction and halo supplements do not pass
  * through here: nodes make or copy those pieces themselves. Thread-safe.
  */
 final class WriteOnceStore {

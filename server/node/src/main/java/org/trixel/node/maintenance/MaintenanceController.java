@@ -24,7 +24,7 @@ public final class MaintenanceController implements AutoCloseable {
     /** The planners take turns, since each change to the map voids the proofs that another is gathering. */
     public MaintenanceController(Catalog catalog, List<MaintenancePlanner> planners) {
         periodicTask = new PeriodicTask(
-                "steward",
+                "maintenance controller",
                 PAUSE,
                 planners.stream()
                         .<Runnable>map(planner -> () -> runIfLeading(catalog, planner))
@@ -40,7 +40,7 @@ public final class MaintenanceController implements AutoCloseable {
             if (e.code() != ErrorCode.STALE_MAP && e.code() != ErrorCode.CATALOG_UNAVAILABLE) {
                 throw e;
             }
-            LOG.debug("The steward will plan again: {}", e.getMessage());
+            LOG.debug("The maintenance controller will plan again: {}", e.getMessage());
         }
     }
 

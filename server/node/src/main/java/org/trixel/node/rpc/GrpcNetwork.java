@@ -58,8 +58,9 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     }
 
     /** @param repairBytesPerSecond what this whole site may send to another for repairs */
-    public GrpcNetwork(Federation founders, Member self, Dialer dialer, RpcRoutes routes, double repairBytesPerSecond) {
-        this.members = () -> founders;
+    public GrpcNetwork(
+            Federation initialMembers, Member self, Dialer dialer, RpcRoutes routes, double repairBytesPerSecond) {
+        this.members = () -> initialMembers;
         this.self = self;
         this.dialer = dialer;
         this.routes = routes;

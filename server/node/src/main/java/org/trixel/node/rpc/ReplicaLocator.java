@@ -11,11 +11,11 @@ public interface ReplicaLocator<T> {
     List<Member> holders(T item);
 
     /** Asked only when no holder at this site is left. */
-    Collection<Member> standIns(T item);
+    Collection<Member> handoffNodes(T item);
 
     /**
      * The nodes to ask next, all equally good: those of the first kind of which any is allowed. The kinds are live
-     * holders here, live stand-ins here, the same two at other sites, and last the holders that are suspect.
+     * holders here, live handoff nodes here, the same two at other sites, and last the holders that are suspect.
      */
     default List<Member> best(T item, PeerNetwork network, Predicate<Member> allowed) {
         Predicate<Member> live = allowed.and(node -> !network.isSuspect(node));
@@ -24,11 +24,11 @@ public interface ReplicaLocator<T> {
         if (holders.stream().anyMatch(near)) {
             return holders.stream().filter(near).toList();
         }
-        Collection<Member> standIns = standIns(item);
+        Collection<Member> handoffNodes = handoffNodes(item);
         return Stream.of(
-                        standIns.stream().filter(near),
+                        handoffNodes.stream().filter(near),
                         holders.stream().filter(live),
-                        standIns.stream().filter(live),
+                        handoffNodes.stream().filter(live),
                         holders.stream().filter(allowed))
                 .map(Stream::toList)
                 .filter(nodes -> !nodes.isEmpty())

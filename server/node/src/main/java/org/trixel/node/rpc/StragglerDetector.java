@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
 /** Judges whether a piece of work is late, by how long its fellows took. Thread-safe. */
 public final class StragglerDetector {
     /** Above a cold start or a collector's pause, so that a healthy federation does no work twice. */
-    private static final Duration LEAST_WAIT = Duration.ofSeconds(3);
+    private static final Duration MIN_WAIT = Duration.ofSeconds(3);
 
     private static final int TIMES_THE_MEDIAN = 3;
 
@@ -42,6 +42,6 @@ public final class StragglerDetector {
         Duration limit = sorted.isEmpty() || 2 * sorted.size() < started
                 ? firstWait
                 : sorted.get(sorted.size() / 2).multipliedBy(TIMES_THE_MEDIAN);
-        return waited.compareTo(limit) > 0 && waited.compareTo(LEAST_WAIT) > 0 && !allAreSlow.getAsBoolean();
+        return waited.compareTo(limit) > 0 && waited.compareTo(MIN_WAIT) > 0 && !allAreSlow.getAsBoolean();
     }
 }

@@ -19,10 +19,10 @@ public record TileReplicaLocator<T>(
     }
 
     @Override
-    public Collection<Member> standIns(T item) {
+    public Collection<Member> handoffNodes(T item) {
         Tile tile = tileOf.apply(item);
         return batchesOf.apply(item).stream()
-                .flatMap(batch -> batch.standIns(tile).stream())
+                .flatMap(batch -> batch.handoffNodes(tile).stream())
                 .distinct()
                 .toList();
     }

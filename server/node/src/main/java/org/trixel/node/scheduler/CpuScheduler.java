@@ -29,7 +29,7 @@ public final class CpuScheduler implements AutoCloseable {
     private static final long NANOS_BETWEEN_LOOKS = 500_000;
 
     /** Long slices of one kind gain nothing by changing places more often, and each change wakes a thread. */
-    private static final long SHORTEST_TURN_NANOS = 25_000_000;
+    private static final long MIN_TURN_NANOS = 25_000_000;
 
     /** If nothing has moved for this long, those that run may be waiting for something that a paused slice holds. */
     private static final Duration STANDSTILL = Duration.ofSeconds(2);
@@ -38,7 +38,7 @@ public final class CpuScheduler implements AutoCloseable {
 
     private final int cores;
     private final LongSupplier nanoClock;
-    private final JobShare upkeep = new JobShare("", WorkClass.UPKEEP);
+    private final JobShare maintenance = new JobShare("", WorkClass.MAINTENANCE);
     private final JobShare verification = new JobShare("", WorkClass.VERIFICATION);
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("cpu-", 0).daemon().factory());
@@ -77,14 +77,14 @@ public final class CpuScheduler implements AutoCloseable {
         return waiting.size();
     }
 
-    /** For checking a loader's parcels, which would take three times as long beside large jobs if it were upkeep. */
+    /** For checking a loader's parcels, which would take three times as long beside large jobs if it were maintenance. */
     public JobShare verification() {
         return verification;
     }
 
     /** The one share of all other work that is no job's: ingests, repairs and halos. Lost copies must not wait for a lull. */
-    public JobShare upkeep() {
-        return upkeep;
+    public JobShare maintenance() {
+        return maintenance;
     }
 
     /** Blocks until the work is done. If this thread is interrupted so is the work, whose state is then unusable. */
@@ -224,7 +224,7 @@ public final class CpuScheduler implements AutoCloseable {
         private long graceFor(Slice next) {
             WorkClass workClass = next.claim.share.workClass;
             boolean takesTurns = next.hasStarted && workClass == claim.share.workClass;
-            return takesTurns ? Math.max(workClass.graceNanos, SHORTEST_TURN_NANOS) : workClass.graceNanos;
+            return takesTurns ? Math.max(workClass.graceNanos, MIN_TURN_NANOS) : workClass.graceNanos;
         }
 
         private void resumeIfAllIsStuck() {

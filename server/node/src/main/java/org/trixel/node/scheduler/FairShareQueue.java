@@ -15,7 +15,7 @@ final class FairShareQueue {
             .thenComparingDouble(claim -> claim.share.account.charged);
 
     /** A user who is forgotten merely counts as a newcomer again. */
-    private static final int MOST_USERS = 4096;
+    private static final int MAX_USERS = 4096;
 
     private record User(WorkClass workClass, String name) {}
 
@@ -23,7 +23,7 @@ final class FairShareQueue {
     private final Map<WorkClass, CpuAccount> kinds = new EnumMap<>(WorkClass.class);
     private final LoadingCache<User, CpuAccount> users = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
-            .maximumSize(MOST_USERS)
+            .maximumSize(MAX_USERS)
             .build(CacheLoader.from(CpuAccount::new));
 
     /** For work that starts to wait for a core. */

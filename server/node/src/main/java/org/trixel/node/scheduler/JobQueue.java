@@ -9,13 +9,13 @@ import org.trixel.protocol.rpc.IdleTimeout;
 
 /** Bounds the jobs that one node coordinates. Some run, more wait their user's turn, and the rest are refused. */
 public final class JobQueue {
-    static final int MOST_WAITING = 1024;
-    static final int MOST_WAITING_A_USER = 256;
+    static final int MAX_WAITING = 1024;
+    static final int MAX_WAITING_A_USER = 256;
 
     private static final int LARGE_JOBS_A_CORE = 4;
     private static final int SMALL_JOBS_A_CORE = 32;
     /** A job runs on its whole site, so even a node with one core needs several to keep that busy. */
-    private static final int FEWEST_CORES = 2;
+    private static final int MIN_CORES = 2;
 
     /** Running jobs may last for hours, or wait for a frozen client. So one more starts when none has for this long. */
     private static final Duration STANDSTILL = Duration.ofSeconds(10);
@@ -33,8 +33,8 @@ public final class JobQueue {
 
     JobQueue(int cores, Duration standstill) {
         this.standstill = standstill;
-        small = new FairSemaphore(SMALL_JOBS_A_CORE * Math.max(cores, FEWEST_CORES));
-        large = new FairSemaphore(LARGE_JOBS_A_CORE * Math.max(cores, FEWEST_CORES));
+        small = new FairSemaphore(SMALL_JOBS_A_CORE * Math.max(cores, MIN_CORES));
+        large = new FairSemaphore(LARGE_JOBS_A_CORE * Math.max(cores, MIN_CORES));
         ahead = new FairSemaphore(large.capacity());
     }
 
@@ -88,7 +88,7 @@ public final class JobQueue {
     }
 
     private static boolean isFull(FairSemaphore line, String user) {
-        return line.waiting() >= MOST_WAITING || line.waitingOf(user) >= MOST_WAITING_A_USER;
+        return line.waiting() >= MAX_WAITING || line.waitingOf(user) >= MAX_WAITING_A_USER;
     }
 
     private static TrixelException overloaded(FairSemaphore line, String user) {

@@ -7,7 +7,7 @@ import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.Stopwatch;
 
 /**
- * Holds upkeep back on a node that has just started, so that joining the catalog comes first. Until then upkeep would
+ * Holds maintenance back on a node that has just started, so that joining the catalog comes first. Until then maintenance would
  * work from an old catalog, and take the processor time that joining needs. Thread-safe.
  */
 public final class MaintenanceDelay {

@@ -8,7 +8,7 @@ enum WorkClass {
     /** Checks of a loader's parcels. They are brief, and an acknowledgement waits for them. */
     VERIFICATION(8, Duration.ofMillis(2)),
     /** Streamed ingests, repairs and halos. */
-    UPKEEP(1, Duration.ofMillis(10)),
+    MAINTENANCE(1, Duration.ofMillis(10)),
     LARGE(2, Duration.ofMillis(100));
 
     /** The kinds that have work share the time in proportion to this. */

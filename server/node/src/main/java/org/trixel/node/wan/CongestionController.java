@@ -14,10 +14,10 @@ final class CongestionController {
     /** So little overtakes the slices that wait, unless a flood of it has put the class too far in debt. */
     private static final int SMALL_BYTES = 1024;
 
-    private static final long LONGEST_DEBT_NANOS = 100_000_000;
+    private static final long MAX_DEBT_NANOS = 100_000_000;
     private static final double SLICE_SECONDS = 0.004;
-    private static final int SMALLEST_SLICE = 4 << 10;
-    private static final int LARGEST_SLICE = 128 << 10;
+    private static final int MIN_SLICE = 4 << 10;
+    private static final int MAX_SLICE = 128 << 10;
     private static final double STEEPEST_GROWTH = 0.5;
     private static final double DEEPEST_CUT = 0.5;
 
@@ -35,7 +35,7 @@ final class CongestionController {
     }
 
     int sliceBytes() {
-        return Math.clamp((long) (rate * SLICE_SECONDS), SMALLEST_SLICE, LARGEST_SLICE);
+        return Math.clamp((long) (rate * SLICE_SECONDS), MIN_SLICE, MAX_SLICE);
     }
 
     /**
@@ -46,7 +46,7 @@ final class CongestionController {
     long reserve(int bytes, long nowNanos, double stretch) {
         long start = Math.max(freeAtNanos, nowNanos - CREDIT_NANOS);
         freeAtNanos = start + (long) (bytes * 1e9 / Math.max(trafficClass.leastRate, rate / stretch));
-        if (bytes <= SMALL_BYTES && start - nowNanos < LONGEST_DEBT_NANOS) {
+        if (bytes <= SMALL_BYTES && start - nowNanos < MAX_DEBT_NANOS) {
             return 0;
         }
         hasSent = true;

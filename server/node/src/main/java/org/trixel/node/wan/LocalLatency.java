@@ -9,7 +9,7 @@ import java.util.function.Supplier;
  * same threads as any ping and no link, so they tell a machine that is short of processors from a full link. Thread-safe.
  */
 final class LocalLatency {
-    private static final Duration SHORTEST_GAP = Duration.ofMillis(100);
+    private static final Duration MIN_GAP = Duration.ofMillis(100);
     /** So a node that is seldom asked seldom pings. */
     private static final int READINGS_PER_PING = 3;
     /** One long pause must not hide a queue for seconds after it. */
@@ -34,7 +34,7 @@ final class LocalLatency {
     /** Does not wait, but may start the next measurement. */
     synchronized Duration read() {
         long now = clock.get().toNanos();
-        if (!isPinging && ++readings >= READINGS_PER_PING && now - pingedAtNanos >= SHORTEST_GAP.toNanos()) {
+        if (!isPinging && ++readings >= READINGS_PER_PING && now - pingedAtNanos >= MIN_GAP.toNanos()) {
             isPinging = true;
             readings = 0;
             pingedAtNanos = now;

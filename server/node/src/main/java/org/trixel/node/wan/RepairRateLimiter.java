@@ -12,7 +12,7 @@ import org.trixel.protocol.rpc.Stopwatch;
  */
 public final class RepairRateLimiter {
     /** Of each pause that others cause, repair is spared all beyond this, so that it slows but never stops. */
-    private static final int MOST_SLOWDOWN = 4;
+    private static final int MAX_SLOWDOWN = 4;
 
     private final DoubleSupplier bytesPerSecond;
     private final Stopwatch clock = new Stopwatch();
@@ -39,7 +39,7 @@ public final class RepairRateLimiter {
         long now = clock.elapsed().toNanos();
         double nanosPerByte = 1e9 / bytesPerSecond.getAsDouble();
         long start = Math.max(now, link.freeAtNanos);
-        link.freeAtNanos = start + (long) (Math.min(bytes + link.othersBytes, MOST_SLOWDOWN * bytes) * nanosPerByte);
+        link.freeAtNanos = start + (long) (Math.min(bytes + link.othersBytes, MAX_SLOWDOWN * bytes) * nanosPerByte);
         link.othersBytes = 0;
         return Duration.ofNanos(start - now);
     }

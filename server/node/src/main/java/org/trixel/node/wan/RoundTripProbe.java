@@ -62,7 +62,7 @@ final class RoundTripProbe implements AutoCloseable {
                     .pingAnew()
                     .thenAccept(answers::add);
         }
-        Pong first = InterruptibleWaits.poll(answers, WanLink.LONGEST_ROUND);
+        Pong first = InterruptibleWaits.poll(answers, WanLink.MAX_ROUND);
         if (first == null) {
             link.unanswered();
             firstAsked = (firstAsked + NODES_ASKED) % Math.max(1, nodes.size());

@@ -19,9 +19,9 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
  */
 final class WanLink {
     /** A round lasts from one ping to the next. */
-    static final Duration SHORTEST_ROUND = Duration.ofMillis(50);
+    static final Duration MIN_ROUND = Duration.ofMillis(50);
 
-    static final Duration LONGEST_ROUND = Duration.ofSeconds(2);
+    static final Duration MAX_ROUND = Duration.ofSeconds(2);
 
     /** Once the link is known, a node that sends little has no use for more: they would be most of an idle node's work. */
     private static final Duration QUIET_ROUND = Duration.ofSeconds(8);
@@ -46,7 +46,7 @@ final class WanLink {
 
     private final Semaphore roundFilled = new Semaphore(0);
 
-    private long usualNanos = LONGEST_ROUND.toNanos();
+    private long usualNanos = MAX_ROUND.toNanos();
     private long queueNanos;
     private long bytesThisRound;
     private long pingedAtNanos;
@@ -86,8 +86,8 @@ final class WanLink {
     }
 
     private synchronized Duration untilPingIsDue() {
-        Duration quietRound = lastQueues.size() < ROUNDS_TO_BELIEVE ? LONGEST_ROUND : QUIET_ROUND;
-        Duration round = bytesThisRound < ROUND_BYTES ? quietRound : SHORTEST_ROUND;
+        Duration quietRound = lastQueues.size() < ROUNDS_TO_BELIEVE ? MAX_ROUND : QUIET_ROUND;
+        Duration round = bytesThisRound < ROUND_BYTES ? quietRound : MIN_ROUND;
         return round.plusNanos(pingedAtNanos).minus(clock.get());
     }
 
@@ -120,6 +120,6 @@ final class WanLink {
     }
 
     private double stretch(long queue) {
-        return 1 + (double) queue / Math.max(usualNanos, 2 * SHORTEST_ROUND.toNanos());
+        return 1 + (double) queue / Math.max(usualNanos, 2 * MIN_ROUND.toNanos());
     }
 }

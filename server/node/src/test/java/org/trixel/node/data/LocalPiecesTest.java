@@ -25,24 +25,24 @@ class LocalPiecesTest {
     private static final PieceKey KEY = new PieceKey(new BatchId(new UUID(1, 2), 0), Tile.timeless(new Trixel(128)));
 
     @Test
-    void aLargeRimIsVerifiedWithoutBeingReadWhole() {
-        byte[] rim = Piece.concatenate(Collections.nCopies(50_000, SamplePiece.bytes()));
+    void aLargeSupplementIsVerifiedWithoutBeingReadWhole() {
+        byte[] supplement = Piece.concatenate(Collections.nCopies(50_000, SamplePiece.bytes()));
         PieceBytes inParts = new PieceBytes() {
             @Override
             public int length() {
-                return rim.length;
+                return supplement.length;
             }
 
             @Override
             public void read(int offset, int length, byte[] into) {
-                assertThat(length).isLessThan(rim.length);
-                System.arraycopy(rim, offset, into, 0, length);
+                assertThat(length).isLessThan(supplement.length);
+                System.arraycopy(supplement, offset, into, 0, length);
             }
         };
         LocalPieces pieces = new LocalPieces(Reflection.newProxy(PieceStore.class, (_, _, _) -> Optional.of(inParts)));
 
-        assertThat(pieces.verify(KEY)).hasValue(rim.length);
-        rim[rim.length - 1] ^= 1;
+        assertThat(pieces.verify(KEY)).hasValue(supplement.length);
+        supplement[supplement.length - 1] ^= 1;
         assertThat(pieces.verify(KEY)).isEmpty();
     }
 

@@ -53,7 +53,7 @@ class ScatterGatherTest {
             }
 
             @Override
-            public Collection<Member> standIns(Integer item) {
+            public Collection<Member> handoffNodes(Integer item) {
                 return List.of(B2);
             }
         };
@@ -167,7 +167,7 @@ class ScatterGatherTest {
     }
 
     @Test
-    void aStandInIsTheLastResort() {
+    void aHandoffNodeIsTheLastResort() {
         network.suspects.add(A2);
         assertThat(run(
                         Duration.ZERO,

@@ -114,10 +114,10 @@ class QueuesTest {
 
     @Test
     void aFullQueueRefusesClearlyAndOneUserCannotFillIt() {
-        submit("ann", LARGE, 8 + JobQueue.MOST_WAITING_A_USER);
+        submit("ann", LARGE, 8 + JobQueue.MAX_WAITING_A_USER);
         assertRefused("ann");
-        for (int user = 1; user < JobQueue.MOST_WAITING / JobQueue.MOST_WAITING_A_USER; user++) {
-            submit("user" + user, LARGE, JobQueue.MOST_WAITING_A_USER);
+        for (int user = 1; user < JobQueue.MAX_WAITING / JobQueue.MAX_WAITING_A_USER; user++) {
+            submit("user" + user, LARGE, JobQueue.MAX_WAITING_A_USER);
         }
         assertRefused("bob");
         submit("bob", SMALL, 1);
@@ -135,7 +135,7 @@ class QueuesTest {
 
     @Test
     void onlyAFullLineTurnsAJobAwayBeforehand() {
-        submit("ann", LARGE, 8 + JobQueue.MOST_WAITING_A_USER);
+        submit("ann", LARGE, 8 + JobQueue.MAX_WAITING_A_USER);
         assertThatThrownBy(() -> jobs.checkRoom("ann", () -> new JobShare("ann", LARGE)))
                 .hasMessageContaining("too busy");
         jobs.checkRoom("ann", () -> new JobShare("ann", SMALL));

@@ -106,7 +106,7 @@ class TurnsTest {
 
     @Test
     void aUserWithTenJobsGetsNoMoreThanAUserWithOne() {
-        holdCore(cpu.upkeep(), () -> {});
+        holdCore(cpu.maintenance(), () -> {});
         queueScans("ann", 10, LARGE, 1000);
         queueScans("bob", 1, LARGE, 4000);
         runAll();
@@ -114,20 +114,20 @@ class TurnsTest {
     }
 
     @Test
-    void aFloodOfSmallJobsStarvesNeitherLargeOnesNorUpkeep() {
-        holdCore(cpu.upkeep(), () -> scan("upkeep", 1000));
+    void aFloodOfSmallJobsStarvesNeitherLargeOnesNorMaintenance() {
+        holdCore(cpu.maintenance(), () -> scan("maintenance", 1000));
         queueScans("large", 1, LARGE, 1000);
         for (int user = 0; user < 40; user++) {
             queueScans("user" + user, 1, SMALL, 100);
         }
         runAll();
         assertThat(amongFirst(4000, "large")).isBetween(300, 500);
-        assertThat(amongFirst(4000, "upkeep")).isBetween(150, 250);
+        assertThat(amongFirst(4000, "maintenance")).isBetween(150, 250);
     }
 
     @Test
     void verificationGoesAheadOfLargeJobsButAFloodOfItStarvesNothing() {
-        holdCore(cpu.upkeep(), () -> scan("upkeep", 3000));
+        holdCore(cpu.maintenance(), () -> scan("maintenance", 3000));
         queueScans("large", 1, LARGE, 3000);
         queueScans("small", 1, SMALL, 4000);
         for (int parcel = 0; parcel < 40; parcel++) {
@@ -137,7 +137,7 @@ class TurnsTest {
         assertThat(amongFirst(5600, "verification")).isBetween(1400, 1800);
         assertThat(amongFirst(5600, "small")).isGreaterThan(3200);
         assertThat(amongFirst(5600, "large")).isGreaterThan(300);
-        assertThat(amongFirst(5600, "upkeep")).isGreaterThan(150);
+        assertThat(amongFirst(5600, "maintenance")).isGreaterThan(150);
     }
 
     @Test

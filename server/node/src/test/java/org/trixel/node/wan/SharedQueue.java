@@ -36,7 +36,7 @@ final class SharedQueue {
     List<Sender> nodes(int count, TrafficClass trafficClass) {
         List<Sender> added = new ArrayList<>();
         while (added.size() < count) {
-            added.add(new Sender(trafficClass, now + added.size() * WanLink.LONGEST_ROUND.toNanos() / count));
+            added.add(new Sender(trafficClass, now + added.size() * WanLink.MAX_ROUND.toNanos() / count));
         }
         senders.addAll(added);
         return added;

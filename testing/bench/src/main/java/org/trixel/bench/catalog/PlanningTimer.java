@@ -23,7 +23,7 @@ import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.JobRecord;
 
 /**
- * Times all that the entry node and the mergers do with a job before they ask for scans, but for the log write: parsing,
+ * Times all that the coordinator and the mergers do with a job before they ask for scans, but for the log write: parsing,
  * binding, the estimate, and listing each chunk's leaves with their holders.
  */
 final class PlanningTimer {

@@ -20,7 +20,7 @@ import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.store.DurableFile;
-import org.trixel.catalog.v1.Founding;
+import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.Head;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.ClusterSpec;
@@ -57,10 +57,10 @@ final class SeededCluster implements AutoCloseable {
     void startVoters(Path catalog) throws IOException {
         List<Member> voters = InitialVoters.of(cluster.federation());
         List<Member> running = voters.subList(0, voters.size() / 2 + 1);
-        Founding.Builder founding =
-                Founding.newBuilder().setId(UUID.randomUUID().toString());
+        Bootstrap.Builder bootstrap =
+                Bootstrap.newBuilder().setId(UUID.randomUUID().toString());
         for (Member voter : voters) {
-            founding.addSeats(new NodeIdentity(Files.createDirectories(catalogOf(voter)), voter)
+            bootstrap.addSeats(new NodeIdentity(Files.createDirectories(catalogOf(voter)), voter)
                     .seat()
                     .id());
         }
@@ -68,10 +68,10 @@ final class SeededCluster implements AutoCloseable {
         try (CatalogReplica replica = new CatalogReplica(catalog, cluster.federation(), 1, () -> {})) {
             head = replica.head();
         }
-        founding.addAllFederation(org.trixel.catalog.peer.CatalogNodeContext.textOf(cluster.federation()));
+        bootstrap.addAllFederation(org.trixel.catalog.peer.CatalogNodeContext.textOf(cluster.federation()));
         for (Member voter : running) {
             NodeIdentity identity = new NodeIdentity(catalogOf(voter), voter);
-            identity.join(founding.build());
+            identity.join(bootstrap.build());
             copyState(catalog, catalogOf(voter));
             checkpoint(catalogOf(voter), identity.seat(), head);
         }

@@ -30,7 +30,7 @@ import org.trixel.model.time.Calendar;
  */
 public final class AnswerChecker {
     /** The reference's time grows with the square of a group's steps. */
-    private static final long LONGEST_WINDOW_MILLIS = 4000 * Calendar.HOUR_MILLIS;
+    private static final long MAX_WINDOW_MILLIS = 4000 * Calendar.HOUR_MILLIS;
 
     private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -88,7 +88,7 @@ public final class AnswerChecker {
     private static boolean isAffordable(JobAnswer answer) {
         return answer.sample().windows().stream()
                 .map(window -> window.query().time())
-                .allMatch(time -> time.end() - time.start() <= LONGEST_WINDOW_MILLIS);
+                .allMatch(time -> time.end() - time.start() <= MAX_WINDOW_MILLIS);
     }
 
     private static void write(JobAnswer answer, Path cases) {

@@ -17,7 +17,7 @@ import org.trixel.piece.cut.CellOwners;
 import org.trixel.piece.cut.PieceCutter;
 import org.trixel.piece.verify.PieceVerifier;
 
-/** What verifying a loader's pieces costs an entry node, beside checking their checksums and bounds alone. One day of each field. */
+/** What verifying a loader's pieces costs a coordinator, beside checking their checksums and bounds alone. One day of each field. */
 public final class VerifyBenchmark {
     private static final int RUNS = 15;
 

@@ -17,7 +17,7 @@ public final class QueryGenerator {
     private static final int DEGREE = Microdegrees.PER_DEGREE;
     private static final double GLOBE_SQUARE_DEGREES = 360 * 180;
     /** An orbiter needs about a day to see every place. */
-    private static final int LEAST_SWATH_HOURS = 23;
+    private static final int MIN_SWATH_HOURS = 23;
 
     private final SyntheticArchive archive;
     private final Zipf place = new Zipf(PLACES);
@@ -69,7 +69,7 @@ public final class QueryGenerator {
         SwathProduct imager = archive.imager();
         // The last hour's partners would depend on how far the background ingest has come.
         TimeRange settled = new TimeRange(imager.times().start(), imager.times().end() - Calendar.HOUR_MILLIS);
-        double hours = Math.max(LEAST_SWATH_HOURS, cells / imager.cellsAnHour() * random.nextDouble(2, 10));
+        double hours = Math.max(MIN_SWATH_HOURS, cells / imager.cellsAnHour() * random.nextDouble(2, 10));
         TimeRange time = recent(settled, swathDaysAgo, hours, random);
         Box region = region(cells, imager, time, DEGREE, random);
         if (random.nextBoolean()) {

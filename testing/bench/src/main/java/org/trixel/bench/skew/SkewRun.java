@@ -35,12 +35,12 @@ import org.trixel.protocol.v1.SplittingProto;
 /** Loads a skewed archive with splitting off and measures; turns it on while jobs run; and measures again. */
 public final class SkewRun {
     private static final int SITES = 3;
-    private static final int MOST_TILES = 10_000;
+    private static final int MAX_TILES = 10_000;
     private static final Duration INTERVAL = Duration.ofSeconds(2);
     /** The map has settled when it has not changed for this long, with jobs running. */
     private static final Duration SETTLED = INTERVAL.multipliedBy(8);
 
-    private static final Duration LONGEST_SPLIT = Duration.ofMinutes(15);
+    private static final Duration MAX_SPLIT = Duration.ofMinutes(15);
 
     /** The default floors are for archives some hundred times as dense as this one at a scale of 1. */
     private static final long FLOOR_BYTES = 1_000_000;
@@ -155,7 +155,7 @@ public final class SkewRun {
             MapReply now = map(1);
             if (now.getIndex() != last.getIndex()) {
                 quiet.progressed();
-            } else if (quiet.waited().compareTo(LONGEST_SPLIT) > 0) {
+            } else if (quiet.waited().compareTo(MAX_SPLIT) > 0) {
                 throw new TrixelException(
                         ErrorCode.DATA_UNAVAILABLE, "Splits stay pending. See `trixel status` and `trixel map`.");
             }
@@ -169,7 +169,7 @@ public final class SkewRun {
         round();
         Collection<Double> busy = scanSecondsDuring(this::round);
         List<SkewReport.Timing> timings = jobs.stream().map(this::time).toList();
-        MapReply map = map(MOST_TILES);
+        MapReply map = map(MAX_TILES);
         List<Long> leaves = map.getLeavesList().stream()
                 .map(leaf -> leaf.getHeat().getBytes())
                 .toList();

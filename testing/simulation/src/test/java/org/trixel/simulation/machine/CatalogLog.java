@@ -183,7 +183,7 @@ public final class CatalogLog {
         if (dice.chance(0.03)) {
             director.after(dice.millis(1, 20_000), () -> append(from, proposal));
         }
-        if (command.hasRestand()) {
+        if (command.hasUpdateMembers()) {
             director.after(dice.millis(10, 5000), this::passSeats);
         }
     }

@@ -17,7 +17,7 @@ import org.trixel.simulation.network.Sockets;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
-/** A simulated federation that is founded with three sites. */
+/** A simulated federation that is bootstrapped with three sites. */
 public final class Cluster {
     private final World world;
     private final Path folder;
@@ -111,7 +111,7 @@ public final class Cluster {
         return world;
     }
 
-    public Federation founders() {
+    public Federation initialMembers() {
         return federation;
     }
 

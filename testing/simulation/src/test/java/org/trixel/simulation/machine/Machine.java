@@ -152,7 +152,7 @@ public final class Machine {
     }
 
     private void assemble(Host process) {
-        Federation federation = cluster.founders();
+        Federation federation = cluster.initialMembers();
         RpcRoutes routes = new RpcRoutes();
         try {
             GrpcNetwork network = new GrpcNetwork(

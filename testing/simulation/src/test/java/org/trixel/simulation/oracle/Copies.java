@@ -71,7 +71,7 @@ record Copies(Cluster cluster) {
         return machine.disk().isIntact(key) || machine.disk().isLost(key);
     }
 
-    /** Counts only copies that may not be swept: a holder's, and a loan of the leaf or of a tile around it. */
+    /** Counts only copies that may not be swept: a holder's, and a hinted copy of the leaf or of a tile around it. */
     void checkRule(String moment, Part part, BiPredicate<Machine, PieceKey> has) {
         List<Member> copies = cluster.members().stream()
                 .filter(machine -> (isHolder(machine, part.leaf()) && has.test(machine, part.key()))

@@ -34,10 +34,10 @@ public final class DiskAudit {
     private final Map<BatchId, StoredBatch> committed = new LinkedHashMap<>();
 
     private Set<BatchId> live = Set.of();
-    private List<Loan> loans = List.of();
+    private List<HintedCopy> hintedCopies = List.of();
     private TileMap map;
 
-    private record Loan(Machine standIn, StoredBatch batch, Tile tile) {}
+    private record HintedCopy(Machine handoffNode, StoredBatch batch, Tile tile) {}
 
     public DiskAudit(Cluster cluster) {
         this.cluster = cluster;
@@ -54,16 +54,16 @@ public final class DiskAudit {
         }
         List<StoredBatch> batches = copies.batches().toList();
         live = batches.stream().map(StoredBatch::id).collect(Collectors.toSet());
-        List<Loan> lentBefore = loans;
-        loans = batches.stream().flatMap(this::loansOf).toList();
+        List<HintedCopy> lentBefore = hintedCopies;
+        hintedCopies = batches.stream().flatMap(this::hintedCopiesOf).toList();
         String moment = entry.getKindCase().name();
         for (StoredBatch batch : batches) {
             if (committed.putIfAbsent(batch.id(), batch) == null) {
                 checkNew(moment, batch);
             }
         }
-        if (entry.hasHandBack()) {
-            lentBefore.stream().filter(this::hasEnded).forEach(this::checkHandBack);
+        if (entry.hasHandoff()) {
+            lentBefore.stream().filter(this::hasEnded).forEach(this::checkHandoff);
         }
         if (entry.hasSwitchOver() && catalog.tileMap().index() != map.index()) {
             checkSwitch(batches, entry.getSwitchOver().getProofs());
@@ -76,7 +76,7 @@ public final class DiskAudit {
                     .flatMap(copies::parts)
                     .forEach(part -> copies.checkRule(moment, part, copies::hasUnlessUnnoticed));
         }
-        if (catalog.tileMap() != map || loans.size() != lentBefore.size()) {
+        if (catalog.tileMap() != map || hintedCopies.size() != lentBefore.size()) {
             batches.stream()
                     .flatMap(copies::parts)
                     .forEach(part -> copies.checkRule(moment, part, copies::hasUnlessLost));
@@ -84,38 +84,39 @@ public final class DiskAudit {
         map = catalog.tileMap();
     }
 
-    private Stream<Loan> loansOf(StoredBatch batch) {
+    private Stream<HintedCopy> hintedCopiesOf(StoredBatch batch) {
         return cluster.machines().stream()
-                .flatMap(machine -> copies.lentTo(machine, batch).stream().map(tile -> new Loan(machine, batch, tile)));
+                .flatMap(machine ->
+                        copies.lentTo(machine, batch).stream().map(tile -> new HintedCopy(machine, batch, tile)));
     }
 
     private void checkNew(String moment, StoredBatch batch) {
         copies.parts(batch).forEach(part -> copies.checkRule(moment, part, copies::hasUnlessUnnoticed));
         if (batch.footprint().stream().anyMatch(Tile::isTimeless)
-                && loansOf(batch).findAny().isPresent()) {
-            world.count("stand-in for a long step");
+                && hintedCopiesOf(batch).findAny().isPresent()) {
+            world.count("handoff node for a long step");
         }
-        if (loansOf(batch).anyMatch(loan -> catalog.tileMap().isSplit(loan.tile()))) {
+        if (hintedCopiesOf(batch).anyMatch(hintedCopy -> catalog.tileMap().isSplit(hintedCopy.tile()))) {
             world.count("commit of a tile that was split meanwhile");
         }
     }
 
-    private boolean hasEnded(Loan loan) {
-        return !copies.lentTo(loan.standIn(), loan.batch()).contains(loan.tile());
+    private boolean hasEnded(HintedCopy hintedCopy) {
+        return !copies.lentTo(hintedCopy.handoffNode(), hintedCopy.batch()).contains(hintedCopy.tile());
     }
 
-    /** Once a stand-in is released, the holders must meet the rule by themselves. */
-    private void checkHandBack(Loan loan) {
+    /** Once a handoff node is released, the holders must meet the rule by themselves. */
+    private void checkHandoff(HintedCopy hintedCopy) {
         world.count("piece handed back");
-        copies.parts(loan.batch(), loan.tile())
+        copies.parts(hintedCopy.batch(), hintedCopy.tile())
                 .forEach(part -> copies.checkRule(
-                        "hand-back",
+                        "handoff",
                         part,
                         (machine, key) ->
                                 copies.isHolder(machine, key.tile()) && copies.hasUnlessUnnoticed(machine, key)));
     }
 
-    /** Where the old copies are released, the new must meet the rule. Later batches' old copies become loans instead. */
+    /** Where the old copies are released, the new must meet the rule. Later batches' old copies become hinted copies instead. */
     private void checkSwitch(List<StoredBatch> batches, ProofSet proofs) {
         List<Part> proven = new ArrayList<>();
         for (Part part : batches.stream().flatMap(copies::parts).toList()) {
@@ -150,7 +151,7 @@ public final class DiskAudit {
     }
 
     private void checkDrop(PieceKey key) {
-        if (!key.rim().equals(Halo.NONE)) {
+        if (!key.supplement().equals(Halo.NONE)) {
             return;
         }
         if (live.contains(key.batch())) {
@@ -162,15 +163,15 @@ public final class DiskAudit {
         }
     }
 
-    /** A change that is pending, a loan, or a piece that a holder does not have intact, or that nobody needs there. */
+    /** A change that is pending, a hinted copy, or a piece that a holder does not have intact, or that nobody needs there. */
     public Optional<String> anyDisorder() {
         if (!map.moves().isEmpty() || !map.pendingSplits().isEmpty()) {
             return Optional.of(
                     "%d moves and %s are pending".formatted(map.moves().size(), map.pendingSplits()));
         }
-        if (!loans.isEmpty()) {
-            Loan loan = loans.getFirst();
-            return Optional.of(loan.standIn().member() + " still stands in for " + loan.tile());
+        if (!hintedCopies.isEmpty()) {
+            HintedCopy hintedCopy = hintedCopies.getFirst();
+            return Optional.of(hintedCopy.handoffNode().member() + " still stands in for " + hintedCopy.tile());
         }
         List<PieceKey> wanted =
                 copies.batches().flatMap(copies::parts).map(Part::key).toList();

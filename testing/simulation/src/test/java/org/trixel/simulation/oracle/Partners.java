@@ -20,7 +20,7 @@ public enum Partners {
     TIMELESS_NEAR(Archive.LAND, "match: radius, km: " + Partners.NEAR_KM + ", reduce: sum"),
     BOUNDS_CELL(Archive.MEANS, "match: cell, within: bounds"),
     BOUNDS_TRIXEL(Archive.MEANS, "match: trixel, level: 0, within: bounds, reduce: sum"),
-    /** Takes short steps from rims, and long ones from the neighbouring timeless tiles. */
+    /** Takes short steps from halo supplements, and long ones from the neighbouring timeless tiles. */
     BOUNDS_NEAR(Archive.MEANS, "match: radius, km: " + Partners.NEAR_KM + ", within: bounds, reduce: sum");
 
     /** No two cells are within 100 km of being this far apart, so rounding does not matter. */

@@ -36,7 +36,7 @@ public record Wiretap(World world) implements Sockets.Tap {
         boolean raw = frame.getPartial().getRawBytes() > 0;
         world.check(!raw || !crosses, "Raw cells crossed between sites");
         if (frame.hasPartial() || frame.hasHalo()) {
-            world.count((raw ? "raw" : frame.hasHalo() ? "rim" : "partial")
+            world.count((raw ? "raw" : frame.hasHalo() ? "halo supplement" : "partial")
                     + (crosses ? " across sites" : " within a site"));
         }
     }

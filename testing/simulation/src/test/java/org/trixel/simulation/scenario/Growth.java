@@ -42,7 +42,7 @@ record Growth(
     List<KindCase> entries() {
         List<KindCase> kinds = new ArrayList<>();
         if (changesMembers) {
-            kinds.addAll(List.of(KindCase.JOIN, KindCase.RESTAND));
+            kinds.addAll(List.of(KindCase.JOIN, KindCase.UPDATE_MEMBERS));
         }
         if (changesTheMap()) {
             kinds.addAll(List.of(KindCase.BEGIN, KindCase.SWITCH_OVER, KindCase.SWITCH_OVER, KindCase.CANCEL));

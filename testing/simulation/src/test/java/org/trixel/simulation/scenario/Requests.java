@@ -24,7 +24,7 @@ final class Requests {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
     /** The longest that a request may take in all, while faults last for a minute at most. */
-    private static final Duration LONGEST_REQUEST = Duration.ofMinutes(10);
+    private static final Duration MAX_REQUEST = Duration.ofMinutes(10);
 
     private final Cluster cluster;
     private final World world;
@@ -65,8 +65,8 @@ final class Requests {
 
     /** @param isRightRefusal is asked in the client's process, at the moment of the refusal */
     void make(String kind, Object what, Predicate<ErrorCode> isRightRefusal, Consumer<TrixelClient> action) {
-        Host host =
-                new Host(world, "user" + ++clients, dice.pick(cluster.founders().sites()));
+        Host host = new Host(
+                world, "user" + ++clients, dice.pick(cluster.initialMembers().sites()));
         CompletableFuture<Boolean> ended = new CompletableFuture<>();
         running.put(host, ended);
         world.note(host, "at", host.site(), "begins", kind, what);
@@ -93,7 +93,7 @@ final class Requests {
             ended.complete(true);
         });
         try {
-            ended.get(LONGEST_REQUEST.toSeconds(), TimeUnit.SECONDS);
+            ended.get(MAX_REQUEST.toSeconds(), TimeUnit.SECONDS);
         } catch (TimeoutException | ExecutionException | InterruptedException e) {
             throw new AssertionError("The %s of %s hangs".formatted(kind, host), e);
         }

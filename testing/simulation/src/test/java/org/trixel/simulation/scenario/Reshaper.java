@@ -22,7 +22,7 @@ import org.trixel.simulation.world.Dice;
 
 /**
  * A planner without sense: it begins and cancels splits and moves at random, from any node and by that node's view.
- * The real steward does the rest.
+ * The real maintenance controller does the rest.
  */
 final class Reshaper {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -40,7 +40,7 @@ final class Reshaper {
     Reshaper(Cluster cluster) {
         this.cluster = cluster;
         dice = cluster.world().dice();
-        hot = dice.shuffled(Archive.tiles(cluster.founders().tiling())).subList(0, dice.between(1, 4));
+        hot = dice.shuffled(Archive.tiles(cluster.initialMembers().tiling())).subList(0, dice.between(1, 4));
     }
 
     Tile drawHotTile() {

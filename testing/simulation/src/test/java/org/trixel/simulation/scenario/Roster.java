@@ -19,7 +19,7 @@ import org.trixel.simulation.world.World;
 /** An operator who adds, weighs, drains and removes nodes, and repeats each command until it has worked. */
 final class Roster {
     /** While faults last for a minute at most. */
-    private static final Duration LONGEST_CHANGE = Duration.ofMinutes(4);
+    private static final Duration MAX_CHANGE = Duration.ofMinutes(4);
 
     private final Cluster cluster;
     private final World world;
@@ -40,8 +40,8 @@ final class Roster {
         InterruptibleWaits.sleep(dice.millis(1, 4000));
         switch (dice.between(0, 5)) {
             case 0 -> addASite();
-            case 1 -> weigh(join(dice.pick(cluster.founders().sites())));
-            case 2 -> retire(join(dice.pick(cluster.founders().sites())));
+            case 1 -> weigh(join(dice.pick(cluster.initialMembers().sites())));
+            case 2 -> retire(join(dice.pick(cluster.initialMembers().sites())));
             case 3 -> replaceDead(dice.pick(nemesis.doomed()));
             default -> replace(dice.pick(cluster.machines()));
         }
@@ -116,7 +116,7 @@ final class Roster {
     }
 
     private void until(String what, BooleanSupplier isDone, Runnable attempt) {
-        for (IdleTimeout idleTimeout = new IdleTimeout(LONGEST_CHANGE); !isDone.getAsBoolean(); ) {
+        for (IdleTimeout idleTimeout = new IdleTimeout(MAX_CHANGE); !isDone.getAsBoolean(); ) {
             world.check(!idleTimeout.isOver(), "The %s never ends", what);
             attempt.run();
             InterruptibleWaits.sleep(Duration.ofMillis(500));

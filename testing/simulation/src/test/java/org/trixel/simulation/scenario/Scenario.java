@@ -31,7 +31,7 @@ final class Scenario {
     private static final int USERS = 3;
     private static final int REQUESTS_EACH = 3;
     private static final List<Archive> DROPPED = List.of(Archive.CLOUD, Archive.TRACK);
-    private static final Duration LONGEST_RECOVERY = Duration.ofMinutes(3);
+    private static final Duration MAX_RECOVERY = Duration.ofMinutes(3);
 
     private final Cluster cluster;
     private final World world;
@@ -162,7 +162,7 @@ final class Scenario {
                 taskGroup.start(() -> useForAWhile(users::doAnything));
             }
             taskGroup.start(() -> useForAWhile(users::doAnythingWithLongSteps));
-            // In few schedules, since rims take more steps than all the rest.
+            // In few schedules, since halo supplements take more steps than all the rest.
             for (int widenings = dice.pick(List.of(0, 0, 0, 0, 0, 0, 0, 0, 1, 2)); widenings > 0; widenings--) {
                 taskGroup.start(() -> widenSoon(Archive.RAIN));
             }
@@ -231,7 +231,7 @@ final class Scenario {
 
     /** The disks may take longer than {@code status} does: rot is found by the scrub, and leftovers by the sweep. */
     private void awaitOrder(boolean withoutGarbage) {
-        IdleTimeout idleTimeout = new IdleTimeout(LONGEST_RECOVERY);
+        IdleTimeout idleTimeout = new IdleTimeout(MAX_RECOVERY);
         for (Optional<String> disorder; (disorder = anyDisorder(withoutGarbage)).isPresent(); ) {
             world.check(!idleTimeout.isOver(), "No recovery: %s", disorder.get());
             InterruptibleWaits.sleep(Duration.ofSeconds(2));

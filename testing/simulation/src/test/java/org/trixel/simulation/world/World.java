@@ -15,7 +15,7 @@ public final class World {
     /** An odd multiplier that stirs all bits. */
     private static final long STIR = 0x9E3779B97F4A7C15L;
 
-    private static final long MOST_STEPS = 20_000_000;
+    private static final long MAX_STEPS = 20_000_000;
 
     /**
      * @param order breaks ties
@@ -63,7 +63,7 @@ public final class World {
         Thread main = director.start(() -> script.accept(director));
         while (failure == null && main.isAlive()) {
             Event event = events.poll();
-            if (event == null || ++steps > MOST_STEPS) {
+            if (event == null || ++steps > MAX_STEPS) {
                 fail(new AssertionError("The schedule never ends"));
                 break;
             }

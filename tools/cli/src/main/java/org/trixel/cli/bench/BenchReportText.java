@@ -14,7 +14,7 @@ import org.trixel.cli.terminal.HumanFormat;
 
 /** The benchmark's reports, for people. */
 final class BenchReportText {
-    private static final int MOST_PROBLEMS_SHOWN = 5;
+    private static final int MAX_PROBLEMS_SHOWN = 5;
 
     private BenchReportText() {}
 
@@ -83,7 +83,7 @@ final class BenchReportText {
 
     static String problems(String title, List<String> all) {
         return all.stream()
-                .limit(MOST_PROBLEMS_SHOWN)
+                .limit(MAX_PROBLEMS_SHOWN)
                 .collect(Collectors.joining("\n    ", "  " + all.size() + " " + title + ", among them:\n    ", ""));
     }
 

@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
         description = "Fills a catalog with an archive's metadata, then times planning and a new node's start.")
 final class CatalogCommand extends StagedCommand {
     /** With fewer, the whole log would still be kept, and the new node would copy no state. */
-    private static final long FEWEST_INGESTS = 20_000;
+    private static final long MIN_INGESTS = 20_000;
 
     @Option(names = "--ingests", paramLabel = "N", description = "Splits and jobs scale with it (default: 3000000).")
     long ingests = 3_000_000;
@@ -27,8 +27,8 @@ final class CatalogCommand extends StagedCommand {
 
     @Override
     boolean perform() throws IOException {
-        if (ingests < FEWEST_INGESTS) {
-            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "--ingests must be at least %d.", FEWEST_INGESTS);
+        if (ingests < MIN_INGESTS) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "--ingests must be at least %d.", MIN_INGESTS);
         }
         CatalogReport report = new CatalogBenchmark(dir, ingests, keep).run(terminal()::note);
         terminal().answer(report, report::describe);

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 /** How far jobs may look into a dataset. */
 final class HaloOptions {
     /** More than once round the Earth. */
-    private static final int MOST_KILOMETRES = 50_000;
+    private static final int MAX_KILOMETRES = 50_000;
 
     @Option(
             names = "--halo-km",
@@ -31,11 +31,11 @@ final class HaloOptions {
     }
 
     OptionalLong millimetres() {
-        if (kilometres.filter(km -> !(km >= 0 && km <= MOST_KILOMETRES)).isPresent()) {
+        if (kilometres.filter(km -> !(km >= 0 && km <= MAX_KILOMETRES)).isPresent()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "--halo-km must lie between 0 and %d, not %s.",
-                    MOST_KILOMETRES,
+                    MAX_KILOMETRES,
                     kilometres.get());
         }
         return kilometres.stream().mapToLong(Distance::ofKilometres).findAny();

@@ -26,7 +26,7 @@ final class ClusterGrowth {
             name = "add-node",
             description = "Starts a new node, and returns when it serves. Its share of the data follows.")
     static final class AddNode extends ClusterCommand.InFolder {
-        private static final int MOST_AT_ONCE = 50;
+        private static final int MAX_AT_ONCE = 50;
 
         @Option(
                 names = "--site",
@@ -43,9 +43,9 @@ final class ClusterGrowth {
 
         @Override
         public void run() {
-            if (count < 1 || count > MOST_AT_ONCE) {
+            if (count < 1 || count > MAX_AT_ONCE) {
                 throw new TrixelException(
-                        ErrorCode.BAD_ARGUMENT, "--count must be from 1 to %d, not %d.", MOST_AT_ONCE, count);
+                        ErrorCode.BAD_ARGUMENT, "--count must be from 1 to %d, not %d.", MAX_AT_ONCE, count);
             }
             List<LocalNode> added;
             try (var _ = new ProgressLine(terminal(), "Starting " + HumanFormat.count(count, "node"))) {

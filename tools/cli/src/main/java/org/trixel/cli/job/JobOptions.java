@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 
 /** Which job, at which version. */
 final class JobOptions {
-    private static final int MOST_BYTES = 16 << 20;
+    private static final int MAX_BYTES = 16 << 20;
 
     @Parameters(paramLabel = "JOB.yaml", description = "The job, in YAML or JSON.")
     Path file;
@@ -60,13 +60,13 @@ final class JobOptions {
 
     private static String read(Path path) {
         try (InputStream input = Files.newInputStream(path)) {
-            byte[] bytes = input.readNBytes(MOST_BYTES + 1);
-            if (bytes.length > MOST_BYTES) {
+            byte[] bytes = input.readNBytes(MAX_BYTES + 1);
+            if (bytes.length > MAX_BYTES) {
                 throw new TrixelException(
                         ErrorCode.BAD_JOB,
                         "%s is too large: a job or its regions may have %d MiB.",
                         path,
-                        MOST_BYTES >> 20);
+                        MAX_BYTES >> 20);
             }
             return StandardCharsets.UTF_8
                     .newDecoder()

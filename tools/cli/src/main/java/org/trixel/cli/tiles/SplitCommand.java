@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
             "Returns when jobs and ingests use the new tiles."
         })
 public final class SplitCommand extends ClientCommand {
-    private static final int MOST_TILES = 1000;
+    private static final int MAX_TILES = 1000;
 
     @Mixin
     SelectionOptions tiles;
@@ -63,12 +63,12 @@ public final class SplitCommand extends ClientCommand {
     /** The tiles are looked up once, so that going on at another node does not split their children too. */
     private Done split(TileMapClient client, SelectionProto selection, ProgressListener progress) {
         int finerLevels = levels.orElse(parts.isPresent() ? 0 : 1);
-        MapReply map = client.leavesToSplit(selection, MOST_TILES, finerLevels, parts.orElse(1));
+        MapReply map = client.leavesToSplit(selection, MAX_TILES, finerLevels, parts.orElse(1));
         if (map.getHasMoreLeaves()) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "That names over %d tiles. Give a smaller place or a shorter time.",
-                    MOST_TILES);
+                    MAX_TILES);
         }
         Done done = new Done(MapView.of(map).tiles(), finerLevels, parts.orElse(1));
         List<TileProto> named = map.getLeavesList().stream()

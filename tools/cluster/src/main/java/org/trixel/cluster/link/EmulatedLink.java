@@ -4,8 +4,8 @@ import java.time.Duration;
 
 /** One direction between two sites: a delay, and a capacity that all connections share. Thread-safe. */
 final class EmulatedLink {
-    private static final int LARGEST_PACKET = 64 << 10;
-    private static final int SMALLEST_PACKET = 1500;
+    private static final int MAX_PACKET = 64 << 10;
+    private static final int MIN_PACKET = 1500;
     private static final double PACKET_NANOS = 1e6;
 
     /** A sender that wakes late may use this much of the idle time behind it, or a link would never be full. */
@@ -31,7 +31,7 @@ final class EmulatedLink {
 
     /** How much a connection may send in one turn: about a millisecond's worth. */
     int packetBytes() {
-        return Math.clamp((long) (PACKET_NANOS / nanosPerByte), SMALLEST_PACKET, LARGEST_PACKET);
+        return Math.clamp((long) (PACKET_NANOS / nanosPerByte), MIN_PACKET, MAX_PACKET);
     }
 
     /** Queues a packet behind those of all connections, and returns when its last byte will have left. */

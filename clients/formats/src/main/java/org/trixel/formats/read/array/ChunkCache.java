@@ -13,7 +13,7 @@ public final class ChunkCache {
     /** Covers the key and the map's entry, which matter where chunks are tiny. */
     private static final int OVERHEAD_BYTES = 200;
 
-    private static final int LARGEST_SCRATCH_BYTES = 4 << 20;
+    private static final int MAX_SCRATCH_BYTES = 4 << 20;
 
     private final long capacityBytes;
     private final LinkedHashMap<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
@@ -47,7 +47,7 @@ public final class ChunkCache {
 
     /** An array with any content. It is the last one if that will do, since the processor's cache still holds that. */
     byte[] scratch(int length) {
-        if (length > LARGEST_SCRATCH_BYTES) {
+        if (length > MAX_SCRATCH_BYTES) {
             return new byte[length];
         }
         if (scratch.length != length) {

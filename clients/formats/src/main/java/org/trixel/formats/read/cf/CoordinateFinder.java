@@ -16,7 +16,7 @@ import org.trixel.model.error.TrixelException;
 
 /** Finds each variable's latitude, longitude and time, from the user's hints or else as CF says. */
 final class CoordinateFinder {
-    private static final int MOST_DATE_FIELDS = 7;
+    private static final int MAX_DATE_FIELDS = 7;
 
     private final ArrayDirectory directory;
     private final PositionCheck positionCheck;
@@ -43,7 +43,7 @@ final class CoordinateFinder {
                 CoordinateRole.LONGITUDE,
                 resolve(CoordinateRole.LONGITUDE, hints.longitude().stream().toList()));
         hinted.put(CoordinateRole.TIME, resolve(CoordinateRole.TIME, hints.time()));
-        if (hints.time().size() > MOST_DATE_FIELDS) {
+        if (hints.time().size() > MAX_DATE_FIELDS) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "Option 'time' takes one variable; a reference time and the offsets from it; or year, month and day and then up to hour, minute, second and"

@@ -20,7 +20,7 @@ import org.trixel.model.dataset.GridAxes;
 /** A file's geometry, and the order in which its cells are handed out. */
 record FileGeometry(Geometry geometry, ArrayPlane plane) {
     /** A row, and an axis, must fit in memory many times over. */
-    private static final int LONGEST_ROW = 1 << 22;
+    private static final int MAX_ROW = 1 << 22;
 
     static FileGeometry of(CoordinateFrame frame, FileUnits fileUnits, ChunkCache cache) throws IOException {
         ArrayPlane plane = inFileOrder(frame.cellDimensions());
@@ -47,7 +47,7 @@ record FileGeometry(Geometry geometry, ArrayPlane plane) {
         if (rows * plane.columns() == 0) {
             throw new UnreadableFile("it has no cells. Leave it out");
         }
-        if (rows > Integer.MAX_VALUE || plane.columns() > LONGEST_ROW) {
+        if (rows > Integer.MAX_VALUE || plane.columns() > MAX_ROW) {
             throw new UnreadableFile(
                     "it has %.0f rows of %d cells, which is too many. Split it", rows, plane.columns());
         }
@@ -72,7 +72,7 @@ record FileGeometry(Geometry geometry, ArrayPlane plane) {
 
     /** A float32 axis is read as its shortest decimals, which is what its author wrote: 30.05, not 30.049999. */
     private static double[] degrees(FileArray axis, ChunkCache cache) throws IOException {
-        if (axis.shape()[0] > LONGEST_ROW) {
+        if (axis.shape()[0] > MAX_ROW) {
             throw new UnreadableFile(
                     "%s has %d values, which is too many. Split the grid", axis.path(), axis.shape()[0]);
         }

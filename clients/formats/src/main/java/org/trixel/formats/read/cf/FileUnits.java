@@ -17,7 +17,7 @@ import org.trixel.model.time.TimeRange;
 
 /** A file's units: a grid's time steps, or a swath's one granule. */
 record FileUnits(Schema.Timing timing, List<IngestUnit> units) {
-    private static final int MOST_STEPS = 1 << 21;
+    private static final int MAX_STEPS = 1 << 21;
 
     /** The one step of a file that is dated by its attributes. */
     static FileUnits of(TimeCoverage coverage) {
@@ -42,8 +42,8 @@ record FileUnits(Schema.Timing timing, List<IngestUnit> units) {
         double count = timeCoordinates.dimensions().stream()
                 .mapToDouble(ArrayDimension::length)
                 .reduce(1, (a, b) -> a * b);
-        if (count < 1 || count > MOST_STEPS) {
-            throw new UnreadableFile("it has %.0f time steps, and a file may have 1 to %d", count, MOST_STEPS);
+        if (count < 1 || count > MAX_STEPS) {
+            throw new UnreadableFile("it has %.0f time steps, and a file may have 1 to %d", count, MAX_STEPS);
         }
         long[] times = times(timeCoordinates, ArrayPlane.oneColumn(timeCoordinates.dimensions()), cache);
         Optional<FileArray> bounds = timeCoordinates instanceof TimeCoordinates.Elapsed elapsed

@@ -20,7 +20,7 @@ import org.trixel.model.error.TrixelException;
  * @param leftOut the reason for each other variable, by its path; coordinates are not listed
  */
 record VariableSelection(CoordinateFrame frame, List<FileArray> variables, Map<String, String> leftOut) {
-    private static final int MOST_LAYERS = 1 << 16;
+    private static final int MAX_LAYERS = 1 << 16;
     private static final int REASONS_SHOWN = 4;
 
     /** Timed variables come before timeless ones, and then the frame that has the most. */
@@ -122,8 +122,8 @@ record VariableSelection(CoordinateFrame frame, List<FileArray> variables, Map<S
         double layers = frame.furtherDimensionsOf(array).stream()
                 .mapToDouble(ArrayDimension::length)
                 .reduce(1, (a, b) -> a * b);
-        if (layers < 1 || layers > MOST_LAYERS) {
-            throw new UnreadableFile("it has %.0f values for each cell, and may have 1 to %d", layers, MOST_LAYERS);
+        if (layers < 1 || layers > MAX_LAYERS) {
+            throw new UnreadableFile("it has %.0f values for each cell, and may have 1 to %d", layers, MAX_LAYERS);
         }
         Accumulations.checkNotRunningTotals(array, frame, directory);
         var _ = new ValueDecoder(array);

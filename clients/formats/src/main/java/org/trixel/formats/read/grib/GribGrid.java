@@ -13,8 +13,8 @@ import ucar.unidata.util.GaussianLatitudes;
 record GribGrid(ByteBuffer section) {
     private static final int REGULAR = 0;
     private static final int GAUSSIAN = 40;
-    private static final int MOST_POINTS = 1 << 26;
-    private static final int MOST_PARALLELS = 4000;
+    private static final int MAX_POINTS = 1 << 26;
+    private static final int MAX_PARALLELS = 4000;
 
     private static final int WESTWARD = 0x80;
     private static final int BY_COLUMN = 0x20;
@@ -32,7 +32,7 @@ record GribGrid(ByteBuffer section) {
         if (rows() < 1
                 || columns() < 1
                 || (long) rows() * columns() != section.getInt(6)
-                || section.getInt(6) > MOST_POINTS) {
+                || section.getInt(6) > MAX_POINTS) {
             throw new UnreadableFile("its grid of %d by %d points is damaged, or too large", rows(), columns());
         }
     }
@@ -67,7 +67,7 @@ record GribGrid(ByteBuffer section) {
 
     private double[] gaussian(double first, double last) {
         int parallels = section.getInt(67);
-        if (parallels < 1 || parallels > MOST_PARALLELS) {
+        if (parallels < 1 || parallels > MAX_PARALLELS) {
             throw UnreadableFile.damaged("a Gaussian grid has %d parallels".formatted(parallels));
         }
         double slack = 0.01;

@@ -29,7 +29,7 @@ final class GribMessages {
     private static final int END_BYTES = 4;
 
     /** Messages may have a bulletin's heading, or padding, between them. */
-    private static final int LONGEST_GAP = 512;
+    private static final int MAX_GAP = 512;
 
     /** Before the first message there may be a longer header, of text and padding only. */
     private static final int MAX_HEADER_BYTES = 1 << 16;
@@ -64,7 +64,7 @@ final class GribMessages {
 
     List<GribField> read() throws IOException {
         for (long position = headerLength(bytes).orElse(0); position < bytes.size(); ) {
-            String next = text(position, Math.min(LONGEST_GAP, bytes.size() - position));
+            String next = text(position, Math.min(MAX_GAP, bytes.size() - position));
             int gap = next.indexOf("GRIB");
             if (gap >= 0 && !next.substring(0, gap).contains("7777")) {
                 position = readMessage(position + gap);

@@ -12,7 +12,7 @@ import org.trixel.formats.read.array.UnreadableFile;
  * library in circles, and headers are shown as {@link NewLayouts} rewrites them.
  */
 final class StructureChannel implements SeekableByteChannel {
-    private static final int LEAST_COST_BYTES = 1024;
+    private static final int MIN_COST_BYTES = 1024;
 
     private final FileBytes file;
     private final NewLayouts layouts;
@@ -31,7 +31,7 @@ final class StructureChannel implements SeekableByteChannel {
         // been ruled out by then, so the excess is given as zeros.
         int wanted = into.remaining();
         file.require(position, Math.min(wanted, 1));
-        allowanceBytes -= Math.max(LEAST_COST_BYTES, wanted);
+        allowanceBytes -= Math.max(MIN_COST_BYTES, wanted);
         if (allowanceBytes < 0 || wanted > file.size()) {
             throw UnreadableFile.damaged("its structure has no end");
         }

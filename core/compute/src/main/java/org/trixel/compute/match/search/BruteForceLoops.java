@@ -223,7 +223,7 @@ final class BruteForceLoops {
             FloatVector z = down.sub(partners.down[partner]);
             IntVector key = x.fma(x, y.fma(y, z.mul(z)))
                     .reinterpretAsInts()
-                    .and(-BruteForceSearch.MOST_PARTNERS)
+                    .and(-BruteForceSearch.MAX_PARTNERS)
                     .or(partner);
             key = nothing.blend(
                     key,
@@ -283,7 +283,7 @@ final class BruteForceLoops {
         FloatVector farthest = first.mul(BruteForceSearch.SLACK).add(doubt);
         IntVector found = IntVector.broadcast(INTS, BruteForceNearest.DOUBTFUL)
                 .blend(
-                        key.and(BruteForceSearch.MOST_PARTNERS - 1),
+                        key.and(BruteForceSearch.MAX_PARTNERS - 1),
                         farthest.lt(second).and(farthest.lt(limit)).cast(INTS))
                 .blend(
                         beyond,

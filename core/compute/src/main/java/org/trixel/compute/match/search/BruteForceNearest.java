@@ -38,7 +38,7 @@ public final class BruteForceNearest extends BruteForceSearch {
             loops.compare(queries, from, partners.points, listed, count, window, found, seconds);
             long doubtful = loops.decide(found, seconds, from, doubt, limit, beyond);
             doubts += Long.bitCount(doubtful);
-            if (count > MOST_LISTED || areTooMany(doubts)) {
+            if (count > MAX_LISTED || areTooMany(doubts)) {
                 return null;
             }
             for (; doubtful != 0; doubtful &= doubtful - 1) {

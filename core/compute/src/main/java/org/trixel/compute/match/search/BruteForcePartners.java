@@ -13,13 +13,13 @@ import org.trixel.piece.PointPatch;
 
 /** The cells of a swath that lie in a box around one driving patch, numbered from 0. Its arrays serve one patch after another. */
 final class BruteForcePartners {
-    final BruteForcePoints points = new BruteForcePoints(BruteForceSearch.MOST_PARTNERS);
+    final BruteForcePoints points = new BruteForcePoints(BruteForceSearch.MAX_PARTNERS);
 
-    private final int[] latitudes = new int[BruteForceSearch.MOST_PARTNERS];
-    private final int[] longitudes = new int[BruteForceSearch.MOST_PARTNERS];
+    private final int[] latitudes = new int[BruteForceSearch.MAX_PARTNERS];
+    private final int[] longitudes = new int[BruteForceSearch.MAX_PARTNERS];
 
     /** For each, its patch times {@link Patch#MAX_CELLS} plus its cell there. */
-    private final int[] origins = new int[BruteForceSearch.MOST_PARTNERS];
+    private final int[] origins = new int[BruteForceSearch.MAX_PARTNERS];
 
     private final long[] inside = new long[Layer.WORDS];
     private final PointBuffer buffer = new PointBuffer();
@@ -53,7 +53,7 @@ final class BruteForcePartners {
         int count = points.count;
         for (int first = 0; first < patch.cellCount(); first += Long.SIZE) {
             long bits = inside[first / Long.SIZE] & -1L >>> Math.max(0, first + Long.SIZE - patch.cellCount());
-            if (count + Long.bitCount(bits) > BruteForceSearch.MOST_PARTNERS) {
+            if (count + Long.bitCount(bits) > BruteForceSearch.MAX_PARTNERS) {
                 return false;
             }
             for (; bits != 0; bits &= bits - 1) {

@@ -12,7 +12,7 @@ public final class BruteForceRadius extends BruteForceSearch {
     /** In units of the partners' spacing. A wider search gains more from a tree, which takes whole nodes at once. */
     private static final double FARTHEST = 4;
 
-    private final int[] found = new int[MOST_PARTNERS];
+    private final int[] found = new int[MAX_PARTNERS];
 
     public interface Pairs {
         /** @param queries bit {@code i} stands for the driving cell {@code from + i} */
@@ -32,7 +32,7 @@ public final class BruteForceRadius extends BruteForceSearch {
         float inner = Math.max(0, limit / SLACK - doubt);
         for (int from = 0, doubts = 0; from < queries.count; from += BruteForceLoops.LANES) {
             int count = listAround(from);
-            if (count > MOST_LISTED || areTooMany(doubts)) {
+            if (count > MAX_LISTED || areTooMany(doubts)) {
                 return false;
             }
             loops.findWithin(

@@ -23,15 +23,15 @@ import org.trixel.piece.simd.VectorKernels;
  * another.
  */
 abstract class BruteForceSearch {
-    static final int MOST_PARTNERS = 1 << 12;
+    static final int MAX_PARTNERS = 1 << 12;
 
     /** More than the factor by which two chords err for their own roundings, and for the bits that their keys have lost. */
     static final float SLACK = 1 + 0x1.2p-11f;
 
     /** For one vector of queries. Beyond this, an index does better. */
-    static final int MOST_LISTED = 400;
+    static final int MAX_LISTED = 400;
 
-    private static final int FEWEST_QUERIES_A_DOUBT = 8;
+    private static final int MIN_QUERIES_A_DOUBT = 8;
 
     private static final VectorKernels<Optional<BruteForceLoops>> LOOPS = new VectorKernels<>(
             Optional.empty(), () -> Optional.of(new BruteForceLoops()), loops -> rehearsal(loops.orElseThrow()));
@@ -39,9 +39,9 @@ abstract class BruteForceSearch {
     final long millimetres;
     final BruteForcePoints queries = new BruteForcePoints(Patch.MAX_CELLS);
     final BruteForcePartners partners = new BruteForcePartners();
-    final int[] listed = new int[MOST_PARTNERS];
+    final int[] listed = new int[MAX_PARTNERS];
     private final TimeEligibility.Within within;
-    private final float[] scratch = new float[MOST_PARTNERS];
+    private final float[] scratch = new float[MAX_PARTNERS];
 
     BruteForceLoops loops;
 
@@ -95,7 +95,7 @@ abstract class BruteForceSearch {
 
     /** Exact distances are slow, so a patch that is full of ties is declined. */
     final boolean areTooMany(int doubts) {
-        return doubts > 2 * BruteForceLoops.LANES + queries.count / FEWEST_QUERIES_A_DOUBT;
+        return doubts > 2 * BruteForceLoops.LANES + queries.count / MIN_QUERIES_A_DOUBT;
     }
 
     private static Runnable rehearsal(BruteForceLoops loops) {

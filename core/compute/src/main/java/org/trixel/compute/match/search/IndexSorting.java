@@ -6,7 +6,7 @@ import java.util.stream.LongStream;
 
 /** Works on orders: arrays of item numbers, sorted by keys that are kept elsewhere. */
 public final class IndexSorting {
-    private static final int MOST_DIGIT_BITS = 11;
+    private static final int MAX_DIGIT_BITS = 11;
 
     private IndexSorting() {}
 
@@ -31,7 +31,7 @@ public final class IndexSorting {
             least = Math.min(least, keys[item]);
             greatest = Math.max(greatest, keys[item]);
         }
-        int digitBits = Math.clamp(bitLength(source.length), 1, MOST_DIGIT_BITS);
+        int digitBits = Math.clamp(bitLength(source.length), 1, MAX_DIGIT_BITS);
         int[] target = new int[source.length];
         for (int shift = 0; shift < bitLength(greatest - least); shift += digitBits) {
             distribute(source, target, keys, least, shift, (1 << digitBits) - 1);

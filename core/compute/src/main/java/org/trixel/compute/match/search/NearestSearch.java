@@ -17,7 +17,7 @@ public final class NearestSearch extends TreeSearch {
     private static final double FIRST_HALF_SIDE = 0.75;
 
     /** A square with more cells and rows than this costs more than the tree. */
-    private static final int MOST_SCANNED = 400;
+    private static final int MAX_SCANNED = 400;
 
     private static final long PLACE_MASK = (1 << CellGroup.NUMBER_BITS) - 1;
     private static final long NOTHING = Long.MAX_VALUE;
@@ -142,7 +142,7 @@ public final class NearestSearch extends TreeSearch {
             int from = buckets.start(row, firstColumn);
             int to = buckets.start(row, endColumn);
             scanned += to - from;
-            if (scanned > MOST_SCANNED) {
+            if (scanned > MAX_SCANNED) {
                 return false;
             }
             for (int place = from; place < to; place++) {

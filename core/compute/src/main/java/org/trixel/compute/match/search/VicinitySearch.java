@@ -40,14 +40,14 @@ public final class VicinitySearch {
     /** How far a search goes, in buckets. Three strips span it. */
     private static final int FARTHEST = 4;
 
-    private static final int LONGEST_RUN = 48;
+    private static final int MAX_RUN = 48;
     private static final long ENTRY_MASK = (1 << VicinityGrid.ENTRY_BITS) - 1;
 
     private final TimeEligibility.Within within;
     private final long millimetres;
     private final double radius;
     private final VicinityGrid vicinity = new VicinityGrid();
-    private final int[] listed = new int[4 * LONGEST_RUN];
+    private final int[] listed = new int[4 * MAX_RUN];
 
     /** All cells this near to a query are in the vicinity. */
     private double reach;
@@ -133,7 +133,7 @@ public final class VicinitySearch {
             int bucket = vicinity.bucketOf(north, east);
             int from = vicinity.start(bucket - 1);
             int to = vicinity.start(bucket + 2);
-            if (to - from > LONGEST_RUN) {
+            if (to - from > MAX_RUN) {
                 found[query] = OPEN;
                 continue;
             }

@@ -11,7 +11,7 @@ import org.trixel.piece.Patch;
  */
 public final class JoinMap {
     /** So that a patch's number and a cell there fit in two bytes, with number 0 for no partner. */
-    private static final int MOST_PATCHES = Character.MAX_VALUE / Patch.MAX_CELLS;
+    private static final int MAX_PATCHES = Character.MAX_VALUE / Patch.MAX_CELLS;
 
     private static final int SPARE = 16;
 
@@ -69,7 +69,7 @@ public final class JoinMap {
             }
             partners[1 + run] = (char) (numbers[patch] * Patch.MAX_CELLS + found[run] % Patch.MAX_CELLS);
         }
-        return used > MOST_PATCHES ? null : new JoinMap(starts, partners, Arrays.copyOf(patches, used), lacksPartners);
+        return used > MAX_PATCHES ? null : new JoinMap(starts, partners, Arrays.copyOf(patches, used), lacksPartners);
     }
 
     /** A bit for each driving cell that starts a run. The caller must not change it. */

@@ -14,7 +14,7 @@ import org.trixel.piece.PointPatch;
 
 /** Finds those of a swath's patches that are near a driving patch, from their headers alone. */
 public final class NearPatches {
-    private static final int MOST_NEAR = 256;
+    private static final int MAX_NEAR = 256;
 
     private final TimeEligibility.Within within;
     private final long millimetres;
@@ -44,7 +44,7 @@ public final class NearPatches {
         TimeRange eligible = eligible(driver);
         int from = firstAbove(ends, eligible.start());
         int to = firstAbove(starts, eligible.end() - 1);
-        if (to - from > MOST_NEAR + driver.cellCount()) {
+        if (to - from > MAX_NEAR + driver.cellCount()) {
             return null;
         }
         Box reached = TrixelCover.around(driver.extent(), millimetres);
@@ -55,7 +55,7 @@ public final class NearPatches {
                 near.add(patch);
             }
         }
-        return near.size() > MOST_NEAR ? null : near;
+        return near.size() > MAX_NEAR ? null : near;
     }
 
     /** Holds the time of every partner. */

@@ -23,7 +23,7 @@ import org.trixel.piece.PointPatch;
 /** {@code radius} from one swath to another: by a sweep where that suits, and otherwise by {@link SwathReducer}. */
 public final class SwathRadius implements JoinMatcher {
     /** A sweep takes a whole patch, so it pays only if at least one in so many cells is asked for. */
-    private static final int LEAST_SHARE = 8;
+    private static final int MIN_SHARE = 8;
 
     private final Reduce reduce;
     private final int[] layers;
@@ -46,7 +46,7 @@ public final class SwathRadius implements JoinMatcher {
     @Override
     public Partners partnersOf(Patch driver) {
         return (step, cells, count, values) -> {
-            PartnerTotals totals = count * LEAST_SHARE < driver.cellCount() ? null : sweep((PointPatch) driver);
+            PartnerTotals totals = count * MIN_SHARE < driver.cellCount() ? null : sweep((PointPatch) driver);
             if (totals == null) {
                 return general.get().partnersOf(driver).gather(step, cells, count, values);
             }

@@ -26,15 +26,15 @@ import org.trixel.piece.PointPatch;
  * a large one need not hold every tree at once.
  */
 final class SwathShards {
-    private static final int MOST_CELLS = 1 << 16;
+    private static final int MAX_CELLS = 1 << 16;
 
     /** Halving a pile of patches would only make every search visit both halves. */
-    private static final int MOST_PILED_CELLS = 1 << 19;
+    private static final int MAX_PILED_CELLS = 1 << 19;
 
     private static final int FEW_CELLS = 256;
 
     /** A shard of more patches than this is quicker to search than to rule out. */
-    private static final int MOST_PATCHES_TESTED = 256;
+    private static final int MAX_PATCHES_TESTED = 256;
 
     private final TimeEligibility.Within within;
     private final long reachMillimetres;
@@ -65,7 +65,7 @@ final class SwathShards {
 
     /** For an index that tells times apart. */
     SwathShards(List<Patch> patches, TimeEligibility.Within within, long reachMillimetres) {
-        this(patches, within, reachMillimetres, MOST_CELLS);
+        this(patches, within, reachMillimetres, MAX_CELLS);
     }
 
     private SwathShards(List<Patch> patches, TimeEligibility.Within within, long reachMillimetres, int fewestCells) {
@@ -98,7 +98,7 @@ final class SwathShards {
         Predicate<Patch> isNear = isNear(driver, eligible);
         List<CellGroup> near = new ArrayList<>();
         collect(all, eligible, near);
-        near.removeIf(cells -> cells.patches().size() <= MOST_PATCHES_TESTED
+        near.removeIf(cells -> cells.patches().size() <= MAX_PATCHES_TESTED
                 && cells.patches().stream().noneMatch(isNear));
         return near;
     }
@@ -123,7 +123,7 @@ final class SwathShards {
         int tested = 0;
         for (CellGroup shard : during) {
             tested += shard.patches().size();
-            if (tested > MOST_PATCHES_TESTED + driver.cellCount()) {
+            if (tested > MAX_PATCHES_TESTED + driver.cellCount()) {
                 return Optional.empty();
             }
             for (Patch patch : shard.patches()) {
@@ -163,7 +163,7 @@ final class SwathShards {
     }
 
     private static boolean fitsOneShard(List<Placed> placed, long cells) {
-        return cells <= MOST_CELLS || (cells <= MOST_PILED_CELLS && coverTheSameGround(placed));
+        return cells <= MAX_CELLS || (cells <= MAX_PILED_CELLS && coverTheSameGround(placed));
     }
 
     /** Whether the patches' centres are closer together than the patches are large. */

@@ -21,11 +21,11 @@ public final class VectorBitmapLoops extends BitmapLoops {
     private static final boolean EXPANDS_BYTES = LANES == Byte.SIZE;
 
     /** A byte and eight of edges for each word. */
-    private static final int MOST_BYTES_READ = 9 * BitStreams.WORDS;
+    private static final int MAX_BYTES_READ = 9 * BitStreams.WORDS;
 
     @Override
     public int decodeEdges(byte[] bytes, int start, int full, int mixed, long[] cells, long[] bitmap) {
-        return !EXPANDS_BYTES || start + MOST_BYTES_READ > bytes.length
+        return !EXPANDS_BYTES || start + MAX_BYTES_READ > bytes.length
                 ? super.decodeEdges(bytes, start, full, mixed, cells, bitmap)
                 : decode(bytes, start, full, mixed, cells, bitmap);
     }

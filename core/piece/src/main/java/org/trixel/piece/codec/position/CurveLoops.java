@@ -8,10 +8,10 @@ import org.trixel.piece.simd.VectorKernels;
 
 /**
  * The loops of {@link CurveReader}, whose sums wrap round at 32 bits. This is the plain way, and {@link VectorCurveLoops}
- * is its twin. Either may overwrite {@link #MOST_LANES} numbers after the last.
+ * is its twin. Either may overwrite {@link #MAX_LANES} numbers after the last.
  */
 class CurveLoops {
-    static final int MOST_LANES = 16;
+    static final int MAX_LANES = 16;
 
     static final VectorKernels<CurveLoops> KERNELS =
             new VectorKernels<>(new CurveLoops(), () -> new VectorCurveLoops(), CurveLoops::rehearsal);

@@ -43,7 +43,7 @@ public final class CurveReader {
 
     /** The length of an array that takes a column: it is written by whole vectors, and a break may reach past its end. */
     public static int roomFor(int count) {
-        return count + CurveLoops.MOST_LANES;
+        return count + CurveLoops.MAX_LANES;
     }
 
     /**

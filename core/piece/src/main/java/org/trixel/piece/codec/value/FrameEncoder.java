@@ -33,12 +33,12 @@ public final class FrameEncoder {
     private static final double WORTHWHILE_SHARE_OF_PLANES = 0.5;
 
     /** In bytes for each frame. Less does not pay for the tables that every decompression builds. */
-    private static final int LEAST_SAVING = 24;
+    private static final int MIN_SAVING = 24;
 
-    private static final int SHORTEST_REPEAT = 256;
+    private static final int MIN_REPEAT = 256;
 
     /** Shorter frames cost more to keep track of than to copy. */
-    private static final int SHORTEST_PART = 2 << 10;
+    private static final int MIN_PART = 2 << 10;
 
     /** Blocks are put together in these, which stay in the processor's cache. There is one for each thread that seals. */
     private static final Queue<ByteWriter> CONTENTS = new ConcurrentLinkedQueue<>();
@@ -100,7 +100,7 @@ public final class FrameEncoder {
         boolean maySample = !hasRepeats(frames);
         byte[] middle = frames.get(frames.size() / 2);
         BlockParts block;
-        if (middle.length >= SHORTEST_PART && maySample && ChecksummedBlock.isNoise(middle, middle.length, share)) {
+        if (middle.length >= MIN_PART && maySample && ChecksummedBlock.isNoise(middle, middle.length, share)) {
             block = ChecksummedBlock.sealUncompressed(content.toByteArray(), frames);
         } else {
             frames.forEach(content::write);
@@ -121,13 +121,13 @@ public final class FrameEncoder {
             inPlanes += FrameBitmaps.planesIn(frame[0] & 0xFF) > 0 ? frame.length : 0;
         }
         double share = 2 * inPlanes > size ? WORTHWHILE_SHARE_OF_PLANES : ChecksummedBlock.WORTHWHILE_SHARE;
-        return Math.min(share, 1 - (double) LEAST_SAVING * frames.size() / size);
+        return Math.min(share, 1 - (double) MIN_SAVING * frames.size() / size);
     }
 
     /** A sample would not show that whole frames repeat. */
     private static boolean hasRepeats(List<byte[]> frames) {
         for (int step = 1; step < frames.size(); step++) {
-            if (frames.get(step).length >= SHORTEST_REPEAT && Arrays.equals(frames.get(step), frames.get(step - 1))) {
+            if (frames.get(step).length >= MIN_REPEAT && Arrays.equals(frames.get(step), frames.get(step - 1))) {
                 return true;
             }
         }

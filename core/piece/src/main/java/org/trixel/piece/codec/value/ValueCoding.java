@@ -21,9 +21,9 @@ enum ValueCoding {
     private static final ValueCoding[] ALL = values();
 
     /** Beyond this, the steps of a unit are hardly coarser than those of float32 itself. */
-    private static final long LARGEST_MULTIPLE = 1 << 21;
+    private static final long MAX_MULTIPLE = 1 << 21;
 
-    private static final long LARGEST_INTEGER = 1L << 53;
+    private static final long MAX_INTEGER = 1L << 53;
 
     private static final long FLOAT_INFINITY = 0xFF000000L;
     private static final long DOUBLE_INFINITY = 0xFFE0000000000000L ^ Long.MIN_VALUE;
@@ -88,8 +88,8 @@ enum ValueCoding {
     /** Nor one above this. All the codes between the two stand for finite numbers. */
     long greatestCode() {
         return switch (this) {
-            case INTEGER -> LARGEST_INTEGER;
-            case BINARY_FRACTIONS, TENTHS, HUNDREDTHS, THOUSANDTHS, TEN_THOUSANDTHS -> LARGEST_MULTIPLE;
+            case INTEGER -> MAX_INTEGER;
+            case BINARY_FRACTIONS, TENTHS, HUNDREDTHS, THOUSANDTHS, TEN_THOUSANDTHS -> MAX_MULTIPLE;
             case FLOAT32 -> FLOAT_INFINITY - 1;
             case FLOAT64 -> DOUBLE_INFINITY - 1;
         };
@@ -204,7 +204,7 @@ enum ValueCoding {
     private static boolean encodeIntegers(double[] numbers, int count, long[] codes) {
         for (int i = 0; i < count; i++) {
             codes[i] = (long) numbers[i];
-            if (Math.abs(numbers[i]) > LARGEST_INTEGER || !haveSameBits((double) codes[i], numbers[i])) {
+            if (Math.abs(numbers[i]) > MAX_INTEGER || !haveSameBits((double) codes[i], numbers[i])) {
                 return false;
             }
         }
@@ -216,7 +216,7 @@ enum ValueCoding {
         for (int i = 0; i < count; i++) {
             double code = Math.rint(numbers[i] * perUnit);
             codes[i] = (long) code;
-            if (Math.abs(code) > LARGEST_MULTIPLE || !haveSameBits(toMultiple(codes[i]), numbers[i])) {
+            if (Math.abs(code) > MAX_MULTIPLE || !haveSameBits(toMultiple(codes[i]), numbers[i])) {
                 return false;
             }
         }
@@ -249,7 +249,7 @@ enum ValueCoding {
         for (int i = 0; i < count; i++) {
             double code = Math.rint(Float.intBitsToFloat(floats[i]) * perUnit);
             codes[i] = (int) code;
-            if (Math.abs(code) > LARGEST_MULTIPLE || Float.floatToRawIntBits(toMultiple(codes[i])) != floats[i]) {
+            if (Math.abs(code) > MAX_MULTIPLE || Float.floatToRawIntBits(toMultiple(codes[i])) != floats[i]) {
                 return false;
             }
         }

@@ -16,8 +16,10 @@ final class BatchRemoval {
         transition.pendingWrites().remove(CommitCommands.batchKey(batch.getSerial(), number));
         TimeIndex.remove(transition.pendingWrites(), batch);
         DeadSpaceIndex.forget(transition.pendingWrites(), batch);
-        for (BatchRecord.StandIn standIn : batch.getStandInsList()) {
-            transition.pendingWrites().remove(HintedCopyCommands.keyOf(standIn.getNode(), batch.getSerial(), number));
+        for (BatchRecord.HandoffNode handoffNode : batch.getHandoffNodesList()) {
+            transition
+                    .pendingWrites()
+                    .remove(HintedCopyCommands.keyOf(handoffNode.getNode(), batch.getSerial(), number));
         }
         transition.released().add(ModelWire.decode(batch.getId()).ingest());
     }

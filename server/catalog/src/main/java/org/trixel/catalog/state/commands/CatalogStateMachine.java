@@ -31,7 +31,7 @@ import org.trixel.model.federation.Federation;
  */
 public final class CatalogStateMachine {
     /** The most that one stamp moves the log's clock, so that a leader's clock may jump without ageing jobs by much. */
-    private static final long LONGEST_TICK_MILLIS = 600_000;
+    private static final long MAX_TICK_MILLIS = 600_000;
 
     /**
      * @param value what the command returns, such as a version, unless it was refused
@@ -114,15 +114,15 @@ public final class CatalogStateMachine {
                 new GarbageCollection(transition).collect(datasets.byName().values());
             case REGISTER -> DiskTable.register(transition, federation, command.getRegister());
             case RENEW -> LeaseCommands.renew(transition, command.getRenew());
-            case BAR -> LeaseCommands.bar(transition, command.getBar());
-            case HAND_BACK -> new HintedCopyCommands(transition).handBack(command.getHandBack());
+            case ABORT -> LeaseCommands.abort(transition, command.getAbort());
+            case HANDOFF -> new HintedCopyCommands(transition).handoff(command.getHandoff());
             case BEGIN -> new TileMapCommands(transition).begin(command.getBegin());
             case SWITCH_OVER -> new TileMapCommands(transition).switchOver(command.getSwitchOver());
             case CANCEL -> new TileMapCommands(transition).cancel(command.getCancel());
             case COMPACT -> new CompactionCommands(transition, datasets).compact(command.getCompact());
             case CONFIGURE_COMPACTION -> CompactionCommands.configure(transition, command.getConfigureCompaction());
             case JOIN -> members.join(command.getJoin());
-            case RESTAND -> members.restand(command.getRestand());
+            case UPDATE_MEMBERS -> members.updateMembers(command.getUpdateMembers());
             case LEAVE -> members.leave(command.getLeave());
             case SETTLE -> members.settle();
             case DISK_REPORT -> ReserveQuotas.report(transition, command.getDiskReport());
@@ -166,7 +166,7 @@ public final class CatalogStateMachine {
             if (entry.getTerm() == before.getStampTerm()) {
                 // Stamps may enter the log out of order, and the time between them must not count twice.
                 stamp = Math.max(stamp, before.getStampMillis());
-                long tick = Math.min(stamp - before.getStampMillis(), LONGEST_TICK_MILLIS);
+                long tick = Math.min(stamp - before.getStampMillis(), MAX_TICK_MILLIS);
                 head.setClockMillis(before.getClockMillis() + tick);
             }
             head.setStampTerm(entry.getTerm()).setStampMillis(stamp);

@@ -51,7 +51,7 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
         BatchRecord merged = union.toRecord()
                 .setId(ModelWire.encode(new BatchId(id, 0)))
                 .setSerial(transition.head().getIndex())
-                .addAllStandIns(new ReceiptCheck(transition).check(union.footprint(), compact.getReceiptsList()))
+                .addAllHandoffNodes(new ReceiptCheck(transition).check(union.footprint(), compact.getReceiptsList()))
                 .build();
         CommitCommands.replace(transition, dataset, sources, merged);
         note(id, sources, merged);
@@ -67,11 +67,9 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
     }
 
     static long configure(StateTransition transition, CompactionSettings change) {
-        if (change.getQuietMillis() < 0 || change.getQuietMillis() > CompactionRegistry.LONGEST_QUIET.toMillis()) {
+        if (change.getQuietMillis() < 0 || change.getQuietMillis() > CompactionRegistry.MAX_QUIET.toMillis()) {
             throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT,
-                    "--quiet must be from 0s to %dd.",
-                    CompactionRegistry.LONGEST_QUIET.toDays());
+                    ErrorCode.BAD_ARGUMENT, "--quiet must be from 0s to %dd.", CompactionRegistry.MAX_QUIET.toDays());
         }
         if (change.hasMany() && change.getMany() < 2) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "--many must be 2 or more, not %d.", change.getMany());

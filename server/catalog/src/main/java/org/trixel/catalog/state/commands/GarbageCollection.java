@@ -115,7 +115,7 @@ final class GarbageCollection {
                 rows.add(row);
                 action.accept(row);
                 transition.pendingWrites().remove(row);
-                rowsLeft = transition.budget().isUpkeepShareSpent() ? 0 : rowsLeft - 1;
+                rowsLeft = transition.budget().isMaintenanceShareSpent() ? 0 : rowsLeft - 1;
                 return rowsLeft > 0;
             });
         }

@@ -22,18 +22,18 @@ import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.TileSetProto;
 
 /**
- * The copies that stand-ins must keep: listed by a commit or by a change of the tile map, and struck off by a hand-back
+ * The copies that handoff nodes must keep: listed by a commit or by a change of the tile map, and struck off by a handoff
  * that rechecks the copy rule.
  */
 public record HintedCopyCommands(StateTransition transition) {
     public static StoreKey keyOf(String node, long serial, int number) {
-        return CatalogTable.STAND_INS.key.and(node).and(serial).and(number);
+        return CatalogTable.HANDOFF_NODES.key.and(node).and(serial).and(number);
     }
 
     /** Every node keeps timeless tiles for good, so those are not listed. A batch of long steps has both kinds. */
     void list(BatchRecordOrBuilder batch) {
-        for (BatchRecord.StandIn standIn : batch.getStandInsList()) {
-            List<Tile> lent = transition.tiles().decode(standIn.getTiles()).stream()
+        for (BatchRecord.HandoffNode handoffNode : batch.getHandoffNodesList()) {
+            List<Tile> lent = transition.tiles().decode(handoffNode.getTiles()).stream()
                     .filter(tile -> !tile.isTimeless())
                     .toList();
             if (!lent.isEmpty()) {
@@ -41,7 +41,7 @@ public record HintedCopyCommands(StateTransition transition) {
                         .pendingWrites()
                         .put(
                                 keyOf(
-                                        standIn.getNode(),
+                                        handoffNode.getNode(),
                                         batch.getSerial(),
                                         batch.getId().getNumber()),
                                 TileSetWire.encode(lent));
@@ -49,13 +49,14 @@ public record HintedCopyCommands(StateTransition transition) {
         }
     }
 
-    /** Adds to a batch's loans. */
+    /** Adds to a batch's hinted copies. */
     void lend(BatchRecord batch, Map<String, List<Tile>> tilesByNode) {
         Map<String, TileSetProto> all = new TreeMap<>();
-        batch.getStandInsList().forEach(standIn -> all.put(standIn.getNode(), standIn.getTiles()));
+        batch.getHandoffNodesList().forEach(handoffNode -> all.put(handoffNode.getNode(), handoffNode.getTiles()));
         tilesByNode.forEach((node, tiles) -> all.merge(node, TileSetWire.encode(tiles), TileSetWire::union));
-        BatchRecord.Builder after = batch.toBuilder().clearStandIns();
-        all.forEach((node, tiles) -> after.addStandInsBuilder().setNode(node).setTiles(tiles));
+        BatchRecord.Builder after = batch.toBuilder().clearHandoffNodes();
+        all.forEach(
+                (node, tiles) -> after.addHandoffNodesBuilder().setNode(node).setTiles(tiles));
         list(after);
         transition
                 .pendingWrites()
@@ -63,12 +64,12 @@ public record HintedCopyCommands(StateTransition transition) {
     }
 
     /** Leaves as they are the tiles that fall short, without harm to the others. */
-    long handBack(Command.HandBack handBack) {
-        String node = handBack.getNode();
-        if (handBack.getMapIndex() != transition.map().index()) {
+    long handoff(Command.Handoff handoff) {
+        String node = handoff.getNode();
+        if (handoff.getMapIndex() != transition.map().index()) {
             return transition.head().getVersion();
         }
-        for (Command.HandBack.Batch batch : handBack.getBatchesList()) {
+        for (Command.Handoff.Batch batch : handoff.getBatchesList()) {
             StoreKey key = keyOf(node, batch.getSerial(), batch.getNumber());
             transition.store().get(key, TileSetProto.parser()).ifPresent(listed -> {
                 Map<String, TileRuns> copies = currentCopies(batch.getReceiptsList());
@@ -82,10 +83,10 @@ public record HintedCopyCommands(StateTransition transition) {
         return transition.head().getVersion();
     }
 
-    /** Ends all of a node's loans. The caller must know that they are not needed. */
+    /** Ends all of a node's hinted copies. The caller must know that they are not needed. */
     void writeOff(String node) {
-        StoreKey loans = CatalogTable.STAND_INS.key.and(node);
-        transition.store().scan(loans, loans.end(), (key, _) -> {
+        StoreKey hintedCopies = CatalogTable.HANDOFF_NODES.key.and(node);
+        transition.store().scan(hintedCopies, hintedCopies.end(), (key, _) -> {
             transition.pendingWrites().remove(key);
             return true;
         });
@@ -101,7 +102,7 @@ public record HintedCopyCommands(StateTransition transition) {
         return ImmutableMap.copyOf(Maps.transformValues(copies, TileRuns::new));
     }
 
-    /** Other stand-ins do not count, since they may be handing back at the same time. */
+    /** Other handoff nodes do not count, since they may be handing back at the same time. */
     private boolean isSafeWithItsHolders(Tile leaf, Map<String, TileRuns> copies) {
         List<Member> holders = transition.map().holders(leaf);
         transition.budget().chargeSteps(2L * holders.size());
@@ -111,23 +112,23 @@ public record HintedCopyCommands(StateTransition transition) {
                 && transition.copyRule().isMet(holders);
     }
 
-    private void relist(String node, Command.HandBack.Batch batch, List<Tile> kept) {
+    private void relist(String node, Command.Handoff.Batch batch, List<Tile> kept) {
         StoreKey batchKey = CommitCommands.batchKey(batch.getSerial(), batch.getNumber());
         BatchRecord before =
                 transition.store().get(batchKey, BatchRecord.parser()).orElseThrow();
-        BatchRecord.Builder after = before.toBuilder().clearStandIns();
+        BatchRecord.Builder after = before.toBuilder().clearHandoffNodes();
         List<Tile> held = new ArrayList<>(kept);
-        for (BatchRecord.StandIn standIn : before.getStandInsList()) {
-            if (standIn.getNode().equals(node)) {
-                transition.tiles().decode(standIn.getTiles()).stream()
+        for (BatchRecord.HandoffNode handoffNode : before.getHandoffNodesList()) {
+            if (handoffNode.getNode().equals(node)) {
+                transition.tiles().decode(handoffNode.getTiles()).stream()
                         .filter(Tile::isTimeless)
                         .forEach(held::add);
             } else {
-                after.addStandIns(standIn);
+                after.addHandoffNodes(handoffNode);
             }
         }
         if (!held.isEmpty()) {
-            after.addStandInsBuilder().setNode(node).setTiles(TileSetWire.encode(held));
+            after.addHandoffNodesBuilder().setNode(node).setTiles(TileSetWire.encode(held));
         }
         StoreKey key = keyOf(node, batch.getSerial(), batch.getNumber());
         if (kept.isEmpty()) {

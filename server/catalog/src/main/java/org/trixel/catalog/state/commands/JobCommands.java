@@ -167,7 +167,7 @@ public final class JobCommands {
                     .filter(renewed -> renewed >= keptFrom)
                     .ifPresentOrElse(renewed -> queue(transition, id, renewed, place), () -> forget(transition, id));
             head.setForgottenMillis(age.numberFromEnd(2));
-            return met.get() < most && !transition.budget().isUpkeepShareSpent();
+            return met.get() < most && !transition.budget().isMaintenanceShareSpent();
         });
         return met.get() > 0;
     }

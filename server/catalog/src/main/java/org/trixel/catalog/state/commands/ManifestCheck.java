@@ -58,7 +58,7 @@ final class ManifestCheck {
                     .setDataset(dataset.id())
                     .setHalo(manifest.getHalo())
                     .setFootprint(tiles.encode(footprint))
-                    .addAllStandIns(receipts.check(footprint, batch.getReceiptsList())));
+                    .addAllHandoffNodes(receipts.check(footprint, batch.getReceiptsList())));
         }
         return records;
     }

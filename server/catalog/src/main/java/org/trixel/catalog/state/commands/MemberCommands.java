@@ -55,16 +55,16 @@ public record MemberCommands(StateTransition transition, MemberRegistry memberRe
                 federation.with(newcomer, new MemberSettings(join.getMember().getWeight(), false)));
     }
 
-    long restand(Command.Restand restand) {
-        if (restand.getRollIndex() != memberRegistry.index()) {
+    long updateMembers(Command.UpdateMembers updateMembers) {
+        if (updateMembers.getRegistryIndex() != memberRegistry.index()) {
             return OUTDATED;
         }
         Federation federation = memberRegistry.federation();
         transition
                 .budget()
-                .chargeSteps(
-                        (long) restand.getMembersCount() * federation.members().size());
-        for (MemberRecord record : restand.getMembersList()) {
+                .chargeSteps((long) updateMembers.getMembersCount()
+                        * federation.members().size());
+        for (MemberRecord record : updateMembers.getMembersList()) {
             Member member = federation.member(record.getName());
             if (!federation.hasLeft(member)) {
                 federation = federation.with(member, MemberRegistry.standingOf(record));
@@ -83,7 +83,7 @@ public record MemberCommands(StateTransition transition, MemberRegistry memberRe
         return save(federation);
     }
 
-    /** A node's loans go with it: the proofs show that their holders have those pieces. */
+    /** A node's hinted copies go with it: the proofs show that their holders have those pieces. */
     long leave(Command.Leave leave) {
         Federation federation = memberRegistry.federation();
         List<Member> leaving = leave.getNodesList().stream()
@@ -121,7 +121,7 @@ public record MemberCommands(StateTransition transition, MemberRegistry memberRe
         // The proofs say nothing of later batches.
         AtomicBoolean holdsNewer = new AtomicBoolean();
         new TileMapCommands(transition).forEachBatchAfter(set.getLogIndex(), batch -> {
-            if (batch.getStandInsList().stream().anyMatch(standIn -> names.contains(standIn.getNode()))) {
+            if (batch.getHandoffNodesList().stream().anyMatch(handoffNode -> names.contains(handoffNode.getNode()))) {
                 holdsNewer.set(true);
             }
         });

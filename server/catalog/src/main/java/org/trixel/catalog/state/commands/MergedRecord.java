@@ -47,7 +47,7 @@ final class MergedRecord {
         return List.copyOf(footprint);
     }
 
-    /** It lacks its id, its serial and its stand-ins. */
+    /** It lacks its id, its serial and its handoff nodes. */
     BatchRecord.Builder toRecord() {
         List<BatchRecord.Origin> origins = merged.getOriginsList();
         TimeRange times = origins.stream()

@@ -24,7 +24,7 @@ import org.trixel.protocol.v1.TileSetProto;
 
 /**
  * Holds one manifest's receipts against the copy rule. They may be for tiles that have been split or moved since:
- * such copies count, and become loans. Its batches mostly name the same disks and sets of nodes, so verdicts are kept.
+ * such copies count, and become hinted copies. Its batches mostly name the same disks and sets of nodes, so verdicts are kept.
  */
 final class ReceiptCheck {
     private static final int MAX_VERDICTS_KEPT = 1 << 14;
@@ -44,8 +44,8 @@ final class ReceiptCheck {
         members.forEach(member -> numbers.put(member.name(), numbers.size()));
     }
 
-    /** Returns the stand-ins. */
-    List<BatchRecord.StandIn> check(List<Tile> footprint, List<Receipt> receipts) {
+    /** Returns the handoff nodes. */
+    List<BatchRecord.HandoffNode> check(List<Tile> footprint, List<Receipt> receipts) {
         Map<Tile, BitSet> copiesByTile = new HashMap<>();
         List<Tile> leaves = transition.tiles().leaves(map, footprint);
         for (Tile leaf : leaves) {
@@ -55,19 +55,19 @@ final class ReceiptCheck {
         Map<String, List<Receipt>> byNode = receipts.stream()
                 .filter(receipt -> numbers.containsKey(receipt.getNode()) && isCurrent(receipt))
                 .collect(Collectors.groupingBy(Receipt::getNode, TreeMap::new, Collectors.toList()));
-        List<BatchRecord.StandIn> standIns = new ArrayList<>();
+        List<BatchRecord.HandoffNode> handoffNodes = new ArrayList<>();
         byNode.forEach((node, its) -> {
             List<Tile> lent = noteCopies(numbers.get(node), its, copiesByTile);
             if (!lent.isEmpty()) {
                 TileSetProto tiles = transition.tiles().encode(lent);
-                standIns.add(BatchRecord.StandIn.newBuilder()
+                handoffNodes.add(BatchRecord.HandoffNode.newBuilder()
                         .setNode(node)
                         .setTiles(tiles)
                         .build());
             }
         });
         leaves.forEach(leaf -> checkRule(leaf, copiesByTile));
-        return standIns;
+        return handoffNodes;
     }
 
     /** Returns the tiles for which the node stands in. */

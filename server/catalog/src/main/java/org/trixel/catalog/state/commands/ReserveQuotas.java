@@ -109,7 +109,7 @@ public final class ReserveQuotas {
 
     private static boolean isCharged(StateView view, Command command) {
         return switch (command.getKindCase()) {
-            case DELETE, RENEW, BAR -> true;
+            case DELETE, RENEW, ABORT -> true;
             // No dataset is created meanwhile, so real drops are few. They are the last way to make room.
             case DROP -> !view.datasetsByName().containsKey(command.getDrop().getName());
             // It is a repeat, or will be refused.

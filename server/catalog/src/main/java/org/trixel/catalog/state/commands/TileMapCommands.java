@@ -34,7 +34,7 @@ import org.trixel.protocol.ModelWire;
  */
 record TileMapCommands(StateTransition transition) {
     /** Bounds the work of one entry. Proofs that are older than so many batches must be gathered again. */
-    private static final int MOST_BATCHES_UNPROVEN = 2_000;
+    private static final int MAX_BATCHES_UNPROVEN = 2_000;
 
     /** Every node keeps all splits on its heap, for good. This is room for some 450,000 of four children each. */
     static final long MAX_HEAP_BYTES_OF_SPLITS = 160 << 20;
@@ -127,17 +127,18 @@ record TileMapCommands(StateTransition transition) {
 
     /** The proofs say nothing of a later batch, so it stays where it is until it is handed back. */
     private void lendToFormerHolders(BatchRecord batch, TileMap before) {
-        Map<String, List<Tile>> loans = new TreeMap<>();
+        Map<String, List<Tile>> hintedCopies = new TreeMap<>();
         List<Tile> leaves = transition.tiles().leaves(before, transition.tiles().decode(batch.getFootprint()));
         transition.budget().chargeSteps((long) STEPS_A_CHILD * leaves.size());
         leaves.stream()
                 .filter(leaf -> !leaf.isTimeless())
                 .forEach(leaf -> before.holders(leaf).stream()
                         .filter(holder -> !transition.map().holds(holder, leaf))
-                        .forEach(holder -> loans.computeIfAbsent(holder.name(), _ -> new ArrayList<>())
+                        .forEach(holder -> hintedCopies
+                                .computeIfAbsent(holder.name(), _ -> new ArrayList<>())
                                 .add(leaf)));
-        if (!loans.isEmpty()) {
-            new HintedCopyCommands(transition).lend(batch, loans);
+        if (!hintedCopies.isEmpty()) {
+            new HintedCopyCommands(transition).lend(batch, hintedCopies);
         }
     }
 
@@ -146,7 +147,7 @@ record TileMapCommands(StateTransition transition) {
         transition
                 .store()
                 .scan(CatalogTable.BATCHES.key.and(serial + 1), CatalogTable.BATCHES.key.end(), (_, value) -> {
-                    if (met.incrementAndGet() > MOST_BATCHES_UNPROVEN) {
+                    if (met.incrementAndGet() > MAX_BATCHES_UNPROVEN) {
                         throw new TrixelException(
                                 ErrorCode.STALE_MAP, "Too much was ingested since the proofs were given.");
                     }
@@ -203,7 +204,7 @@ record TileMapCommands(StateTransition transition) {
 
     private TileSplit checked(SplitRecord record) {
         TileMap map = transition.map();
-        checkArgument(record.getSlotsCount() <= TileSplit.MOST_CHILDREN, "a split has too many slots");
+        checkArgument(record.getSlotsCount() <= TileSplit.MAX_CHILDREN, "a split has too many slots");
         TileSplit split = charged(StoredMap.decode(record));
         Tile tile = split.tile();
         checkArgument(

@@ -20,7 +20,7 @@ import org.trixel.catalog.view.CatalogView.Ingest;
 import org.trixel.catalog.view.StoredBatch;
 
 /**
- * Reads ingests for the walks of repair and upkeep, in bounded heap, since no budget charges those. Nothing is cached: a
+ * Reads ingests for the walks of repair and maintenance, in bounded heap, since no budget charges those. Nothing is cached: a
  * walk over all batches would only push out those that jobs read.
  */
 public record IngestPages(KeyValueStore store, StateView view) {

@@ -27,10 +27,10 @@ public final class LoadedBatch implements StoredBatch {
 
     private static final int OWNED_TIMES_HEAP_BYTES = 96;
 
-    private record StandIn(Member member, TileRuns tiles) {}
+    private record HandoffNode(Member member, TileRuns tiles) {}
 
     /** Only a change to the tile map adds to them. */
-    private record Loans(long mapIndex, List<StandIn> standIns) {}
+    private record HintedCopies(long mapIndex, List<HandoffNode> handoffNodes) {}
 
     /** Has every hiding up to a version, and perhaps later ones. */
     private record Hidings(long completeThrough, long[] hiddenAt) {}
@@ -45,7 +45,7 @@ public final class LoadedBatch implements StoredBatch {
     private final long cells;
     private final long bytes;
     private final TileRuns footprint;
-    private volatile Loans loans;
+    private volatile HintedCopies hintedCopies;
     private final long largestPiece;
     private final int[] units;
     /** For each unit; empty unless the batch was merged. */
@@ -66,7 +66,7 @@ public final class LoadedBatch implements StoredBatch {
         this.cells = record.getCells();
         this.bytes = record.getBytes();
         this.footprint = new TileRuns(record.getFootprint());
-        this.loans = loansOf(record, mapIndex);
+        this.hintedCopies = hintedCopiesOf(record, mapIndex);
         this.units = Ints.toArray(record.getUnitsList());
         this.largestPiece = record.getLargestPiece();
         this.addedAt = record.getOriginsList().stream()
@@ -155,23 +155,25 @@ public final class LoadedBatch implements StoredBatch {
     }
 
     @Override
-    public List<Member> standIns(Tile tile) {
+    public List<Member> handoffNodes(Tile tile) {
         TileMap map = view.tileMap();
-        if (loans.mapIndex() < map.index()) {
-            loans = loansOf(view.findRecord(serial, id.number()).orElse(BatchRecord.getDefaultInstance()), map.index());
+        if (hintedCopies.mapIndex() < map.index()) {
+            hintedCopies = hintedCopiesOf(
+                    view.findRecord(serial, id.number()).orElse(BatchRecord.getDefaultInstance()), map.index());
         }
-        return loans.standIns().stream()
-                .filter(standIn -> standIn.tiles().contains(tile)
-                        || map.lineage(tile).stream().anyMatch(standIn.tiles()::contains))
-                .map(StandIn::member)
+        return hintedCopies.handoffNodes().stream()
+                .filter(handoffNode -> handoffNode.tiles().contains(tile)
+                        || map.lineage(tile).stream().anyMatch(handoffNode.tiles()::contains))
+                .map(HandoffNode::member)
                 .toList();
     }
 
-    private Loans loansOf(BatchRecord record, long mapIndex) {
-        return new Loans(
+    private HintedCopies hintedCopiesOf(BatchRecord record, long mapIndex) {
+        return new HintedCopies(
                 mapIndex,
-                record.getStandInsList().stream()
-                        .map(standIn -> new StandIn(view.member(standIn.getNode()), new TileRuns(standIn.getTiles())))
+                record.getHandoffNodesList().stream()
+                        .map(handoffNode -> new HandoffNode(
+                                view.member(handoffNode.getNode()), new TileRuns(handoffNode.getTiles())))
                         .toList());
     }
 
@@ -187,8 +189,8 @@ public final class LoadedBatch implements StoredBatch {
                 + addedAt.length * Long.BYTES
                 + ownedTimes.size() * OWNED_TIMES_HEAP_BYTES
                 + footprint.heapBytes()
-                + loans.standIns().stream()
-                        .mapToInt(standIn -> standIn.tiles().heapBytes())
+                + hintedCopies.handoffNodes().stream()
+                        .mapToInt(handoffNode -> handoffNode.tiles().heapBytes())
                         .sum();
     }
 

@@ -99,7 +99,7 @@ public final class StateView implements CatalogView {
     private record Paging(String dataset, TimeRange times, long version) {}
 
     private final KeyValueStore store;
-    private final Federation founders;
+    private final Federation initialMembers;
     private final TileMap firstMap;
     private final CompactionReadGuard compactionReadGuard =
             new CompactionReadGuard(() -> storedHead().getLastMerge());
@@ -130,12 +130,12 @@ public final class StateView implements CatalogView {
     private volatile long datasetBytes;
     private volatile @Nullable EntryBudget applying;
 
-    public StateView(KeyValueStore store, Federation founders) {
+    public StateView(KeyValueStore store, Federation initialMembers) {
         this.store = store;
-        this.founders = founders;
-        this.firstMap = TileMap.of(founders);
+        this.initialMembers = initialMembers;
+        this.firstMap = TileMap.of(initialMembers);
         StateFormat.check(storedHead());
-        MemberRegistry memberRegistry = MemberRegistry.load(store, founders);
+        MemberRegistry memberRegistry = MemberRegistry.load(store, initialMembers);
         this.published = new Published(
                 storedHead(),
                 DatasetCommands.load(store, Map.of()),
@@ -182,7 +182,7 @@ public final class StateView implements CatalogView {
     }
 
     private void publishFromStore(SortedMap<String, Dataset> datasets, DroppedDatasets dropped) {
-        MemberRegistry memberRegistry = MemberRegistry.load(store, founders);
+        MemberRegistry memberRegistry = MemberRegistry.load(store, initialMembers);
         published = new Published(
                 storedHead(),
                 datasets,
@@ -306,7 +306,7 @@ public final class StateView implements CatalogView {
     public List<Member> voters() {
         List<String> seats = head().getSeatsList();
         return seats.isEmpty()
-                ? InitialVoters.of(founders)
+                ? InitialVoters.of(initialMembers)
                 : seats.stream().map(id -> member(VoterSeat.parse(id).node())).toList();
     }
 

@@ -28,21 +28,21 @@ public enum CatalogTable {
     JOBS(11),
     /** Clock at the confirmation, log index, place in the entry → job id. */
     JOB_AGES(12),
-    /** Ingest id → the log index of its latest renewal, until it commits or is barred. */
+    /** Ingest id → the log index of its latest renewal, until it commits or is aborted. */
     LEASES(13),
     /** Ingest id → nothing, for those that may never commit. */
-    BARRED_INGESTS(14),
+    ABORTED_INGESTS(14),
     /** Node, serial, batch number → the {@code TileSetProto} for which it still stands in. */
-    STAND_INS(15),
+    HANDOFF_NODES(15),
     /** Tile → {@code SplitRecord}. */
     SPLITS(16),
-    /** Slot → {@code SlotRecord}, for those that have moved since the founding. */
+    /** Slot → {@code SlotRecord}, for those that have moved since the bootstrap. */
     HOLDERS(17),
     /** Slot → {@code SlotRecord} of its next holders, while its move is pending. */
     MOVES(18),
     /** See {@link DeadSpaceIndex}. */
     WASTE(19),
-    /** The one {@code RollRecord}. */
+    /** The one {@code MemberRegistryRecord}. */
     ROLL(25),
     /** Version → the clock when it was made, until the version before it has expired. */
     VERSION_AGES(21),

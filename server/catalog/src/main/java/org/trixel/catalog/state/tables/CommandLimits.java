@@ -43,7 +43,7 @@ public final class CommandLimits {
                 checkSmall(command);
             }
             // The cost of these depends on the state, and is metered as they are applied.
-            case CONFIRM, HAND_BACK, BEGIN, SWITCH_OVER, CANCEL, COMPACT, RESTAND, LEAVE -> {}
+            case CONFIRM, HANDOFF, BEGIN, SWITCH_OVER, CANCEL, COMPACT, UPDATE_MEMBERS, LEAVE -> {}
             default -> checkSmall(command);
         }
     }

@@ -25,7 +25,7 @@ public final class EntryBudget {
     /** The objects around a change's key and value. */
     private static final int HEAP_BYTES_A_CHANGE = 96;
 
-    private static final int UPKEEP_SHARE = 16;
+    private static final int MAINTENANCE_SHARE = 16;
 
     private final long maxHeapBytes;
     private long classSteps = MAX_STEPS;
@@ -78,11 +78,12 @@ public final class EntryBudget {
     }
 
     /**
-     * Whether upkeep should leave the rest to the next entry. It must stop by itself, well within the budget: if it were
+     * Whether maintenance should leave the rest to the next entry. It must stop by itself, well within the budget: if it were
      * refused, the next entry would meet the same rows and be refused too.
      */
-    public boolean isUpkeepShareSpent() {
-        return steps > Math.min(MAX_STEPS / UPKEEP_SHARE, classSteps / 2) || heapBytes > MAX_HEAP_BYTES / UPKEEP_SHARE;
+    public boolean isMaintenanceShareSpent() {
+        return steps > Math.min(MAX_STEPS / MAINTENANCE_SHARE, classSteps / 2)
+                || heapBytes > MAX_HEAP_BYTES / MAINTENANCE_SHARE;
     }
 
     /** What to do about a command that is too large in any way. */

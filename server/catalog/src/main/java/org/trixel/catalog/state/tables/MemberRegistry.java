@@ -6,7 +6,7 @@ import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.MemberRecord;
-import org.trixel.catalog.v1.RollRecord;
+import org.trixel.catalog.v1.MemberRegistryRecord;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
@@ -18,15 +18,16 @@ import org.trixel.model.tile.Tiling;
  * @param index of the entry that changed it last; 0 if none has
  */
 public record MemberRegistry(long index, Federation federation, SeatPlan seats) {
-    public static MemberRegistry load(KeyValueStore store, Federation founders) {
-        return store.get(CatalogTable.ROLL.key, RollRecord.parser())
-                .map(record -> decode(record, founders.tiling()))
-                .orElseGet(() -> new MemberRegistry(0, founders, SeatPlan.of(InitialVoters.of(founders))));
+    public static MemberRegistry load(KeyValueStore store, Federation initialMembers) {
+        return store.get(CatalogTable.ROLL.key, MemberRegistryRecord.parser())
+                .map(record -> decode(record, initialMembers.tiling()))
+                .orElseGet(() -> new MemberRegistry(0, initialMembers, SeatPlan.of(InitialVoters.of(initialMembers))));
     }
 
     public static void save(StateTransition transition, Federation federation, SeatPlan seats) {
-        RollRecord.Builder record =
-                RollRecord.newBuilder().setIndex(transition.head().getIndex()).putAllSeatsBySite(seats.seatsBySite());
+        MemberRegistryRecord.Builder record = MemberRegistryRecord.newBuilder()
+                .setIndex(transition.head().getIndex())
+                .putAllSeatsBySite(seats.seatsBySite());
         federation.members().forEach(member -> record.addMembers(encode(member, federation.standing(member))));
         federation.gone().forEach(member -> record.addGone(encode(member, MemberSettings.DEFAULT)));
         transition.pendingWrites().put(CatalogTable.ROLL.key, record.build());
@@ -52,7 +53,7 @@ public record MemberRegistry(long index, Federation federation, SeatPlan seats) 
         return new MemberSettings(record.getWeight(), record.getDraining());
     }
 
-    private static MemberRegistry decode(RollRecord record, Tiling tiling) {
+    private static MemberRegistry decode(MemberRegistryRecord record, Tiling tiling) {
         Map<String, MemberSettings> standings = record.getMembersList().stream()
                 .filter(member -> !standingOf(member).equals(MemberSettings.DEFAULT))
                 .collect(Collectors.toUnmodifiableMap(MemberRecord::getName, MemberRegistry::standingOf));

@@ -22,9 +22,9 @@ import org.trixel.protocol.ParsedSize;
 /** Wraps commands for the log. Large ones are compressed, since a leader sends each to every voter. */
 public final class ProposalCodec {
     /** Of a command as it lies in the log. */
-    public static final int MOST_PACKED_BYTES = 8 << 20;
+    public static final int MAX_PACKED_BYTES = 8 << 20;
     /** Before it is compressed. */
-    public static final int MOST_BYTES = 32 << 20;
+    public static final int MAX_BYTES = 32 << 20;
 
     private static final int GZIP_FROM_BYTES = 16 << 10;
 
@@ -40,8 +40,8 @@ public final class ProposalCodec {
      */
     public static Proposal pack(Command command) {
         int size = command.getSerializedSize();
-        if (size > MOST_BYTES) {
-            throw tooLarge(command, size, "", MOST_BYTES);
+        if (size > MAX_BYTES) {
+            throw tooLarge(command, size, "", MAX_BYTES);
         }
         ByteString bytes = command.toByteString();
         try {
@@ -54,8 +54,8 @@ public final class ProposalCodec {
         }
         boolean gzipped = size >= GZIP_FROM_BYTES;
         ByteString packed = gzipped ? gzip(bytes) : bytes;
-        if (packed.size() > MOST_PACKED_BYTES) {
-            throw tooLarge(command, packed.size(), " once compressed", MOST_PACKED_BYTES);
+        if (packed.size() > MAX_PACKED_BYTES) {
+            throw tooLarge(command, packed.size(), " once compressed", MAX_PACKED_BYTES);
         }
         return Proposal.newBuilder()
                 .setId(ByteString.copyFromUtf8(UUID.randomUUID().toString()))
@@ -68,7 +68,7 @@ public final class ProposalCodec {
     public static Command unpack(Proposal proposal, EntryBudget budget) {
         try {
             ByteString bytes = proposal.getGzipped() ? gunzip(proposal.getCommand()) : proposal.getCommand();
-            checkArgument(bytes.size() <= MOST_BYTES, "it is too large");
+            checkArgument(bytes.size() <= MAX_BYTES, "it is too large");
             chargeParsing(bytes, budget);
             Command command = PARSER.parseFrom(bytes);
             budget.setKind(command.getKindCase());
@@ -101,7 +101,7 @@ public final class ProposalCodec {
 
     private static ByteString gunzip(ByteString packed) throws IOException {
         try (InputStream bytes = new GZIPInputStream(packed.newInput())) {
-            return ByteString.readFrom(ByteStreams.limit(bytes, MOST_BYTES + 1));
+            return ByteString.readFrom(ByteStreams.limit(bytes, MAX_BYTES + 1));
         }
     }
 

@@ -16,7 +16,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.protocol.ModelWire;
 
-/** The tile map's rows: all in which it differs from the founding's. */
+/** The tile map's rows: all in which it differs from the bootstrap's. */
 public final class StoredMap {
     private StoredMap() {}
 

@@ -82,7 +82,7 @@ public final class TimeIndex {
         return end.get();
     }
 
-    /** Visits at least the batches, hidden ones too, that have a piece in a period or may be given a rim there. */
+    /** Visits at least the batches, hidden ones too, that have a piece in a period or may be given a halo supplement there. */
     public static void searchAround(KeyValueStore store, Dataset dataset, TimeRange period, Visitor visitor) {
         long reach = Math.max(
                 dataset.ingestHalo().millis(),

@@ -91,7 +91,7 @@ class CatalogStateMachineTest {
     }
 
     @Test
-    void receiptsFromReplacedDisksDoNotCountButStandInsDo() {
+    void receiptsFromReplacedDisksDoNotCountButHandoffNodesDo() {
         IngestManifest.Builder early = Samples.steps(log.view, 0);
         IngestManifest.Builder late = Samples.steps(log.view, 1);
         Tile tile = Samples.tile(0);
@@ -107,8 +107,8 @@ class CatalogStateMachineTest {
         late.getBatchesBuilder(0).addReceipts(Samples.receipt(log.view, atA.get(2), List.of(tile)));
         assertThat(log.commit(late)).isEqualTo(2);
         StoredBatch stored = log.view.batches("rain", TimeRange.ALWAYS, 2).getLast();
-        assertThat(stored.standIns(tile)).containsExactly(atA.get(2));
-        assertThat(stored.standIns(Samples.tile(1000 * HOUR))).isEmpty();
+        assertThat(stored.handoffNodes(tile)).containsExactly(atA.get(2));
+        assertThat(stored.handoffNodes(Samples.tile(1000 * HOUR))).isEmpty();
     }
 
     /** To the catalog, a restart looks the same as a disk restored from a copy that was taken during the last run. */

@@ -178,13 +178,13 @@ class CompactionCommandsTest {
     }
 
     @Test
-    void aMergeThatWasBarredOrHasTooFewCopiesReleasesNothing() {
+    void aMergeThatWasAbortedOrHasTooFewCopiesReleasesNothing() {
         ingest(1, 0);
         ingest(1, 1);
-        Planned barred = plan(allBatches(), 0);
+        Planned aborted = plan(allBatches(), 0);
         Planned wiped = plan(allBatches(), 0);
-        log.replica.custody((command, _) -> log.append(command.toBuilder())).abandon(barred.id(), SOON);
-        assertRefused(ErrorCode.STALE_INGEST, () -> commit(barred));
+        log.replica.custody((command, _) -> log.append(command.toBuilder())).abandon(aborted.id(), SOON);
+        assertRefused(ErrorCode.STALE_INGEST, () -> commit(aborted));
         wiped.receipts().subList(0, 4).forEach(receipt -> log.register(receipt.getNode(), "empty" + receipt, 1, 0));
         assertRefused(ErrorCode.STALE_INGEST, () -> commit(wiped));
 

@@ -122,9 +122,9 @@ class TileMapCommandsTest {
         StoredBatch later = newestBatch();
         switchAll(proofs);
 
-        assertThat(ingestRegistry.loansTo(holders.getFirst(), Optional.empty(), 100))
-                .containsExactly(new IngestRegistry.Loan(later.serial(), later.id(), List.of(TILE)));
-        assertThat(later.standIns(TILE)).containsExactly(holders.getFirst());
+        assertThat(ingestRegistry.hintedCopiesTo(holders.getFirst(), Optional.empty(), 100))
+                .containsExactly(new IngestRegistry.HintedCopy(later.serial(), later.id(), List.of(TILE)));
+        assertThat(later.handoffNodes(TILE)).containsExactly(holders.getFirst());
     }
 
     @Test
@@ -153,17 +153,17 @@ class TileMapCommandsTest {
         List<Tile> leaves = beginSplit(TILE, 1, 1).children();
         switchAll(proofs(_ -> true));
         log.commit(overtaken);
-        assertThat(newestBatch().standIns(leaves.getLast())).hasSameElementsAs(holders);
+        assertThat(newestBatch().handoffNodes(leaves.getLast())).hasSameElementsAs(holders);
 
         Member lender = holders.getFirst();
-        IngestRegistry.Loan loan =
-                ingestRegistry.loansTo(lender, Optional.empty(), 100).getFirst();
-        ingestRegistry.handBack(lender, map(), Map.of(loan, receipts(leaves.subList(0, 3))), WAIT);
-        assertThat(ingestRegistry.loansTo(lender, Optional.empty(), 100)).containsExactly(loan);
-        ingestRegistry.handBack(lender, map().at(0), Map.of(loan, receipts(leaves)), WAIT);
-        assertThat(ingestRegistry.loansTo(lender, Optional.empty(), 100)).containsExactly(loan);
-        ingestRegistry.handBack(lender, map(), Map.of(loan, receipts(leaves)), WAIT);
-        assertThat(ingestRegistry.loansTo(lender, Optional.empty(), 100)).isEmpty();
+        IngestRegistry.HintedCopy hintedCopy =
+                ingestRegistry.hintedCopiesTo(lender, Optional.empty(), 100).getFirst();
+        ingestRegistry.handoff(lender, map(), Map.of(hintedCopy, receipts(leaves.subList(0, 3))), WAIT);
+        assertThat(ingestRegistry.hintedCopiesTo(lender, Optional.empty(), 100)).containsExactly(hintedCopy);
+        ingestRegistry.handoff(lender, map().at(0), Map.of(hintedCopy, receipts(leaves)), WAIT);
+        assertThat(ingestRegistry.hintedCopiesTo(lender, Optional.empty(), 100)).containsExactly(hintedCopy);
+        ingestRegistry.handoff(lender, map(), Map.of(hintedCopy, receipts(leaves)), WAIT);
+        assertThat(ingestRegistry.hintedCopiesTo(lender, Optional.empty(), 100)).isEmpty();
     }
 
     @Test
@@ -178,7 +178,7 @@ class TileMapCommandsTest {
         log.commit(manifest);
         assertThat(leaves)
                 .allMatch(newestBatch()::has)
-                .allMatch(leaf -> newestBatch().standIns(leaf).isEmpty());
+                .allMatch(leaf -> newestBatch().handoffNodes(leaf).isEmpty());
     }
 
     @Test

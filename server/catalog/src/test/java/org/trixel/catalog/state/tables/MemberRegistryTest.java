@@ -85,7 +85,7 @@ class MemberRegistryTest {
     void aLateRepeatOfADrainDoesNotUndoItsCancellation() {
         drain(A6);
         Command drain = sent.getLast();
-        memberWriter.restand(List.of(A6), old -> new MemberSettings(old.weight(), false), WAIT);
+        memberWriter.updateMembers(List.of(A6), old -> new MemberSettings(old.weight(), false), WAIT);
         log.append(drain.toBuilder());
         assertThat(log.view.federation().isActive(A6)).isTrue();
     }
@@ -101,7 +101,7 @@ class MemberRegistryTest {
     }
 
     @Test
-    void aDrainingNodeDoesNotStandIn() {
+    void aDrainingNodeDoesNotHandoffNode() {
         assertThat(log.view.tileMap().candidates(Samples.tile(0), "a")).contains(A6);
         drain(A6);
         assertThat(log.view.tileMap().candidates(Samples.tile(0), "a")).doesNotContain(A6);
@@ -112,7 +112,7 @@ class MemberRegistryTest {
         assertRefused(() -> leave(A6, proofs()), "not been drained");
         drain(member("a1"));
         assertRefused(() -> leave(member("a1"), proofs()), "not been drained");
-        memberWriter.restand(List.of(member("a1")), _ -> MemberSettings.DEFAULT, WAIT);
+        memberWriter.updateMembers(List.of(member("a1")), _ -> MemberSettings.DEFAULT, WAIT);
 
         TileMapWriter tileMapWriter = new TileMapWriter((command, _) -> log.append(command.toBuilder()));
         List<Member> next = Stream.concat(log.view.tileMap().holdersOfSlot(0).stream(), Stream.of(A6))
@@ -134,22 +134,22 @@ class MemberRegistryTest {
     }
 
     @Test
-    void loansEndOnlyOnProofThatIsCurrentAndCoversThem() {
+    void hintedCopiesEndOnlyOnProofThatIsCurrentAndCoversThem() {
         drain(A6);
-        ProofSet beforeTheLoan = proofs();
+        ProofSet beforeTheHintedCopy = proofs();
         log.commit(withCopyAtA6());
-        assertRefused(() -> leave(A6, beforeTheLoan), "proven");
+        assertRefused(() -> leave(A6, beforeTheHintedCopy), "proven");
         assertRefused(() -> leave(A6, proofs("b1", "b2")), "proven");
         ProofSet beforeTheWipes = proofs();
         log.register("b1", "empty-1", 1, 0);
         log.register("b2", "empty-2", 1, 0);
         assertRefused(() -> leave(A6, beforeTheWipes), "proven");
-        assertThat(loansOfA6()).hasSize(1);
+        assertThat(hintedCopiesOfA6()).hasSize(1);
 
         leave(A6, proofs("b1"));
-        assertThat(loansOfA6()).isEmpty();
+        assertThat(hintedCopiesOfA6()).isEmpty();
         log.commit(withCopyAtA6());
-        assertThat(loansOfA6()).as("its receipts count no more").isEmpty();
+        assertThat(hintedCopiesOfA6()).as("its receipts count no more").isEmpty();
     }
 
     @Test
@@ -175,8 +175,8 @@ class MemberRegistryTest {
         return manifest;
     }
 
-    private List<IngestRegistry.Loan> loansOfA6() {
-        return log.replica.custody((_, _) -> 0).loansTo(A6, Optional.empty(), 100);
+    private List<IngestRegistry.HintedCopy> hintedCopiesOfA6() {
+        return log.replica.custody((_, _) -> 0).hintedCopiesTo(A6, Optional.empty(), 100);
     }
 
     private ProofSet proofs(String... silent) {
@@ -203,7 +203,7 @@ class MemberRegistryTest {
     }
 
     private void drain(Member... nodes) {
-        memberWriter.restand(List.of(nodes), old -> new MemberSettings(old.weight(), true), WAIT);
+        memberWriter.updateMembers(List.of(nodes), old -> new MemberSettings(old.weight(), true), WAIT);
     }
 
     private void leave(Member node, ProofSet proofs) {

@@ -26,7 +26,7 @@ import org.trixel.protocol.v1.CompactionSettings;
  */
 final class CompactionBacklog {
     private static final int INGESTS_A_ROUND = 4096;
-    private static final int MOST_GROUPS = 10_000;
+    private static final int MAX_GROUPS = 10_000;
     /** Of the records that are looked at together, which no budget charges: some 8,000 usual ones. */
     static final long MAX_CANDIDATE_BYTES = 4 << 20;
 
@@ -57,7 +57,7 @@ final class CompactionBacklog {
 
     /** Reads on in the catalog, and returns the groups that are to be looked at now. */
     List<Due> due(CompactionSettings settings) {
-        if (groups.size() < MOST_GROUPS) {
+        if (groups.size() < MAX_GROUPS) {
             catalog.ingestsAfter(serial, INGESTS_A_ROUND).forEach(this::note);
         }
         forgetDropped();

@@ -25,7 +25,7 @@ import org.trixel.protocol.v1.CompactionState;
 public final class Compactor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
     private static final Duration PAUSE = Duration.ofSeconds(1);
-    private static final Duration LONGEST_REST = Duration.ofMinutes(2);
+    private static final Duration MAX_REST = Duration.ofMinutes(2);
     private static final int REWRITES_A_ROUND = 16;
 
     private final PeerNetwork network;
@@ -96,7 +96,7 @@ public final class Compactor implements AutoCloseable {
             return true;
         } catch (TrixelException e) {
             LOG.info("Cannot merge {} batches now: {}", batches.size(), e.getMessage());
-            rest = Comparators.min(LONGEST_REST, rest.plus(rest.dividedBy(2)).plus(PAUSE));
+            rest = Comparators.min(MAX_REST, rest.plus(rest.dividedBy(2)).plus(PAUSE));
             return false;
         }
     }

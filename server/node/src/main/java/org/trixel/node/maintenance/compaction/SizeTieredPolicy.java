@@ -17,8 +17,8 @@ final class SizeTieredPolicy {
 
     private static final long BATCH_BYTES = 1 << 30;
 
-    /** One rim may take every cell of its batch, encoded again, and must stay small enough to be gathered. */
-    private static final long MAX_BYTES_WITH_RIMS = HaloExchange.LARGEST_RIM_BYTES / 2;
+    /** One halo supplement may take every cell of its batch, encoded again, and must stay small enough to be gathered. */
+    private static final long MAX_BYTES_WITH_SUPPLEMENTS = HaloExchange.MAX_SUPPLEMENT_BYTES / 2;
     /** A batch's record lists its units, and is written again whenever one is hidden. */
     private static final int UNITS = 4096;
     /** Such a batch is what a bulk ingest makes. */
@@ -54,7 +54,7 @@ final class SizeTieredPolicy {
 
     /** For a merge of batches that were cut with one halo, in a dataset whose ingests now store another. */
     static long maxMergedBytes(Halo cutWith, Halo ingestHalo) {
-        return cutWith.covers(ingestHalo) ? BATCH_BYTES : MAX_BYTES_WITH_RIMS;
+        return cutWith.covers(ingestHalo) ? BATCH_BYTES : MAX_BYTES_WITH_SUPPLEMENTS;
     }
 
     /** Each merge has two or more of the batches, in the order in which they are given. */

@@ -12,7 +12,7 @@ import org.trixel.protocol.rpc.Stopwatch;
  * It decides nothing, so its own clock may be wrong. Once nothing is left to expire, it writes nothing.
  */
 public final class GarbageCollectionTrigger {
-    private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
+    private static final Duration MAX_PAUSE = Duration.ofMinutes(1);
     private static final int ROUNDS_IN_RETENTION = 8;
     private static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
 
@@ -40,6 +40,6 @@ public final class GarbageCollectionTrigger {
     private Duration pause() {
         RetentionPolicy policy = retentionRegistry.state().policy();
         return Comparators.min(
-                LONGEST_PAUSE, Comparators.min(policy.versions(), policy.jobs()).dividedBy(ROUNDS_IN_RETENTION));
+                MAX_PAUSE, Comparators.min(policy.versions(), policy.jobs()).dividedBy(ROUNDS_IN_RETENTION));
     }
 }

@@ -5,7 +5,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
-/** When to hand loans back: seldom, but at once and often when a drain waits for nothing else. Thread-safe. */
+/** When to hand hinted copies back: seldom, but at once and often when a drain waits for nothing else. Thread-safe. */
 final class HandoffSchedule {
     private static final Duration DRAINED_PAUSE = Duration.ofSeconds(2);
 

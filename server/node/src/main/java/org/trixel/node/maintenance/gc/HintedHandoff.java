@@ -24,12 +24,12 @@ import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.VouchRequest;
 
-/** Ends this node's loans: asks the holders whether they have the pieces by now, and tells the catalog. For one thread. */
+/** Ends this node's hinted copies: asks the holders whether they have the pieces by now, and tells the catalog. For one thread. */
 final class HintedHandoff {
     private static final Logger LOG = LoggerFactory.getLogger(HintedHandoff.class);
     private static final int TILES_AN_ENTRY = 2048;
 
-    /** As many as one tile can be split into. A loan may have far more tiles, and each may have been split since. */
+    /** As many as one tile can be split into. A hinted copy may have far more tiles, and each may have been split since. */
     static final int MAX_LEAVES_AT_ONCE = 1 << 14;
 
     private final PeerNetwork network;
@@ -45,24 +45,26 @@ final class HintedHandoff {
     }
 
     void run() {
-        for (List<IngestRegistry.Loan> loans = ingestRegistry.loansTo(network.self(), Optional.empty(), TILES_AN_ENTRY);
-                !loans.isEmpty();
-                loans = ingestRegistry.loansTo(network.self(), Optional.of(loans.getLast()), TILES_AN_ENTRY)) {
-            handBackInParts(loans);
+        for (List<IngestRegistry.HintedCopy> hintedCopies =
+                        ingestRegistry.hintedCopiesTo(network.self(), Optional.empty(), TILES_AN_ENTRY);
+                !hintedCopies.isEmpty();
+                hintedCopies = ingestRegistry.hintedCopiesTo(
+                        network.self(), Optional.of(hintedCopies.getLast()), TILES_AN_ENTRY)) {
+            handoffInParts(hintedCopies);
         }
     }
 
-    private void handBackInParts(List<IngestRegistry.Loan> loans) {
+    private void handoffInParts(List<IngestRegistry.HintedCopy> hintedCopies) {
         tileMap = catalog.tileMap();
-        List<IngestRegistry.Loan> part = new ArrayList<>();
+        List<IngestRegistry.HintedCopy> part = new ArrayList<>();
         int leaves = 0;
-        for (IngestRegistry.Loan loan : loans) {
+        for (IngestRegistry.HintedCopy hintedCopy : hintedCopies) {
             List<Tile> tiles = new ArrayList<>();
-            for (Tile tile : loan.tiles()) {
+            for (Tile tile : hintedCopy.tiles()) {
                 int more = tileMap.leaves(tile).size();
                 if (leaves + more > MAX_LEAVES_AT_ONCE) {
-                    part.add(new IngestRegistry.Loan(loan.serial(), loan.batch(), tiles));
-                    handBack(part);
+                    part.add(new IngestRegistry.HintedCopy(hintedCopy.serial(), hintedCopy.batch(), tiles));
+                    handoff(part);
                     part = new ArrayList<>();
                     tiles = new ArrayList<>();
                     leaves = 0;
@@ -70,33 +72,34 @@ final class HintedHandoff {
                 tiles.add(tile);
                 leaves += more;
             }
-            part.add(new IngestRegistry.Loan(loan.serial(), loan.batch(), tiles));
+            part.add(new IngestRegistry.HintedCopy(hintedCopy.serial(), hintedCopy.batch(), tiles));
         }
-        handBack(part);
+        handoff(part);
     }
 
-    private void handBack(List<IngestRegistry.Loan> loans) {
-        List<IngestRegistry.Loan> reachable =
-                narrow(loans, (_, leaf) -> tileMap.holders(leaf).stream().noneMatch(network::isSuspect));
+    private void handoff(List<IngestRegistry.HintedCopy> hintedCopies) {
+        List<IngestRegistry.HintedCopy> reachable =
+                narrow(hintedCopies, (_, leaf) -> tileMap.holders(leaf).stream().noneMatch(network::isSuspect));
         // Holders read a piece only once all are known to have it: one of them may lack it for days.
-        List<IngestRegistry.Loan> present = withAllReceipts(reachable, ask(reachable, false));
-        Map<IngestRegistry.Loan, List<Receipt>> receipts = ask(present, true);
+        List<IngestRegistry.HintedCopy> present = withAllReceipts(reachable, ask(reachable, false));
+        Map<IngestRegistry.HintedCopy, List<Receipt>> receipts = ask(present, true);
         if (!withAllReceipts(present, receipts).isEmpty()) {
-            ingestRegistry.handBack(network.self(), tileMap, receipts, SweepService.CATALOG_WAIT);
+            ingestRegistry.handoff(network.self(), tileMap, receipts, SweepService.CATALOG_WAIT);
         }
     }
 
-    private Map<IngestRegistry.Loan, List<Receipt>> ask(List<IngestRegistry.Loan> loans, boolean verify) {
-        Map<IngestRegistry.Loan, List<Receipt>> receipts = new LinkedHashMap<>();
-        loans.forEach(loan -> receipts.put(loan, new CopyOnWriteArrayList<>()));
-        Map<Member, Map<IngestRegistry.Loan, List<Tile>>> shares = new LinkedHashMap<>();
-        for (IngestRegistry.Loan loan : loans) {
-            for (Tile tile : loan.tiles().stream()
+    private Map<IngestRegistry.HintedCopy, List<Receipt>> ask(
+            List<IngestRegistry.HintedCopy> hintedCopies, boolean verify) {
+        Map<IngestRegistry.HintedCopy, List<Receipt>> receipts = new LinkedHashMap<>();
+        hintedCopies.forEach(hintedCopy -> receipts.put(hintedCopy, new CopyOnWriteArrayList<>()));
+        Map<Member, Map<IngestRegistry.HintedCopy, List<Tile>>> shares = new LinkedHashMap<>();
+        for (IngestRegistry.HintedCopy hintedCopy : hintedCopies) {
+            for (Tile tile : hintedCopy.tiles().stream()
                     .flatMap(lent -> tileMap.leaves(lent).stream())
                     .toList()) {
                 tileMap.holders(tile)
                         .forEach(holder -> shares.computeIfAbsent(holder, _ -> new LinkedHashMap<>())
-                                .computeIfAbsent(loan, _ -> new ArrayList<>())
+                                .computeIfAbsent(hintedCopy, _ -> new ArrayList<>())
                                 .add(tile));
             }
         }
@@ -106,45 +109,46 @@ final class HintedHandoff {
 
     private void ask(
             Member holder,
-            Map<IngestRegistry.Loan, List<Tile>> share,
+            Map<IngestRegistry.HintedCopy, List<Tile>> share,
             boolean verify,
-            Map<IngestRegistry.Loan, List<Receipt>> receipts) {
+            Map<IngestRegistry.HintedCopy, List<Receipt>> receipts) {
         VouchRequest.Builder request =
                 VouchRequest.newBuilder().setVerify(verify).setMapIndex(tileMap.index());
-        share.forEach((loan, tiles) -> request.addBatchesBuilder()
-                .setId(ModelWire.encode(loan.batch()))
+        share.forEach((hintedCopy, tiles) -> request.addBatchesBuilder()
+                .setId(ModelWire.encode(hintedCopy.batch()))
                 .setTiles(TileSetWire.encode(tiles)));
         try {
             Iterator<Receipt> given = network.call(holder, PeersGrpc.getVouchMethod(), request.build())
                     .getReceiptsList()
                     .iterator();
-            share.keySet().forEach(loan -> receipts.get(loan).add(given.next()));
+            share.keySet().forEach(hintedCopy -> receipts.get(hintedCopy).add(given.next()));
         } catch (TrixelException e) {
             LOG.debug("Node {} did not vouch for its pieces: {}", holder, e.getMessage());
         }
     }
 
-    private List<IngestRegistry.Loan> withAllReceipts(
-            List<IngestRegistry.Loan> loans, Map<IngestRegistry.Loan, List<Receipt>> receipts) {
+    private List<IngestRegistry.HintedCopy> withAllReceipts(
+            List<IngestRegistry.HintedCopy> hintedCopies, Map<IngestRegistry.HintedCopy, List<Receipt>> receipts) {
         return narrow(
-                loans,
-                (loan, tile) -> receipts.get(loan).stream()
+                hintedCopies,
+                (hintedCopy, tile) -> receipts.get(hintedCopy).stream()
                                 .filter(receipt -> TileSetWire.contains(receipt.getTiles(), tile))
                                 .count()
                         == tileMap.holders(tile).size());
     }
 
     /** To the tiles whose every leaf passes a test. */
-    private List<IngestRegistry.Loan> narrow(
-            List<IngestRegistry.Loan> loans, BiPredicate<IngestRegistry.Loan, Tile> test) {
-        return loans.stream()
-                .map(loan -> new IngestRegistry.Loan(
-                        loan.serial(),
-                        loan.batch(),
-                        loan.tiles().stream()
-                                .filter(tile -> tileMap.leaves(tile).stream().allMatch(leaf -> test.test(loan, leaf)))
+    private List<IngestRegistry.HintedCopy> narrow(
+            List<IngestRegistry.HintedCopy> hintedCopies, BiPredicate<IngestRegistry.HintedCopy, Tile> test) {
+        return hintedCopies.stream()
+                .map(hintedCopy -> new IngestRegistry.HintedCopy(
+                        hintedCopy.serial(),
+                        hintedCopy.batch(),
+                        hintedCopy.tiles().stream()
+                                .filter(tile ->
+                                        tileMap.leaves(tile).stream().allMatch(leaf -> test.test(hintedCopy, leaf)))
                                 .toList()))
-                .filter(loan -> !loan.tiles().isEmpty())
+                .filter(hintedCopy -> !hintedCopy.tiles().isEmpty())
                 .toList();
     }
 }

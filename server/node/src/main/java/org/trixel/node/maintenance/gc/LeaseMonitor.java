@@ -15,7 +15,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.IdleTimeout;
 
 /**
- * Decides when to propose that an ingest be barred: when its lease has not changed for a long while. The while is
+ * Decides when to propose that an ingest be aborted: when its lease has not changed for a long while. The while is
  * counted in looks at a working catalog, so neither an outage, a pause of this node nor a jump of its clock uses it up.
  * For one thread.
  */
@@ -72,8 +72,8 @@ final class LeaseMonitor {
             watches.replaceAll((_, watch) -> new Watch(watch.seen(), watch.looks() + 1));
             watches.forEach((ingest, watch) -> {
                 if (watch.looks() >= LOOKS) {
-                    LOG.info("Proposing to bar the ingest {}, whose client has gone silent", ingest);
-                    ingestRegistry.barIfStill(ingest, watch.seen(), SweepService.CATALOG_WAIT);
+                    LOG.info("Proposing to abort the ingest {}, whose client has gone silent", ingest);
+                    ingestRegistry.abortIfNotRenewed(ingest, watch.seen(), SweepService.CATALOG_WAIT);
                 }
             });
         } catch (TrixelException e) {

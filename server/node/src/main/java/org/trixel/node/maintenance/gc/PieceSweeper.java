@@ -31,8 +31,8 @@ import org.trixel.model.tile.Tile;
 import org.trixel.node.data.PieceRemovalGuard;
 
 /**
- * Removes the pieces that the catalog has released: all of a barred ingest or of a batch that has gone, a committed one's
- * copies for which this node is neither holder nor stand-in, and rims of a halo that was widened since or cancelled. It looks at
+ * Removes the pieces that the catalog has released: all of a aborted ingest or of a batch that has gone, a committed one's
+ * copies for which this node is neither holder nor handoff node, and halo supplements of a halo that was widened since or cancelled. It looks at
  * every ingest after the start and when its slots change, and else at those that change or lie around a split.
  *
  * <p>A view that is behind only keeps a piece longer, unless it is behind the disk: after a loss of power it may lack
@@ -42,7 +42,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     private static final Logger LOG = LoggerFactory.getLogger(PieceSweeper.class);
     private static final int REMOVED_AT_ONCE = 16_384;
 
-    /** Of ingests to look at, and of loans to watch. Beyond it, all ingests are looked at instead. */
+    /** Of ingests to look at, and of hinted copies to watch. Beyond it, all ingests are looked at instead. */
     static final int MAX_NOTED = 1 << 16;
 
     private final Member self;
@@ -59,13 +59,13 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     private TileMap map;
     private boolean hasCaughtUp;
 
-    /** The loans for whose sake pieces were kept. */
-    private final Set<WatchedLoan> loans = ConcurrentHashMap.newKeySet();
+    /** The hinted copies for whose sake pieces were kept. */
+    private final Set<WatchedHintedCopy> hintedCopies = ConcurrentHashMap.newKeySet();
 
-    private final AtomicBoolean hasUnwatchedLoans = new AtomicBoolean();
+    private final AtomicBoolean hasUnwatchedHintedCopies = new AtomicBoolean();
 
     /** A change that leaves the hash as it was only keeps pieces until all ingests are next looked at. */
-    private record WatchedLoan(IngestRegistry.Committed ingest, BatchId batch, int tilesHash) {}
+    private record WatchedHintedCopy(IngestRegistry.Committed ingest, BatchId batch, int tilesHash) {}
 
     /** A dataset's halos, and what tells them from the same two after a cancellation. */
     private record Halos(Halo usable, Halo pending, int cancelledWidenings) {
@@ -73,8 +73,8 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
             return new Halos(dataset.halo(), dataset.ingestHalo(), dataset.cancelledWidenings());
         }
 
-        boolean need(Halo rim) {
-            return rim.covers(usable) && pending.covers(rim);
+        boolean need(Halo supplement) {
+            return supplement.covers(usable) && pending.covers(supplement);
         }
     }
 
@@ -149,16 +149,17 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
         }
     }
 
-    /** A loan may end at any time, by a hand-back that timed out or that was proposed before a restart. */
-    void recheckLoans() {
-        loans.removeIf(loan -> {
-            boolean hasChanged = lentTiles(loan.ingest(), loan.batch()).hashCode() != loan.tilesHash();
+    /** A hinted copy may end at any time, by a handoff that timed out or that was proposed before a restart. */
+    void recheckHintedCopies() {
+        hintedCopies.removeIf(hintedCopy -> {
+            boolean hasChanged =
+                    lentTiles(hintedCopy.ingest(), hintedCopy.batch()).hashCode() != hintedCopy.tilesHash();
             if (hasChanged) {
-                markDue(loan.batch().ingest());
+                markDue(hintedCopy.batch().ingest());
             }
             return hasChanged;
         });
-        if (loans.size() < MAX_NOTED && hasUnwatchedLoans.getAndSet(false)) {
+        if (hintedCopies.size() < MAX_NOTED && hasUnwatchedHintedCopies.getAndSet(false)) {
             allAreDue.set(true);
         }
     }
@@ -226,22 +227,22 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
                 return true;
             }
             boolean isKept = !hasCaughtUp || key.tile().isTimeless() || map.keeps(self, key.tile());
-            if (!key.rim().equals(Halo.NONE)) {
+            if (!key.supplement().equals(Halo.NONE)) {
                 Halos current = halos.get(dataset.get());
-                return !isKept || (hasCaughtUp && current != null && !current.need(key.rim()));
+                return !isKept || (hasCaughtUp && current != null && !current.need(key.supplement()));
             }
             return !isKept
-                    && !lent.computeIfAbsent(key.batch(), batch -> watchLoan(ingest, batch))
+                    && !lent.computeIfAbsent(key.batch(), batch -> watchHintedCopy(ingest, batch))
                             .contains(key.tile());
         };
     }
 
-    private Set<Tile> watchLoan(IngestRegistry.Committed ingest, BatchId batch) {
+    private Set<Tile> watchHintedCopy(IngestRegistry.Committed ingest, BatchId batch) {
         List<Tile> tiles = lentTiles(ingest, batch);
-        if (!tiles.isEmpty() && loans.size() < MAX_NOTED) {
-            loans.add(new WatchedLoan(ingest, batch, tiles.hashCode()));
+        if (!tiles.isEmpty() && hintedCopies.size() < MAX_NOTED) {
+            hintedCopies.add(new WatchedHintedCopy(ingest, batch, tiles.hashCode()));
         } else if (!tiles.isEmpty()) {
-            hasUnwatchedLoans.set(true);
+            hasUnwatchedHintedCopies.set(true);
         }
         return Set.copyOf(tiles);
     }

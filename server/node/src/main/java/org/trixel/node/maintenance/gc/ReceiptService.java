@@ -39,7 +39,8 @@ public record ReceiptService(
         // Named before any piece is looked at: if the disk is renewed meanwhile, the catalog ignores the receipts.
         Receipt blank = catalog.blankReceipt(self, disk.get()).build();
         Predicate<PieceKey> isHere = request.getVerify()
-                ? key -> cpu.compute(cpu.upkeep(), () -> pieces.verify(key)).isPresent()
+                ? key ->
+                        cpu.compute(cpu.maintenance(), () -> pieces.verify(key)).isPresent()
                 : pieces::has;
         VouchReply.Builder reply = VouchReply.newBuilder();
         for (VouchRequest.Batch batch : request.getBatchesList()) {

@@ -20,13 +20,13 @@ public final class SweepService implements AutoCloseable {
 
     static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
 
-    private static final Duration LEAST_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration MIN_PATIENCE = Duration.ofSeconds(5);
 
     /** More often than nodes look at leases, so that each look finds a live client's lease changed. */
     private static final int RENEWALS = 5;
 
     private static final Duration SWEEP_PAUSE = Duration.ofSeconds(1);
-    private static final int HAND_BACKS = 20;
+    private static final int HANDOFFS = 20;
 
     private final Duration patience;
     private final List<PeriodicTask> chores;
@@ -47,15 +47,15 @@ public final class SweepService implements AutoCloseable {
         catalog.custody().listen(sweeper);
         HintedHandoff hintedHandoff = new HintedHandoff(network, catalog.view(), catalog.custody());
         HandoffSchedule pace = new HandoffSchedule(
-                () -> isDrained(network.self(), catalog.view().tileMap()), patience.dividedBy(HAND_BACKS));
+                () -> isDrained(network.self(), catalog.view().tileMap()), patience.dividedBy(HANDOFFS));
         catalog.onChange(pace::noteCatalogChange);
         chores = List.of(
                 new PeriodicTask("sweep", SWEEP_PAUSE, hold::awaitLifted, sweeper::sweep, leaseMonitor::lookIfDue),
                 new PeriodicTask("tidy", SWEEP_PAUSE, hold::awaitLifted, new ReclaimDutyCycle(store)::tidy),
                 new PeriodicTask(
-                        "hand-back",
+                        "handoff",
                         pace::pause,
-                        List.of(hold::awaitLifted, hintedHandoff::run, sweeper::recheckLoans)));
+                        List.of(hold::awaitLifted, hintedHandoff::run, sweeper::recheckHintedCopies)));
     }
 
     private static boolean isDrained(Member node, TileMap map) {
@@ -63,11 +63,11 @@ public final class SweepService implements AutoCloseable {
     }
 
     public static void checkPatience(Duration patience) {
-        if (patience.compareTo(LEAST_PATIENCE) < 0) {
+        if (patience.compareTo(MIN_PATIENCE) < 0) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "Ingests cannot be swept after less than %s: their clients need time to renew them.",
-                    Durations.format(LEAST_PATIENCE.toMillis()));
+                    Durations.format(MIN_PATIENCE.toMillis()));
         }
     }
 

@@ -26,7 +26,7 @@ public final class MapSwitchover implements MaintenancePlanner {
     private static final Logger LOG = LoggerFactory.getLogger(MapSwitchover.class);
 
     /** Longer than a restart takes. A cancelled change loses only the copying done for it. */
-    private static final Duration LONGEST_ABSENCE = Duration.ofMinutes(2);
+    private static final Duration MAX_ABSENCE = Duration.ofMinutes(2);
 
     private final Catalog catalog;
     private final CompletenessCollector completenessCollector;
@@ -80,7 +80,7 @@ public final class MapSwitchover implements MaintenancePlanner {
     private void cancelHopeless(TileMap map, Set<Member> concerned) {
         List<Proof> hoped = concerned.stream()
                 .filter(node -> !absences.containsKey(node)
-                        || absences.get(node).elapsed().compareTo(LONGEST_ABSENCE) < 0)
+                        || absences.get(node).elapsed().compareTo(MAX_ABSENCE) < 0)
                 .map(node -> Proof.newBuilder()
                         .setSignature(Receipt.newBuilder().setNode(node.name()))
                         .build())

@@ -21,12 +21,12 @@ public final class Rebalancer implements MaintenancePlanner {
     private static final Logger LOG = LoggerFactory.getLogger(Rebalancer.class);
 
     /** On their way to one node. A round lasts a second or more, so this bounds the disturbance to jobs. */
-    private static final long MOST_ARRIVING_BYTES = 32 << 20;
+    private static final long MAX_ARRIVING_BYTES = 32 << 20;
 
     /** So that, however large slots are, several nodes share the sending. */
-    private static final int FEWEST_ARRIVING_SLOTS = 4;
+    private static final int MIN_ARRIVING_SLOTS = 4;
 
-    private static final int MOST_ARRIVING_SLOTS = 256;
+    private static final int MAX_ARRIVING_SLOTS = 256;
 
     /** After a round in which all that was due needed nodes that are down. They may be so for days. */
     private static final Duration PAUSE_IF_BLOCKED = Duration.ofSeconds(5);
@@ -88,8 +88,7 @@ public final class Rebalancer implements MaintenancePlanner {
         long bytes = catalog.view().datasets().stream()
                 .mapToLong(dataset -> catalog.view().summary(dataset.name()).bytes())
                 .sum();
-        return Math.clamp(
-                MOST_ARRIVING_BYTES / (bytes / TileMap.SLOTS + 1), FEWEST_ARRIVING_SLOTS, MOST_ARRIVING_SLOTS);
+        return Math.clamp(MAX_ARRIVING_BYTES / (bytes / TileMap.SLOTS + 1), MIN_ARRIVING_SLOTS, MAX_ARRIVING_SLOTS);
     }
 
     private static List<Integer> movesToDrainingNodes(TileMap map) {

@@ -121,8 +121,8 @@ final class AntiEntropyScan {
         catalog.ingestsAround(split)
                 .filter(ingest -> ingest.serial() <= throughSerial)
                 .forEach(ingest -> Streams.stream(ingest.batches())
-                        // A batch's rims may lie outside its footprint.
-                        .filter(batch -> expectedPieces.hasRims(ingest.dataset(), batch)
+                        // A batch's halo supplements may lie outside its footprint.
+                        .filter(batch -> expectedPieces.hasSupplements(ingest.dataset(), batch)
                                 || split.stream().anyMatch(batch::has))
                         .forEach(batch -> review.accept(ingest.dataset(), batch)));
     }

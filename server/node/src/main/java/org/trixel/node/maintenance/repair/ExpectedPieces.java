@@ -28,13 +28,13 @@ final class ExpectedPieces {
     private static final int INGESTS_AT_ONCE = 256;
 
     /**
-     * A piece or a rim.
+     * A piece or a halo supplement.
      *
      * @param isAhead whether only a pending change needs it here, so that lacking it puts nothing at risk
      */
     record Duty(Dataset dataset, StoredBatch batch, PieceKey key, int slot, boolean isAhead) {
-        boolean isRim() {
-            return !key.rim().equals(Halo.NONE);
+        boolean isSupplement() {
+            return !key.supplement().equals(Halo.NONE);
         }
     }
 
@@ -95,7 +95,7 @@ final class ExpectedPieces {
 
     /** By the dataset's halo as it is now. None if it was dropped, and no job reads it any more. */
     Stream<Duty> all(String id, StoredBatch batch) {
-        return Stream.concat(pieces(id, batch), rims(id, batch));
+        return Stream.concat(pieces(id, batch), supplements(id, batch));
     }
 
     Stream<Duty> pieces(String id, StoredBatch batch) {
@@ -103,18 +103,18 @@ final class ExpectedPieces {
                 .flatMap(dataset -> mine(batch.footprint().stream(), dataset, batch, Halo.NONE));
     }
 
-    Stream<Duty> rims(String id, StoredBatch batch) {
-        return catalog.datasetById(id).stream().flatMap(dataset -> rims(dataset, batch, dataset.halo()));
+    Stream<Duty> supplements(String id, StoredBatch batch) {
+        return catalog.datasetById(id).stream().flatMap(dataset -> supplements(dataset, batch, dataset.halo()));
     }
 
-    boolean hasRims(String dataset, StoredBatch batch) {
+    boolean hasSupplements(String dataset, StoredBatch batch) {
         return catalog.datasetById(dataset)
                 .filter(its -> !batch.halo().covers(its.halo()))
                 .isPresent();
     }
 
     /** A wider halo may reach tiles for which the batch had no piece at all. */
-    Stream<Duty> rims(Dataset dataset, StoredBatch batch, Halo halo) {
+    Stream<Duty> supplements(Dataset dataset, StoredBatch batch, Halo halo) {
         if (batch.halo().covers(halo)) {
             return Stream.empty();
         }
@@ -147,12 +147,16 @@ final class ExpectedPieces {
                 .filter(period -> lastEnd.getAndAccumulate(period.end(), Math::max) < period.end());
     }
 
-    private Stream<Duty> mine(Stream<Tile> baseTiles, Dataset dataset, StoredBatch batch, Halo rim) {
+    private Stream<Duty> mine(Stream<Tile> baseTiles, Dataset dataset, StoredBatch batch, Halo supplement) {
         OwnLeaves own = ownLeaves(maps.get());
         return baseTiles
                 .<OwnLeaves.Leaf>mapMulti((base, leaves) -> own.within(base).forEach(leaves))
                 .map(leaf -> new Duty(
-                        dataset, batch, new PieceKey(batch.id(), leaf.tile(), rim), leaf.slot(), leaf.isAhead()));
+                        dataset,
+                        batch,
+                        new PieceKey(batch.id(), leaf.tile(), supplement),
+                        leaf.slot(),
+                        leaf.isAhead()));
     }
 
     private synchronized OwnLeaves ownLeaves(TileMap map) {

@@ -14,7 +14,7 @@ import org.trixel.model.tile.PieceKey;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /**
- * Finds the rims that this node lacks for a wider halo. Clients decide how many backfills are asked for, and each holds
+ * Finds the halo supplements that this node lacks for a wider halo. Clients decide how many backfills are asked for, and each holds
  * batch records that no budget charges, so a few run at once and the others wait.
  */
 final class HaloBackfills {
@@ -33,7 +33,7 @@ final class HaloBackfills {
     }
 
     /**
-     * Hands the rims to {@code gather}, some at a time. Fails with {@link ErrorCode#CANCELLED} if the thread is
+     * Hands the halo supplements to {@code gather}, some at a time. Fails with {@link ErrorCode#CANCELLED} if the thread is
      * interrupted, and with {@link ErrorCode#WIDENING_CANCELLED} once the halo is no longer wanted.
      */
     void run(Dataset dataset, Halo halo, BooleanSupplier isWanted, Consumer<List<ExpectedPieces.Duty>> gather) {
@@ -53,10 +53,10 @@ final class HaloBackfills {
                 pages.add(
                         dataset.id(),
                         batch,
-                        expectedPieces.rims(dataset, batch, halo).filter(rim -> {
+                        expectedPieces.supplements(dataset, batch, halo).filter(supplement -> {
                             // One batch may have millions.
                             checkWanted.run();
-                            return !isHere.test(rim.key());
+                            return !isHere.test(supplement.key());
                         }));
             });
             pages.flush();

@@ -28,7 +28,7 @@ import org.trixel.protocol.v1.Progress;
 
 /**
  * Widens a dataset's halo while jobs and ingests run: first for new ingests, then for the stored ones, and then for
- * jobs. A node that misses its turn builds its rims later, and until then fetches them for each job that needs them.
+ * jobs. A node that misses its turn builds its halo supplements later, and until then fetches them for each job that needs them.
  *
  * <p>A request makes usable only the distance or time that it names. It never finishes what another one left pending, which
  * may have been mistyped; and if it names less than is pending, it cancels the rest.
@@ -149,7 +149,7 @@ public final class HaloWidening {
         }
     }
 
-    /** A halo whose rims are too large to gather must not become usable, nor go on binding ingests. */
+    /** A halo whose halo supplements are too large to gather must not become usable, nor go on binding ingests. */
     private void backfillOrCancel(Dataset dataset, Halo halo, Consumer<Progress> replies, Duration timeout) {
         try {
             backfillAll(dataset, halo, replies);
@@ -190,7 +190,11 @@ public final class HaloWidening {
             if (e.code() == ErrorCode.LIMIT_EXCEEDED || e.code() == ErrorCode.DATA_UNAVAILABLE) {
                 throw e;
             }
-            LOG.info("Node {} will build its rims for '{}' later: {}", member, request.getDataset(), e.getMessage());
+            LOG.info(
+                    "Node {} will build its halo supplements for '{}' later: {}",
+                    member,
+                    request.getDataset(),
+                    e.getMessage());
             return false;
         }
     }

@@ -49,8 +49,9 @@ public final class MissingPieces {
             } else {
                 pieces++;
             }
-            // A rim can be gathered again from any copies of its neighbours, so lacking one puts nothing at risk.
-            if (!duty.isRim()) {
+            // A halo supplement can be gathered again from any copies of its neighbours, so lacking one puts nothing at
+            // risk.
+            if (!duty.isSupplement()) {
                 (duty.isAhead() ? slotsAhead : slots).set(duty.slot());
             }
         }
@@ -103,7 +104,7 @@ public final class MissingPieces {
         return !gap.isEmpty();
     }
 
-    /** Counts duties without listing them: with its rims and split tiles, one batch can have tens of millions. */
+    /** Counts duties without listing them: with its halo supplements and split tiles, one batch can have tens of millions. */
     private Gap gapOf(String dataset, StoredBatch batch) {
         Gap gap = new Gap();
         expectedPieces

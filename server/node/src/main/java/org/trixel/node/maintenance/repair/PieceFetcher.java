@@ -51,18 +51,18 @@ import org.trixel.protocol.v1.CutProto;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
 
-/** Brings pieces and rims onto this node from the others, from its own site where it can, and serves theirs. */
+/** Brings pieces and halo supplements onto this node from the others, from its own site where it can, and serves theirs. */
 public final class PieceFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(PieceFetcher.class);
-    private static final int RIMS_AT_ONCE = 4;
-    /** A larger rim is gathered within the site, to spare the link. */
-    private static final int LARGEST_CROSSING_RIM_BYTES = 8 << 10;
+    private static final int SUPPLEMENTS_AT_ONCE = 4;
+    /** A larger halo supplement is gathered within the site, to spare the link. */
+    private static final int MAX_CROSSING_SUPPLEMENT_BYTES = 8 << 10;
 
-    /** A larger rim is gathered by each holder, which charges its parts as they come. */
-    private static final int MAX_COPIED_RIM_BYTES = Batch.MAX_PIECE_BYTES;
+    /** A larger halo supplement is gathered by each holder, which charges its parts as they come. */
+    private static final int MAX_COPIED_SUPPLEMENT_BYTES = Batch.MAX_PIECE_BYTES;
 
-    /** Room for the largest rim, in parts and joined, with its headers. */
-    private static final long MIN_ARRIVING_BYTES = 5 * HaloExchange.LARGEST_RIM_BYTES / 2;
+    /** Room for the largest halo supplement, in parts and joined, with its headers. */
+    private static final long MIN_ARRIVING_BYTES = 5 * HaloExchange.MAX_SUPPLEMENT_BYTES / 2;
 
     private static final int MAX_UNCUTTABLE_REMEMBERED = 4096;
 
@@ -77,7 +77,7 @@ public final class PieceFetcher {
     private final Set<PieceKey> crossing = ConcurrentHashMap.newKeySet();
 
     /**
-     * For the pieces and rims on their way here. They wait for the senders' {@link PieceTaskRunner}, this node's too, so they
+     * For the pieces and halo supplements on their way here. They wait for the senders' {@link PieceTaskRunner}, this node's too, so they
      * cannot share its budget.
      */
     private final MemoryBudget arriving;
@@ -106,17 +106,17 @@ public final class PieceFetcher {
         this.exchange = exchange;
         this.cpu = cpu;
         this.work = work;
-        this.arriving = MemoryBudget.forUpkeep(
+        this.arriving = MemoryBudget.forMaintenance(
                 Math.max(MIN_ARRIVING_BYTES, parent.heapBytes() / 6), parent, ParentBudget.Role.HOLDER);
         this.onUncuttable = onUncuttable;
     }
 
     /**
-     * Stores those that can be had now, and leaves the rest. A rim is gathered only if no holder gives a copy of it, since
+     * Stores those that can be had now, and leaves the rest. A halo supplement is gathered only if no holder gives a copy of it, since
      * that takes a cut and a reply for each of its neighbours.
      *
      * @param waitsForTwins whether to leave it to a tile's first holder at this site to bring a piece across a link,
-     *     or to gather a rim
+     *     or to gather a halo supplement
      */
     void fetch(List<ExpectedPieces.Duty> duties, boolean waitsForTwins) {
         if (!pieces.hasRoom()) {
@@ -126,41 +126,42 @@ public final class PieceFetcher {
         List<ExpectedPieces.Duty> left = copyAll(duties, new PieceSources(network, catalog.tileMap(), mayCross));
         gather(
                 left.stream()
-                        .filter(duty -> duty.isRim() && mayCross.test(duty.key().tile()))
+                        .filter(duty ->
+                                duty.isSupplement() && mayCross.test(duty.key().tile()))
                         .toList(),
                 () -> {});
     }
 
     /**
-     * Stores those rims of a widening whose round has come: see {@link SupplementDonors}. What its donor does not give is gathered.
+     * Stores those halo supplements of a widening whose round has come: see {@link SupplementDonors}. What its donor does not give is gathered.
      * Fails with {@link ErrorCode#DATA_UNAVAILABLE} if it cannot tell whether one is too large.
      *
      * @param onOversized as for {@link #gather}
      */
-    void backfill(List<ExpectedPieces.Duty> rims, int round, Runnable onOversized) {
+    void backfill(List<ExpectedPieces.Duty> supplements, int round, Runnable onOversized) {
         if (!pieces.hasRoom()) {
             return;
         }
         SupplementDonors donors = new SupplementDonors(network, catalog.tileMap());
-        List<ExpectedPieces.Duty> due = rims.stream()
-                .filter(rim -> donors.roundOf(rim.key().tile()) <= round)
+        List<ExpectedPieces.Duty> due = supplements.stream()
+                .filter(supplement -> donors.roundOf(supplement.key().tile()) <= round)
                 .toList();
         gather(copyAll(due, donors), onOversized);
         due.forEach(this::checkNotInDoubt);
     }
 
-    /** Only gathering a rim of a large batch shows that it can be gathered, and a usable halo cannot be taken back. */
-    private void checkNotInDoubt(ExpectedPieces.Duty rim) {
-        if (rim.batch().bytes() > HaloExchange.LARGEST_RIM_BYTES
-                && !pieces.has(rim.key())
+    /** Only gathering a halo supplement of a large batch shows that it can be gathered, and a usable halo cannot be taken back. */
+    private void checkNotInDoubt(ExpectedPieces.Duty supplement) {
+        if (supplement.batch().bytes() > HaloExchange.MAX_SUPPLEMENT_BYTES
+                && !pieces.has(supplement.key())
                 && pieces.hasRoom()
-                && isWanted(rim.dataset().id(), rim.key().rim())) {
+                && isWanted(supplement.dataset().id(), supplement.key().supplement())) {
             throw new TrixelException(
                     ErrorCode.DATA_UNAVAILABLE,
                     "Node %s cannot gather the wider halo of a large batch of '%s' now: it is short of memory, or nodes are"
                             + " down. The widening stays pending. Run the same 'alter' again later, or cancel it with --cancel.",
                     network.self(),
-                    rim.dataset().name());
+                    supplement.dataset().name());
         }
     }
 
@@ -172,25 +173,25 @@ public final class PieceFetcher {
     }
 
     /**
-     * Makes rims from the pieces that own their cells, as far as those can be had now.
+     * Makes halo supplements from the pieces that own their cells, as far as those can be had now.
      *
-     * @param onOversized is run for a rim that is too large ever to be gathered; if it throws, the rest are left
+     * @param onOversized is run for a halo supplement that is too large ever to be gathered; if it throws, the rest are left
      */
-    void gather(List<ExpectedPieces.Duty> rims, Runnable onOversized) {
+    void gather(List<ExpectedPieces.Duty> supplements, Runnable onOversized) {
         if (!pieces.hasRoom()) {
             return;
         }
-        try (TaskGroup taskGroup = new TaskGroup(RIMS_AT_ONCE)) {
-            SupplementGroup.of(rims, this::maxRimBytes)
-                    .forEach(group -> taskGroup.start(() -> tryToBuildRims(group, onOversized)));
+        try (TaskGroup taskGroup = new TaskGroup(SUPPLEMENTS_AT_ONCE)) {
+            SupplementGroup.of(supplements, this::maxSupplementBytes)
+                    .forEach(group -> taskGroup.start(() -> tryToBuildSupplements(group, onOversized)));
             taskGroup.awaitAll();
         }
     }
 
     /** False once the widening to that halo has been cancelled. */
-    boolean isWanted(String dataset, Halo rim) {
+    boolean isWanted(String dataset, Halo supplement) {
         return catalog.datasetById(dataset)
-                .filter(current -> current.ingestHalo().covers(rim))
+                .filter(current -> current.ingestHalo().covers(supplement))
                 .isPresent();
     }
 
@@ -202,15 +203,15 @@ public final class PieceFetcher {
                 CopyWindow.of(duties.stream().mapToLong(this::maxCopyBytes).summaryStatistics());
         crossing.addAll(fromAfar);
         try {
-            arriving.with(cpu.upkeep(), window.heapBytes(), () -> copy(node, duties, window, answers));
+            arriving.with(cpu.maintenance(), window.heapBytes(), () -> copy(node, duties, window, answers));
         } finally {
             fromAfar.forEach(crossing::remove);
         }
     }
 
     private long maxCopyBytes(ExpectedPieces.Duty duty) {
-        return duty.isRim()
-                ? Math.min(maxRimBytes(duty), MAX_COPIED_RIM_BYTES)
+        return duty.isSupplement()
+                ? Math.min(maxSupplementBytes(duty), MAX_COPIED_SUPPLEMENT_BYTES)
                 : duty.batch().largestPiece();
     }
 
@@ -267,24 +268,24 @@ public final class PieceFetcher {
                 .setRepairBytesCrossSite(bytesCrossSite.get());
     }
 
-    private void tryToBuildRims(SupplementGroup group, Runnable onOversized) {
+    private void tryToBuildSupplements(SupplementGroup group, Runnable onOversized) {
         PieceKey first = group.duties().getFirst().key();
         if (!isWanted(group.dataset().id(), group.halo())) {
             return;
         }
-        // Most rims are far below their bound, and should not depend on the parent budget.
+        // Most halo supplements are far below their bound, and should not depend on the parent budget.
         // A larger one's account grows.
-        long expected = Math.min(2 * group.maxBytes(), MemoryBudget.UPKEEP_GUARANTEED_BYTES);
+        long expected = Math.min(2 * group.maxBytes(), MemoryBudget.MAINTENANCE_GUARANTEED_BYTES);
         try {
-            arriving.withAccount(cpu.upkeep(), expected, account -> account.run(() -> buildRims(group)));
+            arriving.withAccount(cpu.maintenance(), expected, account -> account.run(() -> buildSupplements(group)));
         } catch (TrixelException e) {
             List<SupplementGroup> tiles = group.tileByTile();
             if (tiles.size() > 1 && isLasting(e)) {
                 // One bad source would otherwise fail the same group in every round.
-                tiles.forEach(tile -> tryToBuildRims(tile, onOversized));
+                tiles.forEach(tile -> tryToBuildSupplements(tile, onOversized));
                 return;
             }
-            LOG.info("Cannot build the rims of {} now: {}", first.tile(), e.getMessage());
+            LOG.info("Cannot build the halo supplements of {} now: {}", first.tile(), e.getMessage());
             if (e.code() == ErrorCode.LIMIT_EXCEEDED) {
                 onOversized.run();
             }
@@ -296,18 +297,18 @@ public final class PieceFetcher {
     }
 
     /** As if it took the whole of every piece that it draws on. */
-    private long maxRimBytes(ExpectedPieces.Duty rim) {
+    private long maxSupplementBytes(ExpectedPieces.Duty supplement) {
         long sources = HaloExchange.sources(
-                        rim.dataset(),
-                        rim.batch(),
-                        rim.key().tile(),
-                        rim.key().rim(),
+                        supplement.dataset(),
+                        supplement.batch(),
+                        supplement.key().tile(),
+                        supplement.key().supplement(),
                         catalog.tileMap().tiling())
                 .count();
-        return Math.min(rim.batch().bytes(), sources * rim.batch().largestPiece());
+        return Math.min(supplement.batch().bytes(), sources * supplement.batch().largestPiece());
     }
 
-    private void buildRims(SupplementGroup group) {
+    private void buildSupplements(SupplementGroup group) {
         Map<Tile, GatheredSupplements> gathered =
                 exchange.gatherAll(group.dataset(), group.targets(), group.halo(), new JobTrafficCounter(network));
         List<PieceKey> whole = group.duties().stream()
@@ -316,18 +317,18 @@ public final class PieceFetcher {
                 .toList();
         if (whole.size() < group.duties().size()) {
             LOG.info(
-                    "Cannot build {} rims of '{}' now: no node has some of their cells",
+                    "Cannot build {} halo supplements of '{}' now: no node has some of their cells",
                     group.duties().size() - whole.size(),
                     group.dataset().name());
         }
-        Map<PieceKey, byte[]> rims = new LinkedHashMap<>();
+        Map<PieceKey, byte[]> supplements = new LinkedHashMap<>();
         MemoryAccount account = MemoryAccount.current();
         cpu.run(
-                cpu.upkeep(),
-                () -> account.run(() -> whole.forEach(key -> rims.put(
+                cpu.maintenance(),
+                () -> account.run(() -> whole.forEach(key -> supplements.put(
                         key,
                         HaloSupplements.join(gathered.get(key.tile()).parts().getOrDefault(key.batch(), List.of()))))));
-        pieces.put(rims);
+        pieces.put(supplements);
     }
 
     /** A tile that is being split from one of this node's has its piece cut from that one's. */
@@ -387,9 +388,9 @@ public final class PieceFetcher {
     private Optional<CopiedPiece.Builder> offer(PieceKey key, CutProto cut, boolean near) {
         // Before reading, since the piece may arrive in between.
         boolean onItsWay = near && crossing.contains(key);
-        Optional<byte[]> held = key.rim().equals(Halo.NONE)
+        Optional<byte[]> held = key.supplement().equals(Halo.NONE)
                 ? pieces.readCharged(key).or(() -> cut(key, cut))
-                : pieces.readCharged(key, near ? MAX_COPIED_RIM_BYTES : LARGEST_CROSSING_RIM_BYTES);
+                : pieces.readCharged(key, near ? MAX_COPIED_SUPPLEMENT_BYTES : MAX_CROSSING_SUPPLEMENT_BYTES);
         return held.map(piece -> CopiedPiece.newBuilder().setPiece(UnsafeByteOperations.unsafeWrap(piece)))
                 .or(() -> onItsWay ? Optional.of(CopiedPiece.newBuilder().setOnItsWay(true)) : Optional.empty());
     }

@@ -27,14 +27,14 @@ record PieceSources(PeerNetwork network, TileMap map, Predicate<Tile> mayCross)
                         map.holders(whole).stream(), map.moves().getOrDefault(map.slotOf(tile), List.of()).stream())
                 .distinct();
         // This node lacks the piece, so it is a source only if it can cut it.
-        boolean canBeCut = !duty.isRim() && !lineage.isEmpty();
+        boolean canBeCut = !duty.isSupplement() && !lineage.isEmpty();
         return reachable(tile, holders.filter(node -> canBeCut || !node.equals(network.self())));
     }
 
     @Override
-    public Collection<Member> standIns(ExpectedPieces.Duty duty) {
+    public Collection<Member> handoffNodes(ExpectedPieces.Duty duty) {
         Tile tile = duty.key().tile();
-        return reachable(tile, duty.batch().standIns(tile).stream());
+        return reachable(tile, duty.batch().handoffNodes(tile).stream());
     }
 
     private List<Member> reachable(Tile tile, Stream<Member> nodes) {

@@ -96,8 +96,8 @@ public final class RepairService implements AutoCloseable {
     }
 
     /**
-     * Stores one round's rims of a halo that is being widened, as far as their cells can be had now. Stops if the widening or
-     * the call is cancelled, and fails with {@link ErrorCode#LIMIT_EXCEEDED} if a rim is too large to be gathered at all.
+     * Stores one round's halo supplements of a halo that is being widened, as far as their cells can be had now. Stops if the widening or
+     * the call is cancelled, and fails with {@link ErrorCode#LIMIT_EXCEEDED} if a halo supplement is too large to be gathered at all.
      */
     public void backfill(String name, Halo halo, int round) {
         Dataset widened = catalog.view()
@@ -105,11 +105,14 @@ public final class RepairService implements AutoCloseable {
                 .orElseThrow(
                         () -> new TrixelException(ErrorCode.UNKNOWN_DATASET, "Dataset '%s' has been dropped.", name));
         backfills.run(
-                widened, halo, () -> pieceFetcher.isWanted(widened.id(), halo), rims -> store(rims, round, name, halo));
+                widened,
+                halo,
+                () -> pieceFetcher.isWanted(widened.id(), halo),
+                supplements -> store(supplements, round, name, halo));
     }
 
-    private void store(List<ExpectedPieces.Duty> rims, int round, String name, Halo halo) {
-        pieceFetcher.backfill(rims, round, () -> {
+    private void store(List<ExpectedPieces.Duty> supplements, int round, String name, Halo halo) {
+        pieceFetcher.backfill(supplements, round, () -> {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "A halo of %s cannot be added to the cells that '%s' holds, even with --force: a tile would need over"
@@ -117,7 +120,7 @@ public final class RepairService implements AutoCloseable {
                             + " dataset with this one and ingest into that.",
                     halo,
                     name,
-                    HaloExchange.LARGEST_RIM_BYTES >> 20);
+                    HaloExchange.MAX_SUPPLEMENT_BYTES >> 20);
         });
     }
 
@@ -149,18 +152,18 @@ public final class RepairService implements AutoCloseable {
     }
 
     private void fetch() {
-        // All pieces come before any rim, since only they are at risk.
+        // All pieces come before any halo supplement, since only they are at risk.
         ExpectedPiecePages ofPieces = newOrder();
         missingPieces.forEachBatch(
                 (dataset, batch) -> ofPieces.add(dataset, batch, lacking(expectedPieces.pieces(dataset, batch))));
         ofPieces.flush();
-        ExpectedPiecePages ofRims = newOrder();
+        ExpectedPiecePages ofSupplements = newOrder();
         missingPieces.forEachBatch((dataset, batch) -> {
-            if (expectedPieces.hasRims(dataset, batch)) {
-                ofRims.add(dataset, batch, lacking(expectedPieces.rims(dataset, batch)));
+            if (expectedPieces.hasSupplements(dataset, batch)) {
+                ofSupplements.add(dataset, batch, lacking(expectedPieces.supplements(dataset, batch)));
             }
         });
-        ofRims.flush();
+        ofSupplements.flush();
         if (!missingPieces.isEmpty()) {
             InterruptibleWaits.sleep(RETRY_PAUSE);
             fetchDue.release();

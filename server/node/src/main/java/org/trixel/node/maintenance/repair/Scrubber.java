@@ -20,11 +20,11 @@ final class Scrubber {
     private static final long MIN_BYTES_BETWEEN_PAUSES = 256 << 10;
 
     private static final int REST_TO_PASS = 20;
-    private static final Duration SHORTEST_REST = Duration.ofSeconds(20);
-    private static final Duration LONGEST_REST = Duration.ofDays(1);
+    private static final Duration MIN_REST = Duration.ofSeconds(20);
+    private static final Duration MAX_REST = Duration.ofDays(1);
     /** A test raises it, so that nothing but its job can find damage. */
     private static final Duration FIRST_REST =
-            Duration.ofSeconds(Long.getLong("trixel.firstScrubSeconds", SHORTEST_REST.toSeconds()));
+            Duration.ofSeconds(Long.getLong("trixel.firstScrubSeconds", MIN_REST.toSeconds()));
 
     private final ExpectedPieces expectedPieces;
     private final LocalPieces pieces;
@@ -50,7 +50,7 @@ final class Scrubber {
         Stopwatch pass = new Stopwatch();
         expectedPieces.forEachBatchAfter(0, this::scrub);
         rest = Comparators.min(
-                LONGEST_REST, pass.elapsed().multipliedBy(REST_TO_PASS).plus(SHORTEST_REST));
+                MAX_REST, pass.elapsed().multipliedBy(REST_TO_PASS).plus(MIN_REST));
     }
 
     private void scrub(String dataset, StoredBatch batch) {

@@ -10,7 +10,7 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ReplicaLocator;
 
 /**
- * From whom this node copies a rim during a widening. Gathering a rim takes a cut of every neighbour, so a tile's holders
+ * From whom this node copies a halo supplement during a widening. Gathering a halo supplement takes a cut of every neighbour, so a tile's holders
  * form a tree: one gathers it, one at each other site copies that, and the rest copy within their sites. Nodes that
  * disagree about the tree only gather more often.
  */
@@ -18,7 +18,7 @@ record SupplementDonors(PeerNetwork network, TileMap map) implements ReplicaLoca
     /** The depth of the tree. A widening takes one round for each level. */
     static final int ROUNDS = 3;
 
-    /** The first in which this node's donor has the tile's rims. */
+    /** The first in which this node's donor has the tile's halo supplements. */
     int roundOf(Tile tile) {
         return donorOf(tile).map(donor -> network.isAtThisSite(donor) ? 2 : 1).orElse(0);
     }
@@ -40,12 +40,12 @@ record SupplementDonors(PeerNetwork network, TileMap map) implements ReplicaLoca
     }
 
     @Override
-    public List<Member> holders(ExpectedPieces.Duty rim) {
-        return donorOf(rim.key().tile()).stream().toList();
+    public List<Member> holders(ExpectedPieces.Duty supplement) {
+        return donorOf(supplement.key().tile()).stream().toList();
     }
 
     @Override
-    public Collection<Member> standIns(ExpectedPieces.Duty rim) {
+    public Collection<Member> handoffNodes(ExpectedPieces.Duty supplement) {
         return List.of();
     }
 }

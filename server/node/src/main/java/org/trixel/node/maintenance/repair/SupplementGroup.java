@@ -16,22 +16,25 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.node.data.HaloExchange;
 
 /**
- * Rims of one dataset and halo that are gathered in the same calls, and stored with one sync. A call costs more than
- * cutting a small rim does.
+ * Halo supplements of one dataset and halo that are gathered in the same calls, and stored with one sync. A call costs more than
+ * cutting a small halo supplement does.
  *
  * @param maxBytes what all of them are expected to take, at most
  */
 record SupplementGroup(List<ExpectedPieces.Duty> duties, long maxBytes) {
     /** Each may name a few hundred source tiles. */
-    private static final int MAX_RIMS = 256;
+    private static final int MAX_SUPPLEMENTS = 256;
 
-    /** Larger rims gain nothing by sharing calls with other tiles', and are better gathered side by side. */
+    /** Larger halo supplements gain nothing by sharing calls with other tiles', and are better gathered side by side. */
     private static final long MAX_BYTES_OF_SEVERAL_TILES = 2 << 20;
 
-    static List<SupplementGroup> of(List<ExpectedPieces.Duty> rims, ToLongFunction<ExpectedPieces.Duty> maxBytesOf) {
+    static List<SupplementGroup> of(
+            List<ExpectedPieces.Duty> supplements, ToLongFunction<ExpectedPieces.Duty> maxBytesOf) {
         List<SupplementGroup> groups = new ArrayList<>();
-        for (List<ExpectedPieces.Duty> alike :
-                grouped(rims, rim -> List.of(rim.dataset().id(), rim.key().rim()))) {
+        for (List<ExpectedPieces.Duty> alike : grouped(
+                supplements,
+                supplement ->
+                        List.of(supplement.dataset().id(), supplement.key().supplement()))) {
             SupplementGroup open = new SupplementGroup(List.of(), 0);
             for (List<ExpectedPieces.Duty> ofTile : byTile(alike)) {
                 SupplementGroup next = new SupplementGroup(
@@ -49,26 +52,30 @@ record SupplementGroup(List<ExpectedPieces.Duty> duties, long maxBytes) {
     }
 
     /** A tile with many or large batches has several lists, so that each stays within the limit for one tile. */
-    private static List<List<ExpectedPieces.Duty>> byTile(List<ExpectedPieces.Duty> rims) {
+    private static List<List<ExpectedPieces.Duty>> byTile(List<ExpectedPieces.Duty> supplements) {
         List<List<ExpectedPieces.Duty>> lists = new ArrayList<>();
-        for (List<ExpectedPieces.Duty> ofTile : grouped(rims, rim -> rim.key().tile())) {
-            long largestBatch =
-                    ofTile.stream().mapToLong(rim -> rim.batch().bytes()).max().orElseThrow();
+        for (List<ExpectedPieces.Duty> ofTile :
+                grouped(supplements, supplement -> supplement.key().tile())) {
+            long largestBatch = ofTile.stream()
+                    .mapToLong(supplement -> supplement.batch().bytes())
+                    .max()
+                    .orElseThrow();
             lists.addAll(Lists.partition(
-                    ofTile, Math.clamp(HaloExchange.LARGEST_RIM_BYTES / 2 / (largestBatch + 1), 1, MAX_RIMS)));
+                    ofTile,
+                    Math.clamp(HaloExchange.MAX_SUPPLEMENT_BYTES / 2 / (largestBatch + 1), 1, MAX_SUPPLEMENTS)));
         }
         return lists;
     }
 
     private static Collection<List<ExpectedPieces.Duty>> grouped(
-            List<ExpectedPieces.Duty> rims, Function<ExpectedPieces.Duty, ?> key) {
-        return rims.stream()
+            List<ExpectedPieces.Duty> supplements, Function<ExpectedPieces.Duty, ?> key) {
+        return supplements.stream()
                 .collect(groupingBy(key, LinkedHashMap::new, toList()))
                 .values();
     }
 
     private boolean hasRoomFor(SupplementGroup next) {
-        return duties.size() + next.duties.size() <= MAX_RIMS
+        return duties.size() + next.duties.size() <= MAX_SUPPLEMENTS
                 && maxBytes + next.maxBytes <= MAX_BYTES_OF_SEVERAL_TILES
                 && !duties.getLast()
                         .key()
@@ -82,7 +89,7 @@ record SupplementGroup(List<ExpectedPieces.Duty> duties, long maxBytes) {
     }
 
     List<SupplementGroup> tileByTile() {
-        return grouped(duties, rim -> rim.key().tile()).stream()
+        return grouped(duties, supplement -> supplement.key().tile()).stream()
                 .map(ofTile -> new SupplementGroup(ofTile, maxBytes))
                 .toList();
     }
@@ -92,11 +99,11 @@ record SupplementGroup(List<ExpectedPieces.Duty> duties, long maxBytes) {
     }
 
     Halo halo() {
-        return duties.getFirst().key().rim();
+        return duties.getFirst().key().supplement();
     }
 
     List<HaloExchange.Target> targets() {
-        return grouped(duties, rim -> rim.key().tile()).stream()
+        return grouped(duties, supplement -> supplement.key().tile()).stream()
                 .map(ofTile -> new HaloExchange.Target(
                         ofTile.getFirst().key().tile(),
                         ofTile.stream().map(ExpectedPieces.Duty::batch).toList()))

@@ -23,18 +23,18 @@ public final class AutomaticSplitter implements MaintenancePlanner {
     private static final double ROOM_A_ROUND = 0.25;
 
     private static final Duration BETWEEN_TRIES = Duration.ofMinutes(15);
-    private static final int MOST_REMEMBERED = 10_000;
+    private static final int MAX_REMEMBERED = 10_000;
 
     private final CatalogView catalog;
     private final SplitProposer splitProposer;
     private final Stopwatch sinceRound = new Stopwatch();
     /** The bytes that tiles had when no division helped. They are weighed again when they have grown by half. */
     private final Cache<Tile, Long> indivisible =
-            CacheBuilder.newBuilder().maximumSize(MOST_REMEMBERED).build();
+            CacheBuilder.newBuilder().maximumSize(MAX_REMEMBERED).build();
 
     /** One of these that is hot again has had its split cancelled. Trying at once would copy in vain, round after round. */
     private final Cache<Tile, Boolean> begun = CacheBuilder.newBuilder()
-            .maximumSize(MOST_REMEMBERED)
+            .maximumSize(MAX_REMEMBERED)
             .expireAfterWrite(BETWEEN_TRIES)
             .build();
 
@@ -90,7 +90,7 @@ public final class AutomaticSplitter implements MaintenancePlanner {
                     && !map.moves().containsKey(map.slotOf(tile));
             if (isFree && !isIndivisible(hot)) {
                 room -= hot.heat().bytes() * map.holders(tile).size();
-                if (chosen.size() == SplitProposer.MOST_AT_ONCE || (room < 0 && !chosen.isEmpty())) {
+                if (chosen.size() == SplitProposer.MAX_AT_ONCE || (room < 0 && !chosen.isEmpty())) {
                     break;
                 }
                 chosen.add(hot);

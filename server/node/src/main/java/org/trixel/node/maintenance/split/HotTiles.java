@@ -17,10 +17,10 @@ final class HotTiles {
     /** A tile of more than this part of a node's fair share of bytes is too large, within the next two bounds. */
     private static final double SHARE_OF_BYTES = 1 / 8.0;
 
-    private static final double FEWEST_MEDIANS = 4;
-    private static final double MOST_MEDIANS = 10;
+    private static final double MIN_MEDIANS = 4;
+    private static final double MAX_MEDIANS = 10;
     /** Beyond this part of a fair share no placement can be even, whatever the median. */
-    private static final double LARGEST_SHARE = 1 / 2.0;
+    private static final double MAX_SHARE = 1 / 2.0;
 
     private static final double SHARE_OF_LOAD = 1 / 4.0;
     /** Load calls for splits only at a site whose busiest node has this many times the median's. */
@@ -29,7 +29,7 @@ final class HotTiles {
     /** Children aim this far below the limit, so that they can grow for a while before they are split in turn. */
     private static final double HEADROOM = 4;
     /** Load splits tiles down to this part of the floor. That ends the chase after one popular point. */
-    private static final double SMALLEST_FOR_LOAD = 1 / 16.0;
+    private static final double MIN_FOR_LOAD = 1 / 16.0;
 
     /** @param excess how many times over its limit it is */
     record Hot(Heat heat, double excess, long childBytes) {}
@@ -43,7 +43,7 @@ final class HotTiles {
         }
         double byteLimit = byteLimit(survey.nodes().values(), settings);
         Map<String, Double> loadLimits = loadLimits(survey, settings);
-        double smallest = SMALLEST_FOR_LOAD * settings.floorBytes();
+        double smallest = MIN_FOR_LOAD * settings.floorBytes();
         return survey.tiles().stream()
                 .flatMap(heat -> judge(heat, byteLimit, loadLimits, smallest).stream())
                 .sorted(Comparator.comparingDouble(Hot::excess).reversed())
@@ -65,8 +65,8 @@ final class HotTiles {
         List<NodeHeat> withUnsplit =
                 nodes.stream().filter(node -> node.getMedianBytes() > 0).toList();
         double median = withUnsplit.isEmpty() ? fairShare : median(withUnsplit, NodeHeat::getMedianBytes);
-        double limit = Math.clamp(SHARE_OF_BYTES * fairShare, FEWEST_MEDIANS * median, MOST_MEDIANS * median);
-        return Math.max(settings.floorBytes(), Math.min(limit, LARGEST_SHARE * fairShare));
+        double limit = Math.clamp(SHARE_OF_BYTES * fairShare, MIN_MEDIANS * median, MAX_MEDIANS * median);
+        return Math.max(settings.floorBytes(), Math.min(limit, MAX_SHARE * fairShare));
     }
 
     /** Site by site, since a job runs at one. */

@@ -27,7 +27,7 @@ import org.trixel.protocol.v1.Progress;
 import org.trixel.protocol.v1.SelectionProto;
 import org.trixel.protocol.v1.SplitRequest;
 
-/** One operator's request to split some tiles. It begins the splits and watches; the steward switches them. */
+/** One operator's request to split some tiles. It begins the splits and watches; the maintenance controller switches them. */
 public final class ManualSplit {
     private static final Duration CATALOG_WAIT = Duration.ofSeconds(10);
     private static final Duration PAUSE = Duration.ofMillis(300);
@@ -119,7 +119,7 @@ public final class ManualSplit {
         checkNoneCancelled(map);
         List<Tile> next = tiles.stream()
                 .filter(tile -> map.splitOf(tile).isEmpty())
-                .limit(Math.max(0, SplitProposer.MOST_AT_ONCE - pending(map).size()))
+                .limit(Math.max(0, SplitProposer.MAX_AT_ONCE - pending(map).size()))
                 .toList();
         if (next.isEmpty()) {
             return;

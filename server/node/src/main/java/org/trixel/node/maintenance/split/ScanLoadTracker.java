@@ -16,7 +16,7 @@ import org.trixel.protocol.rpc.Stopwatch;
  */
 public final class ScanLoadTracker {
     static final Duration HALF_LIFE = Duration.ofMinutes(2);
-    static final int MOST_TILES = 4096;
+    static final int MAX_TILES = 4096;
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -57,7 +57,7 @@ public final class ScanLoadTracker {
         Duration now = clock.get();
         totalSeconds += seconds;
         tiles.merge(tile, new Fading(seconds, now), Fading::plus);
-        if (tiles.size() > MOST_TILES) {
+        if (tiles.size() > MAX_TILES) {
             forgetColderHalf(now);
         }
     }
@@ -82,7 +82,7 @@ public final class ScanLoadTracker {
     private void forgetColderHalf(Duration now) {
         byTile().entrySet().stream()
                 .sorted(Comparator.comparingDouble(Map.Entry::getValue))
-                .limit(MOST_TILES / 2)
+                .limit(MAX_TILES / 2)
                 .forEach(cold -> {
                     forgotten = forgotten.plus(new Fading(cold.getValue(), now));
                     tiles.remove(cold.getKey());

@@ -10,9 +10,9 @@ import java.util.Optional;
  */
 final class SplitPolicy {
     /** A split must shrink the tile to this. So splitting ends, and cells at one place and time are left alone. */
-    private static final double LARGEST_CHILD = 0.75;
+    private static final double MAX_CHILD = 0.75;
 
-    private static final double MOST_GROWTH = 0.5;
+    private static final double MAX_GROWTH = 0.5;
 
     // Costs are in shares of the tile's bytes, as growth is.
     private static final double COST_A_CHILD = 0.002;
@@ -29,8 +29,8 @@ final class SplitPolicy {
     static Optional<SplitForecast> best(List<SplitForecast> forecasts, long childBytes) {
         return forecasts.stream()
                 .filter(forecast -> forecast.bytes() > 0
-                        && forecast.largest() <= LARGEST_CHILD * forecast.bytes()
-                        && forecast.growth() <= MOST_GROWTH)
+                        && forecast.largest() <= MAX_CHILD * forecast.bytes()
+                        && forecast.growth() <= MAX_GROWTH)
                 .min(Comparator.comparingDouble(forecast -> cost(forecast, childBytes)));
     }
 

@@ -31,7 +31,7 @@ final class SplitProposer {
     private static final Logger LOG = LoggerFactory.getLogger(SplitProposer.class);
 
     /** So many splits are begun together, at most. */
-    static final int MOST_AT_ONCE = 32;
+    static final int MAX_AT_ONCE = 32;
 
     /** Keeps a node's report under a kilobyte. Further hot tiles come up in later rounds. */
     private static final int TILES_A_REPORT = 8;

@@ -8,15 +8,15 @@ import org.trixel.protocol.v1.DivisionProto;
 
 /** A way to split a tile: into 4^{@code levels} trixels, times {@code parts} equal periods. */
 record SplitShape(int levels, int parts) {
-    private static final int MOST_CHILDREN = 64;
+    private static final int MAX_CHILDREN = 64;
 
     /** Those that an automatic split chooses from. None, if the tile is as small as tiles get. */
     static List<SplitShape> possibleFor(Tile tile) {
         List<SplitShape> divisions = new ArrayList<>();
-        long mostParts = tile.period().length() / TileSplit.SHORTEST_PERIOD_MILLIS;
+        long mostParts = tile.period().length() / TileSplit.MIN_PERIOD_MILLIS;
         for (int levels = 0; tile.trixel().level() + levels <= TileSplit.FINEST_LEVEL; levels++) {
             for (int parts = levels == 0 ? 2 : 1;
-                    parts <= Math.min(mostParts, MOST_CHILDREN >> 2 * levels);
+                    parts <= Math.min(mostParts, MAX_CHILDREN >> 2 * levels);
                     parts *= 2) {
                 divisions.add(new SplitShape(levels, parts));
             }

@@ -60,7 +60,7 @@ public final class TileLoadReporter {
     }
 
     private NodeHeat read(TileSelection selection, HeatRequest request) {
-        return cpu.compute(cpu.upkeep(), () -> {
+        return cpu.compute(cpu.maintenance(), () -> {
             Tally tally = new Tally(Math.max(request.getLimit(), 1));
             store.sizes().forEach(selection.times(), (tile, bytes) -> {
                 if (selection.has(tile)) {
@@ -88,7 +88,7 @@ public final class TileLoadReporter {
             busiest = top(limit, Comparator.comparingDouble(Reading::load));
         }
 
-        /** Copies that are on loan, or wait to be swept, say nothing of how the map should change. */
+        /** Copies that are on hinted copy, or wait to be swept, say nothing of how the map should change. */
         void add(Tile tile, long bytes) {
             if (!map.holds(self, tile)) {
                 totals.setArrivingBytes(totals.getArrivingBytes() + (map.keeps(self, tile) ? bytes : 0));

@@ -26,7 +26,7 @@ import org.trixel.protocol.v1.TileHeat;
 
 /** Answers {@code map}: the leaves of some place and time, with what their holders say of them now. */
 public final class TileMapService {
-    private static final int MOST_LEAVES = 10_000;
+    private static final int MAX_LEAVES = 10_000;
     private static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
 
     private static final Comparator<Heat> LARGEST =
@@ -42,9 +42,9 @@ public final class TileMapService {
 
     public MapReply show(MapRequest request) {
         int limit = request.getLimit();
-        if (limit < 1 || limit > MOST_LEAVES) {
+        if (limit < 1 || limit > MAX_LEAVES) {
             throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT, "A map lists from 1 to %d tiles, not %d.", MOST_LEAVES, limit);
+                    ErrorCode.BAD_ARGUMENT, "A map lists from 1 to %d tiles, not %d.", MAX_LEAVES, limit);
         }
         TileSelection selection = TileSelection.of(request.getSelection());
         catalog.sync(CATALOG_WAIT);

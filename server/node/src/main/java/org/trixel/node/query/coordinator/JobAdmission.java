@@ -40,7 +40,7 @@ public final class JobAdmission {
 
     private static final long BYTES_PER_DONE_CHUNK = 80;
 
-    private static final int LONGEST_USER = 128;
+    private static final int MAX_USER = 128;
 
     private final PeerNetwork network;
     private final Catalog catalog;
@@ -200,9 +200,9 @@ public final class JobAdmission {
     }
 
     private JobRecord record(SubmitRequest request) {
-        if (request.getUser().length() > LONGEST_USER) {
+        if (request.getUser().length() > MAX_USER) {
             throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT, "A user's name may have %d characters. Shorten TRIXEL_USER.", LONGEST_USER);
+                    ErrorCode.BAD_ARGUMENT, "A user's name may have %d characters. Shorten TRIXEL_USER.", MAX_USER);
         }
         return JobRecord.newBuilder()
                 .setUser(request.getUser())

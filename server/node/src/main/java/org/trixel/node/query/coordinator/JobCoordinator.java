@@ -37,7 +37,7 @@ import org.trixel.protocol.v1.SubmitRequest;
  */
 public final class JobCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(JobCoordinator.class);
-    private static final int MOST_CHUNKS_AT_ONCE = 16;
+    private static final int MAX_CHUNKS_AT_ONCE = 16;
 
     /** The blocks that one call to a merger may have brought, and the client has not yet taken. */
     private static final long MAX_RELAY_BYTES = 2 << 20;
@@ -181,7 +181,7 @@ public final class JobCoordinator {
                 () -> farMerger(plan),
                 () -> relays.tryHold(new Object(), relayBytes),
                 jobTrafficCounter);
-        try (TaskGroup taskGroup = new TaskGroup(Math.min(MOST_CHUNKS_AT_ONCE, chunkDispatcher.count() + 1))) {
+        try (TaskGroup taskGroup = new TaskGroup(Math.min(MAX_CHUNKS_AT_ONCE, chunkDispatcher.count() + 1))) {
             IntStream.range(0, plan.chunks().size())
                     .filter(chunk -> !skipped.contains(chunk))
                     .forEach(chunk -> {

@@ -28,7 +28,7 @@ public final class SiteOffload {
     static final int BUSY = 4;
 
     /** A result that costs fewer cells than this for each byte is sooner computed than carried. */
-    private static final int LEAST_CELLS_A_BYTE = 100;
+    private static final int MIN_CELLS_A_BYTE = 100;
 
     private static final Duration BETWEEN_ASKING = Duration.ofMillis(500);
     private static final Duration TOO_OLD = Duration.ofSeconds(5);
@@ -76,7 +76,7 @@ public final class SiteOffload {
 
     /** Spilling must never be what takes a job past its limit, even if the other site lacks tiles or a chunk is redone. */
     private boolean pays(CostEstimate job) {
-        return job.cells() / LEAST_CELLS_A_BYTE >= job.resultBytes()
+        return job.cells() / MIN_CELLS_A_BYTE >= job.resultBytes()
                 && job.resultBytes() + job.crossSiteBytes(1) <= limits.crossSiteBytes() / 2;
     }
 

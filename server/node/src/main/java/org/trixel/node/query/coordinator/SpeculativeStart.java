@@ -18,7 +18,7 @@ import org.trixel.protocol.v1.ResultFrame;
  */
 final class SpeculativeStart implements AutoCloseable {
     /** Work that waits holds memory, which confirmed jobs may need while the catalog is out of reach. */
-    private static final Duration LONGEST_HOLD = Duration.ofSeconds(1);
+    private static final Duration MAX_HOLD = Duration.ofSeconds(1);
 
     private final Consumer<ResultFrame> client;
     private final Duration longestHold;
@@ -30,7 +30,7 @@ final class SpeculativeStart implements AutoCloseable {
     private @Nullable JobRecord guess;
 
     SpeculativeStart(Consumer<ResultFrame> client) {
-        this(client, LONGEST_HOLD);
+        this(client, MAX_HOLD);
     }
 
     SpeculativeStart(Consumer<ResultFrame> client, Duration longestHold) {

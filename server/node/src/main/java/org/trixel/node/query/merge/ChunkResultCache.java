@@ -35,7 +35,7 @@ import org.trixel.protocol.v1.JobFrame;
  */
 public final class ChunkResultCache {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkResultCache.class);
-    private static final long MOST_BYTES = 8L << 30;
+    private static final long MAX_BYTES = 8L << 30;
     /** Kept results may take a tenth of the free space at most: pieces come first. */
     private static final int DISK_SHARE = 10;
 
@@ -63,7 +63,7 @@ public final class ChunkResultCache {
         this.diskHasRoom = diskHasRoom;
         this.folder = Files.createDirectories(folder);
         MoreFiles.deleteDirectoryContents(folder, RecursiveDeleteOption.ALLOW_INSECURE);
-        capacityBytes = Math.min(MOST_BYTES, Files.getFileStore(folder).getUsableSpace() / DISK_SHARE);
+        capacityBytes = Math.min(MAX_BYTES, Files.getFileStore(folder).getUsableSpace() / DISK_SHARE);
         int minBlocks = (int) (capacityBytes / BLOCK_BYTES / MAX_CHUNKS);
         chunks = Caffeine.newBuilder()
                 .maximumWeight(capacityBytes / BLOCK_BYTES)

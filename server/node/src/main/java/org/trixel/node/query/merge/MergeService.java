@@ -67,7 +67,7 @@ public final class MergeService {
     private static final int GROUPS_A_BLOCK = 16_384;
 
     /** A band has a block for each period, which must be worth a message. */
-    private static final int LEAST_BAND_GROUPS = 4096;
+    private static final int MIN_BAND_GROUPS = 4096;
 
     private static final int FEW_GROUPS = 4096;
     private static final int LIGHT_PARTIAL_BYTES = 128 << 10;
@@ -224,7 +224,7 @@ public final class MergeService {
                         return List.of();
                     });
                 }
-                List<Chunk> bands = merge.bands(LEAST_BAND_GROUPS);
+                List<Chunk> bands = merge.bands(MIN_BAND_GROUPS);
                 OpenBands open = new OpenBands(bands, tiles.trixels(), band -> send(merge.finish(band), blockSender));
                 do {
                     new Pass(chunk, merge, open, blockSender, account).run(tiles);

@@ -10,9 +10,9 @@ import org.trixel.node.query.plan.CostEstimate;
  * would keep its own site's cores busy for several round trips ends sooner so. Only partials cross.
  */
 final class MultiSiteScanPolicy {
-    private static final double LEAST_SECONDS = 0.4;
+    private static final double MIN_SECONDS = 0.4;
     /** What a link carries in a fraction of that time. */
-    private static final long MOST_BYTES = 8 << 20;
+    private static final long MAX_BYTES = 8 << 20;
 
     /** Rough costs of a driving cell. A wrong guess costs some time, or some bytes. */
     private static final double GRID_NANOS = 2;
@@ -31,7 +31,7 @@ final class MultiSiteScanPolicy {
                 .count();
         double nanos = job.cells() * ((isOnGrid ? GRID_NANOS : POINT_NANOS) + searches * SEARCH_NANOS);
         return !repeatsWork
-                && nanos / siteCores >= 1e9 * LEAST_SECONDS
-                && job.resultBytes() + job.crossSiteBytes(1) <= Math.min(MOST_BYTES, limits.crossSiteBytes() / 8);
+                && nanos / siteCores >= 1e9 * MIN_SECONDS
+                && job.resultBytes() + job.crossSiteBytes(1) <= Math.min(MAX_BYTES, limits.crossSiteBytes() / 8);
     }
 }

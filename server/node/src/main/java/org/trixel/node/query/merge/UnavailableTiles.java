@@ -15,8 +15,8 @@ import org.trixel.model.time.TimeRange;
 
 /** The error for tiles that no node could scan. It names them, since the user may do without. */
 final class UnavailableTiles {
-    private static final int MOST_PERIODS_NAMED = 6;
-    private static final int MOST_TRIXELS_NAMED = 24;
+    private static final int MAX_PERIODS_NAMED = 6;
+    private static final int MAX_TRIXELS_NAMED = 24;
 
     private UnavailableTiles() {}
 
@@ -29,14 +29,14 @@ final class UnavailableTiles {
                         Collectors.mapping(tile -> tile.trixel().id(), Collectors.toList())));
         List<String> parts = byPeriod.entrySet().stream()
                 .map(entry -> "trixels %s %s"
-                        .formatted(abridged(entry.getValue(), MOST_TRIXELS_NAMED, ", "), when(entry.getKey(), job)))
+                        .formatted(abridged(entry.getValue(), MAX_TRIXELS_NAMED, ", "), when(entry.getKey(), job)))
                 .toList();
         return new TrixelException(
                 ErrorCode.DATA_UNAVAILABLE,
                 "After waiting %s, no node that answers has all the cells that the job needs for %s. See 'trixel status'"
                         + " and bring those nodes back, or leave these places and times out.",
                 Durations.format(waited.toMillis()),
-                abridged(parts, MOST_PERIODS_NAMED, "; "));
+                abridged(parts, MAX_PERIODS_NAMED, "; "));
     }
 
     private static String when(TimeRange period, Job job) {

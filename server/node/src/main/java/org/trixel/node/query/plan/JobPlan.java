@@ -31,7 +31,7 @@ import org.trixel.protocol.v1.JobRecord;
 /** A job at its snapshot, as this node works on it. Every node derives the same from the job's record. Thread-safe. */
 public final class JobPlan {
     /** A larger record is not repeated in every request. */
-    private static final int LARGEST_SENT_RECORD_BYTES = 16 << 10;
+    private static final int MAX_SENT_RECORD_BYTES = 16 << 10;
 
     /** For a page of batches that is listed outside a task, where it is seldom a megabyte. Some 130,000 small ones. */
     private static final long MAX_UNBUDGETED_BATCH_BYTES = 64 << 20;
@@ -67,7 +67,7 @@ public final class JobPlan {
 
     /** Whether a peer learns all of the record from a request, and need not find it in the catalog. */
     public static boolean isSentWhole(JobRecord record) {
-        return record.getSerializedSize() <= LARGEST_SENT_RECORD_BYTES;
+        return record.getSerializedSize() <= MAX_SENT_RECORD_BYTES;
     }
 
     static JobRecord referenceTo(JobRecord record) {

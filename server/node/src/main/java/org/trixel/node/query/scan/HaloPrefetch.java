@@ -15,8 +15,8 @@ import org.trixel.node.data.GatheredSupplements;
 import org.trixel.node.data.HaloExchange.Target;
 
 /**
- * Fetches one join's small rims for a lane's next tiles in the same calls as that of its present tile, since a call costs
- * more than cutting such a rim does. Large rims are still fetched tile by tile. Not thread-safe.
+ * Fetches one join's small halo supplements for a lane's next tiles in the same calls as that of its present tile, since a call costs
+ * more than cutting such a halo supplement does. Large halo supplements are still fetched tile by tile. Not thread-safe.
  */
 final class HaloPrefetch {
     static final long MAX_BYTES = 4 << 20;
@@ -25,7 +25,7 @@ final class HaloPrefetch {
     private final Function<List<Target>, Map<Tile, GatheredSupplements>> gatherAll;
     private final Map<Key, GatheredSupplements> fetched = new HashMap<>();
 
-    /** The batches count, since a merge or a stored rim may change which of them a tile needs. */
+    /** The batches count, since a merge or a stored halo supplement may change which of them a tile needs. */
     private record Key(Tile tile, List<BatchId> batches) {
         static Key of(Target target) {
             return new Key(
@@ -52,7 +52,7 @@ final class HaloPrefetch {
         return gathered.get(wanted.tile());
     }
 
-    /** Of the rims that wait for their tiles. */
+    /** Of the halo supplements that wait for their tiles. */
     long heapBytes() {
         return fetched.values().stream()
                 .mapToLong(GatheredSupplements::heapBytes)

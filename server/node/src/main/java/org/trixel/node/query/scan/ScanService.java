@@ -60,9 +60,9 @@ public final class ScanService {
 
     private static final Duration PARTIAL_AGE = Duration.ofSeconds(2);
 
-    private static final int LEAST_EARLY_GROUPS = 512;
+    private static final int MIN_EARLY_GROUPS = 512;
 
-    /** The most that a lane takes ahead, so that their rims share calls. */
+    /** The most that a lane takes ahead, so that their halo supplements share calls. */
     private static final int MAX_TILES_IN_HAND = 64;
 
     private static final MemoryUse[] OF_A_TILE = {
@@ -73,7 +73,7 @@ public final class ScanService {
     private final CatalogView catalog;
     private final JobPlanner plans;
     private final LocalPieces pieces;
-    private final HaloExchange rims;
+    private final HaloExchange supplements;
     private final TrixelSummaryService trixelSummaryService;
     private final CpuScheduler cpu;
     private final ScanLoadTracker load;
@@ -87,7 +87,7 @@ public final class ScanService {
             CatalogView catalog,
             JobPlanner plans,
             LocalPieces pieces,
-            HaloExchange rims,
+            HaloExchange supplements,
             TrixelSummaryService trixelSummaryService,
             CpuScheduler cpu,
             ScanLoadTracker load,
@@ -97,7 +97,7 @@ public final class ScanService {
         this.catalog = catalog;
         this.plans = plans;
         this.pieces = pieces;
-        this.rims = rims;
+        this.supplements = supplements;
         this.trixelSummaryService = trixelSummaryService;
         this.cpu = cpu;
         this.load = load;
@@ -179,7 +179,9 @@ public final class ScanService {
                         account.run(() -> scanTile(unfinished.getFirst()));
                         unfinished.removeFirst();
                         account.release(OF_A_TILE);
-                        prefetches.values().forEach(rims -> account.add(MemoryUse.HALOS, rims.heapBytes()));
+                        prefetches
+                                .values()
+                                .forEach(supplements -> account.add(MemoryUse.HALOS, supplements.heapBytes()));
                         account.caches().giveBack();
                         preemption.progressed();
                         if (covered.isEmpty() && !(queue.isEmpty() && unfinished.isEmpty())) {
@@ -246,7 +248,7 @@ public final class ScanService {
                         || (queue.isEmpty() && unfinished.size() == 1)
                         || (isByTrixel
                                 && mayShareValues
-                                && scan.groupCount() >= LEAST_EARLY_GROUPS
+                                && scan.groupCount() >= MIN_EARLY_GROUPS
                                 && cursor.hasEndedItsRun());
             }
 
@@ -298,7 +300,7 @@ public final class ScanService {
                     Iterator<HaloExchange.Target> upcoming = Iterators.transform(
                             tilesAhead(),
                             item -> new TileInputLoader(plan, tiles.get(item), pieces)
-                                    .rimsToFetch(join, dataset, chunk.times()));
+                                    .supplementsToFetch(join, dataset, chunk.times()));
                     return prefetches
                             .computeIfAbsent(join.alias(), _ -> newPrefetch(dataset, plan.reach(join)))
                             .take(wanted, upcoming)
@@ -308,8 +310,8 @@ public final class ScanService {
 
             private HaloPrefetch newPrefetch(Dataset dataset, Halo reach) {
                 return new HaloPrefetch(
-                        target -> rims.maxHeapBytes(dataset, target, reach),
-                        targets -> rims.gather(dataset, targets, reach, jobTrafficCounter));
+                        target -> supplements.maxHeapBytes(dataset, target, reach),
+                        targets -> supplements.gather(dataset, targets, reach, jobTrafficCounter));
             }
 
             /** Those in hand, and then new ones, which it takes as they are asked for: up to one core's share. */

@@ -59,7 +59,7 @@ final class TileInputLoader {
     private record Wanted(Predicate<IngestUnit> units, Box places) {}
 
     /** Fetches the cells that other tiles own within a halo of a target: see {@link HaloExchange}. */
-    interface RimSource {
+    interface SupplementSource {
         Map<BatchId, List<byte[]>> gather(HaloExchange.Target target);
     }
 
@@ -83,15 +83,15 @@ final class TileInputLoader {
     /**
      * A join's patches within reach of the tile's cells at these times.
      *
-     * @param dataset the join's, with its halos as they are now, which name the rims that may be stored
+     * @param dataset the join's, with its halos as they are now, which name the halo supplements that may be stored
      */
-    List<Patch> within(Join join, Dataset dataset, TimeRange times, RimSource rims) {
+    List<Patch> within(Join join, Dataset dataset, TimeRange times, SupplementSource supplements) {
         Halo reach = plan.reach(join);
         Tile home = homeIn(dataset);
         TimeRange reached = timesReached(dataset, times, reach);
         Wanted wanted = new Wanted(served(join, home, reached), placesOf(join));
         List<Patch> patches = new ArrayList<>();
-        List<StoredBatch> withoutRim = new ArrayList<>();
+        List<StoredBatch> withoutSupplement = new ArrayList<>();
         for (StoredBatch batch : plan.batches(dataset, reached)) {
             if (join.eligibility() instanceof TimeEligibility.Bounds) {
                 longSteps(join, batch, reached).forEach(patches::add);
@@ -100,31 +100,33 @@ final class TileInputLoader {
                 stored(dataset, batch, home, wanted).forEach(patches::add);
                 continue;
             }
-            // A rim holds the narrower halo's cells too, and no partner may be seen twice.
+            // A halo supplement holds the narrower halo's cells too, and no partner may be seen twice.
             stored(dataset, batch, home, wanted).filter(Patch::isOwned).forEach(patches::add);
-            storedRim(dataset, batch, home, reach)
+            storedSupplement(dataset, batch, home, reach)
                     .ifPresentOrElse(
                             key -> patches.addAll(visible(open(key, dataset, wanted), dataset, batch, wanted)),
-                            () -> withoutRim.add(batch));
+                            () -> withoutSupplement.add(batch));
         }
-        Map<BatchId, List<byte[]>> fetched =
-                withoutRim.isEmpty() ? Map.of() : rims.gather(new HaloExchange.Target(home, withoutRim));
-        for (StoredBatch batch : withoutRim) {
+        Map<BatchId, List<byte[]>> fetched = withoutSupplement.isEmpty()
+                ? Map.of()
+                : supplements.gather(new HaloExchange.Target(home, withoutSupplement));
+        for (StoredBatch batch : withoutSupplement) {
             fetched.getOrDefault(batch.id(), List.of())
-                    .forEach(rim -> patches.addAll(visible(Piece.open(PieceBytes.of(rim)), dataset, batch, wanted)));
+                    .forEach(supplement ->
+                            patches.addAll(visible(Piece.open(PieceBytes.of(supplement)), dataset, batch, wanted)));
         }
         return patches;
     }
 
     /** What {@link #within} would ask its source for now. It opens no piece. */
-    HaloExchange.Target rimsToFetch(Join join, Dataset dataset, TimeRange times) {
+    HaloExchange.Target supplementsToFetch(Join join, Dataset dataset, TimeRange times) {
         Halo reach = plan.reach(join);
         Tile home = homeIn(dataset);
         return new HaloExchange.Target(
                 home,
                 plan.batches(dataset, timesReached(dataset, times, reach)).stream()
                         .filter(batch -> !batch.halo().covers(reach)
-                                && storedRim(dataset, batch, home, reach).isEmpty())
+                                && storedSupplement(dataset, batch, home, reach).isEmpty())
                         .toList());
     }
 
@@ -165,7 +167,7 @@ final class TileInputLoader {
                 : EVERY_UNIT;
     }
 
-    /** Every node has all timeless tiles, so a join that reaches past the halo reads the neighbours and needs no rim. */
+    /** Every node has all timeless tiles, so a join that reaches past the halo reads the neighbours and needs no halo supplement. */
     private Stream<Patch> longSteps(Join join, StoredBatch batch, TimeRange times) {
         Wanted wanted = new Wanted(served(join, timeless, times), placesOf(join));
         Halo reach = plan.reach(join);
@@ -185,7 +187,7 @@ final class TileInputLoader {
                 .toList();
     }
 
-    private Optional<PieceKey> storedRim(Dataset dataset, StoredBatch batch, Tile home, Halo reach) {
+    private Optional<PieceKey> storedSupplement(Dataset dataset, StoredBatch batch, Tile home, Halo reach) {
         return Stream.of(dataset.halo(), dataset.ingestHalo())
                 .filter(halo -> halo.covers(reach))
                 .map(halo -> new PieceKey(batch.id(), home, halo))

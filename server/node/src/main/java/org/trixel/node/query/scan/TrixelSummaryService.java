@@ -138,7 +138,7 @@ public final class TrixelSummaryService {
                 .map(StoredBatch::times)
                 .reduce(drivingTimes, TimeRange::span)
                 .intersection(drivingTimes.widenedBy(
-                        IngestUnit.Step.MOST_BUCKETS_SPANNED * plan.tiling().bucketMillis()));
+                        IngestUnit.Step.MAX_BUCKETS_SPANNED * plan.tiling().bucketMillis()));
     }
 
     private static List<Tile> baseTiles(JobPlan plan, Join join, Key key) {

@@ -12,7 +12,7 @@ import org.trixel.protocol.v1.PeersGrpc;
 /**
  * How large each method's requests may be, and which pool they are counted in. A request waits only for those in later
  * pools (Replicate for Relay, and Relay for Store), so full pools cannot deadlock across nodes. Requests that have
- * crossed a link, and the nodes' calls for jobs and upkeep, which nest more freely, are refused rather than kept waiting.
+ * crossed a link, and the nodes' calls for jobs and maintenance, which nest more freely, are refused rather than kept waiting.
  * The catalog's calls are in no pool, so nothing here can keep them out.
  */
 public final class RequestLimits {
@@ -52,8 +52,8 @@ public final class RequestLimits {
         RequestPool surveys = clientsPool("surveys of the federation", heapBytes / 32);
         Limit reshaping = new Limit(MIB, MIB / 2, clientsPool("widenings and splits", heapBytes / 32));
         // Apart from the calls for jobs, which hold their requests for as long as a client leaves its result unread.
-        Limit upkeep =
-                new Limit(NodeConnection.LARGEST_MESSAGE_BYTES, 0, peersPool("requests for upkeep", heapBytes / 16));
+        Limit maintenance =
+                new Limit(NodeConnection.MAX_MESSAGE_BYTES, 0, peersPool("requests for maintenance", heapBytes / 16));
         byMethod = Map.ofEntries(
                 entry(ClientsGrpc.getStatusMethod(), new Limit(MIB, MIB / 2, surveys)),
                 entry(ClientsGrpc.getChangeMembersMethod(), new Limit(MIB, MIB / 2, surveys)),
@@ -63,11 +63,11 @@ public final class RequestLimits {
                 entry(ClientsGrpc.getReplicateMethod(), parcels(32 * MIB, clientsPool("parcels", heapBytes / 16))),
                 entry(
                         PeersGrpc.getRelayMethod(),
-                        parcels(NodeConnection.LARGEST_MESSAGE_BYTES, peersPool("parcels", heapBytes / 8))),
+                        parcels(NodeConnection.MAX_MESSAGE_BYTES, peersPool("parcels", heapBytes / 8))),
                 entry(
                         PeersGrpc.getStoreMethod(),
                         parcels(
-                                NodeConnection.LARGEST_MESSAGE_BYTES,
+                                NodeConnection.MAX_MESSAGE_BYTES,
                                 new RequestPool(
                                         "parcels",
                                         heapBytes / 32,
@@ -75,12 +75,12 @@ public final class RequestLimits {
                                         parent,
                                         Role.WORKER,
                                         /* copies= */ 2))),
-                entry(PeersGrpc.getCopyMethod(), upkeep),
-                entry(PeersGrpc.getExtractMethod(), upkeep),
-                entry(PeersGrpc.getVouchMethod(), upkeep),
-                entry(PeersGrpc.getProveMethod(), upkeep),
-                entry(PeersGrpc.getBackfillMethod(), upkeep),
-                entry(PeersGrpc.getBuildMethod(), upkeep),
+                entry(PeersGrpc.getCopyMethod(), maintenance),
+                entry(PeersGrpc.getExtractMethod(), maintenance),
+                entry(PeersGrpc.getVouchMethod(), maintenance),
+                entry(PeersGrpc.getProveMethod(), maintenance),
+                entry(PeersGrpc.getBackfillMethod(), maintenance),
+                entry(PeersGrpc.getBuildMethod(), maintenance),
                 entry(ClientsGrpc.getIngestMethod(), new Limit(8 * MIB, 0, clientsPool("cells", heapBytes / 16))),
                 entry(ClientsGrpc.getCommitMethod(), new Limit(MAX_COMMAND_BYTES, 0, commands)),
                 entry(ClientsGrpc.getMergeSealsMethod(), new Limit(MAX_COMMAND_BYTES, 0, commands)),
@@ -90,8 +90,8 @@ public final class RequestLimits {
                 entry(ClientsGrpc.getFetchMethod(), job),
                 entry(ClientsGrpc.getPingMethod(), new Limit(1 << 10, 0, commands)));
         otherClientCalls = new Limit(MIB, 0, commands);
-        otherPeerCalls = new Limit(
-                NodeConnection.LARGEST_MESSAGE_BYTES, 0, peersPool("requests of other nodes", heapBytes / 16));
+        otherPeerCalls =
+                new Limit(NodeConnection.MAX_MESSAGE_BYTES, 0, peersPool("requests of other nodes", heapBytes / 16));
         parsedObjects = new RequestPool(
                 "requests with long lists", heapBytes / 32, maxWaiting(), parent, Role.HOLDER, /* copies= */ 1);
     }

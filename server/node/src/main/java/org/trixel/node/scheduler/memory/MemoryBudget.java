@@ -18,14 +18,14 @@ import org.trixel.node.scheduler.JobShare;
  */
 public final class MemoryBudget {
     /** For the largest copy: a piece of 16 MiB as a message and as an array, and 4 MiB of others that await a sync. */
-    public static final long UPKEEP_GUARANTEED_BYTES = 36 << 20;
+    public static final long MAINTENANCE_GUARANTEED_BYTES = 36 << 20;
 
     private static final int UNIT_BYTES = 1 << 20;
 
     /** Small jobs have this much again, and a line of their own: large ones hold their memory for minutes. */
     private static final double RESERVE = 0.25;
 
-    private static final int LEAST_RESERVE_UNITS = 16;
+    private static final int MIN_RESERVE_UNITS = 16;
 
     /** A line that has not moved for this long takes memory back from preemptible tasks. */
     private static final Duration STANDSTILL = Duration.ofSeconds(2);
@@ -54,9 +54,13 @@ public final class MemoryBudget {
     }
 
     /** For work that is no job's, and must go on even while clients fill the parent. None of it uses the reserve. */
-    public static MemoryBudget forUpkeep(long bytes, ParentBudget parent, ParentBudget.Role role) {
+    public static MemoryBudget forMaintenance(long bytes, ParentBudget parent, ParentBudget.Role role) {
         return new MemoryBudget(
-                bytes, parent, role, Math.max(UPKEEP_GUARANTEED_BYTES, bytes / 32), /* guaranteedToSmallJobs= */ 0);
+                bytes,
+                parent,
+                role,
+                Math.max(MAINTENANCE_GUARANTEED_BYTES, bytes / 32),
+                /* guaranteedToSmallJobs= */ 0);
     }
 
     private MemoryBudget(
@@ -71,7 +75,7 @@ public final class MemoryBudget {
     }
 
     private static int reserveUnitsOf(long bytes) {
-        return Math.max(LEAST_RESERVE_UNITS, (int) (RESERVE * bytes / UNIT_BYTES));
+        return Math.max(MIN_RESERVE_UNITS, (int) (RESERVE * bytes / UNIT_BYTES));
     }
 
     /** Work that needs under a megabyte never waits; work that needs more than the budget runs alone. */

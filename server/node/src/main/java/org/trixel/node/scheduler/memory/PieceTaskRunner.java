@@ -35,13 +35,14 @@ public final class PieceTaskRunner {
 
     public PieceTaskRunner(CpuScheduler cpu, ParentBudget parent) {
         this.cpu = cpu;
-        this.memory = MemoryBudget.forUpkeep(
+        this.memory = MemoryBudget.forMaintenance(
                 Math.max(MIN_BUDGET_BYTES, parent.heapBytes() / 8), parent, ParentBudget.Role.WORKER);
     }
 
     /** Computes on the {@link CpuScheduler}, and uses the result on this thread. */
     public <T> void run(Supplier<T> work, Consumer<T> use) {
-        memory.withAccount(cpu.upkeep(), 0, account -> use.accept(cpu.compute(cpu.upkeep(), () -> account.call(work))));
+        memory.withAccount(
+                cpu.maintenance(), 0, account -> use.accept(cpu.compute(cpu.maintenance(), () -> account.call(work))));
     }
 
     /** Does many small items in order, in shared slices, and hands each result to {@code use} on this thread. */

@@ -53,12 +53,12 @@ class SizeTieredPolicyTest {
     }
 
     @Test
-    void noMergeMakesARimTooLargeToGather() {
+    void noMergeMakesASupplementTooLargeToGather() {
         List<SizeTieredPolicy.Size> batches =
                 new ArrayList<>(Collections.nCopies(36, new SizeTieredPolicy.Size(9 << 20, 80_000, 1)));
         compact(batches, new Halo(2_000_000_000, 0), true);
 
-        assertThat(batches).hasSize(12).allMatch(batch -> batch.bytes() < HaloExchange.LARGEST_RIM_BYTES);
+        assertThat(batches).hasSize(12).allMatch(batch -> batch.bytes() < HaloExchange.MAX_SUPPLEMENT_BYTES);
     }
 
     private static long compact(List<SizeTieredPolicy.Size> batches, boolean isQuiet) {

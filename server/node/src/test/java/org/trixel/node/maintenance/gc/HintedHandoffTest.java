@@ -44,7 +44,7 @@ class HintedHandoffTest implements PeerNetwork {
 
     private OneNode node;
 
-    /** The disk of the holder that was away. The others answer from the stand-in's own. */
+    /** The disk of the holder that was away. The others answer from the handoff node's own. */
     private PieceStore returned;
 
     private PieceSweeper sweeper;
@@ -58,7 +58,7 @@ class HintedHandoffTest implements PeerNetwork {
         sweeper = node.newSweeper(self(), node.newSilence());
         hintedHandoff = new HintedHandoff(this, node.replica.view(), node.ingestRegistry);
         key = node.receive();
-        node.commit(key, node.withStandIn());
+        node.commit(key, node.withHandoffNode());
         sweeper.sweep();
     }
 
@@ -87,7 +87,7 @@ class HintedHandoffTest implements PeerNetwork {
         returned.put(Map.of(key, OneNode.PIECE));
         for (int ingest = 0; ingest < 20; ingest++) {
             PieceKey another = node.receive();
-            node.commit(another, node.withStandIn());
+            node.commit(another, node.withHandoffNode());
             returned.put(Map.of(another, OneNode.PIECE));
         }
         int writes = node.writes;
@@ -98,7 +98,7 @@ class HintedHandoffTest implements PeerNetwork {
     }
 
     @Test
-    void aVastLoanIsAskedAboutInParts() {
+    void aVastHintedCopyIsAskedAboutInParts() {
         BatchId batch = new BatchId(UUID.randomUUID(), 0);
         TileMap map = node.replica.view().tileMap();
         List<Tile> tiles = LongStream.iterate(0, start -> start + Tiling.DEFAULT.bucketMillis())
@@ -137,7 +137,7 @@ class HintedHandoffTest implements PeerNetwork {
     }
 
     @Test
-    void aHandBackThatTimesOutRemovesNothingUntilItsEntryArrives() {
+    void aHandoffThatTimesOutRemovesNothingUntilItsEntryArrives() {
         returned.put(Map.of(key, OneNode.PIECE));
         node.catalogIsDown = true;
         assertThatThrownBy(hintedHandoff::run).isInstanceOf(TrixelException.class);
@@ -150,7 +150,7 @@ class HintedHandoffTest implements PeerNetwork {
     }
 
     @Test
-    void aLoanThatAnEarlierProcessEndsIsNoticed() {
+    void aHintedCopyThatAnEarlierProcessEndsIsNoticed() {
         returned.put(Map.of(key, OneNode.PIECE));
         new HintedHandoff(this, node.replica.view(), node.ingestRegistry).run();
 
@@ -159,7 +159,7 @@ class HintedHandoffTest implements PeerNetwork {
 
     private boolean keepsItsCopy() {
         hintedHandoff.run();
-        sweeper.recheckLoans();
+        sweeper.recheckHintedCopies();
         sweeper.sweep();
         return node.store.has(key);
     }

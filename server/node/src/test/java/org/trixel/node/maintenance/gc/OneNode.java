@@ -135,7 +135,7 @@ final class OneNode implements AutoCloseable {
     }
 
     /** With the outsider in place of the first holder. */
-    List<Member> withStandIn() {
+    List<Member> withHandoffNode() {
         return Stream.concat(Stream.of(outsider), holders.stream().skip(1)).toList();
     }
 

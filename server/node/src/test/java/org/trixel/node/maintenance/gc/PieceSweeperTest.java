@@ -41,12 +41,12 @@ class PieceSweeperTest {
     }
 
     @Test
-    void aSilentIngestIsBarredAndThenSwept() {
+    void aSilentIngestIsAbortedAndThenSwept() {
         look(4);
         assertThat(node.store.has(key)).isTrue();
 
         look(1);
-        assertThat(node.ingestRegistry.fateOf(ingest)).isEqualTo(new IngestRegistry.Barred());
+        assertThat(node.ingestRegistry.fateOf(ingest)).isEqualTo(new IngestRegistry.Aborted());
         assertThat(node.store.has(key)).isFalse();
     }
 
@@ -74,23 +74,23 @@ class PieceSweeperTest {
     }
 
     @Test
-    void aCommitThatOvertakesTheBarKeepsItsPieces() {
-        overtakeTheBar(() -> node.commit(key, node.holders));
+    void aCommitThatOvertakesTheAbortKeepsItsPieces() {
+        overtakeTheAbort(() -> node.commit(key, node.holders));
         look(20);
 
         assertThat(node.store.has(key)).isTrue();
     }
 
     @Test
-    void aRenewalThatOvertakesTheBarKeepsTheIngestOpen() {
-        overtakeTheBar(() -> node.ingestRegistry.renew(ingest, SOON));
+    void aRenewalThatOvertakesTheAbortKeepsTheIngestOpen() {
+        overtakeTheAbort(() -> node.ingestRegistry.renew(ingest, SOON));
 
         assertThat(node.store.has(key)).isTrue();
         assertThat(node.commit(key, node.holders)).isEqualTo(1);
     }
 
     @Test
-    void aPieceThatArrivesAfterTheBarIsSweptToo() {
+    void aPieceThatArrivesAfterTheAbortIsSweptToo() {
         node.ingestRegistry.abandon(ingest, SOON);
         sweeper.sweep();
         node.store.put(Map.of(key, OneNode.PIECE));
@@ -100,11 +100,11 @@ class PieceSweeperTest {
     }
 
     @Test
-    void aStandInKeepsWhatTheCommitCountedOnAndNoMore() {
+    void aHandoffNodeKeepsWhatTheCommitCountedOnAndNoMore() {
         PieceSweeper outsiders = node.newSweeper(node.outsider, node.newSilence());
         PieceKey uncounted = node.receive();
         outsiders.sweep();
-        node.commit(key, node.withStandIn());
+        node.commit(key, node.withHandoffNode());
         node.commit(uncounted, node.holders);
         outsiders.sweep();
 
@@ -114,8 +114,8 @@ class PieceSweeperTest {
     /** The entries that it has yet to replay may be those that made it a holder. */
     @Test
     void aRestartedNodeJudgesNoCopySpareUntilItHasCaughtUp() {
-        PieceKey barred = node.receive();
-        node.ingestRegistry.abandon(barred.batch().ingest(), SOON);
+        PieceKey aborted = node.receive();
+        node.ingestRegistry.abandon(aborted.batch().ingest(), SOON);
         node.commit(key, node.holders);
         node.isReady = false;
         PieceSweeper outsiders = node.newSweeper(node.outsider, node.newSilence());
@@ -128,26 +128,26 @@ class PieceSweeperTest {
     }
 
     @Test
-    void aRimGoesOnceAWiderHaloIsUsable() {
+    void aSupplementGoesOnceAWiderHaloIsUsable() {
         node.commit(key, node.holders);
         PieceKey narrow = widen(1000, true);
         PieceKey wide = widen(2000, false);
         assertThat(node.store.keysOf(ingest)).containsExactly(key, narrow, wide);
 
-        node.write(Command.newBuilder().setFinishWidening(widening(wide.rim())));
+        node.write(Command.newBuilder().setFinishWidening(widening(wide.supplement())));
         sweeper.sweep();
         assertThat(node.store.keysOf(ingest)).containsExactly(key, wide);
     }
 
     @Test
-    void theRimsOfACancelledWideningGoEvenIfTheyArriveLater() {
+    void theSupplementsOfACancelledWideningGoEvenIfTheyArriveLater() {
         node.commit(key, node.holders);
         PieceKey usable = widen(1000, true);
         PieceKey mistyped = widen(5000, false);
         PieceKey meant = widen(2000, false);
         assertThat(node.store.keysOf(ingest)).containsExactly(key, usable, meant);
 
-        node.write(Command.newBuilder().setBeginWidening(widening(usable.rim())));
+        node.write(Command.newBuilder().setBeginWidening(widening(usable.supplement())));
         sweeper.sweep();
         assertThat(node.store.keysOf(ingest)).containsExactly(key, usable);
 
@@ -157,22 +157,22 @@ class PieceSweeperTest {
     }
 
     private PieceKey widen(long millimetres, boolean finish) {
-        PieceKey rim = new PieceKey(key.batch(), key.tile(), new Halo(millimetres, OneNode.HALO.millis()));
-        node.write(Command.newBuilder().setBeginWidening(widening(rim.rim())));
-        node.store.put(Map.of(rim, OneNode.PIECE));
+        PieceKey supplement = new PieceKey(key.batch(), key.tile(), new Halo(millimetres, OneNode.HALO.millis()));
+        node.write(Command.newBuilder().setBeginWidening(widening(supplement.supplement())));
+        node.store.put(Map.of(supplement, OneNode.PIECE));
         if (finish) {
-            node.write(Command.newBuilder().setFinishWidening(widening(rim.rim())));
+            node.write(Command.newBuilder().setFinishWidening(widening(supplement.supplement())));
         }
         sweeper.sweep();
-        return rim;
+        return supplement;
     }
 
     private Command.Widen.Builder widening(Halo halo) {
         return LoggedCatalog.widen(node.replica.view().dataset("rain").orElseThrow(), halo);
     }
 
-    /** The last look writes twice: it catches up, and then proposes the bar. */
-    private void overtakeTheBar(Runnable racer) {
+    /** The last look writes twice: it catches up, and then proposes the abort. */
+    private void overtakeTheAbort(Runnable racer) {
         look(4);
         int writes = node.writes;
         node.inBetween = () -> node.inBetween = racer;

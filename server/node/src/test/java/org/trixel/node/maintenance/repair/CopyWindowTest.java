@@ -17,6 +17,6 @@ class CopyWindowTest {
 
         assertThat(window.repliesAhead()).isPositive();
         assertThat(window.heapBytes())
-                .isBetween((window.repliesAhead() + 1) * pieceBytes, MemoryBudget.UPKEEP_GUARANTEED_BYTES);
+                .isBetween((window.repliesAhead() + 1) * pieceBytes, MemoryBudget.MAINTENANCE_GUARANTEED_BYTES);
     }
 }

@@ -33,7 +33,7 @@ import org.trixel.node.data.SamplePiece;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 
-/** A dataset of batches that have few rims, but records so large that only two may be held at once. */
+/** A dataset of batches that have few halo supplements, but records so large that only two may be held at once. */
 @Timeout(120)
 class HaloBackfillsTest {
     private static final int BATCHES = 6;
@@ -50,8 +50,10 @@ class HaloBackfillsTest {
     void largeRecordsAreHeldAFewAtATime() {
         List<Long> held = new ArrayList<>();
 
-        run(rims ->
-                held.add(rims.stream().map(rim -> rim.key().batch()).distinct().count()));
+        run(supplements -> held.add(supplements.stream()
+                .map(supplement -> supplement.key().batch())
+                .distinct()
+                .count()));
 
         assertThat(held).containsExactly(2L, 2L, 2L);
     }

@@ -108,9 +108,9 @@ class HaloWideningTest implements PeerNetwork {
     }
 
     @Test
-    void aHaloWhoseRimsMayBeTooLargeStaysPending() {
+    void aHaloWhoseSupplementsMayBeTooLargeStaysPending() {
         duringNextBackfill = () -> {
-            throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "A rim is in doubt.");
+            throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "A halo supplement is in doubt.");
         };
 
         assertThatThrownBy(() -> widen(kilometres(5))).hasMessageContaining("in doubt");
@@ -189,9 +189,9 @@ class HaloWideningTest implements PeerNetwork {
     }
 
     @Test
-    void aWideningWhoseRimsAreTooLargeIsCancelled() {
+    void aWideningWhoseSupplementsAreTooLargeIsCancelled() {
         duringNextBackfill = () -> {
-            throw new TrixelException(ErrorCode.LIMIT_EXCEEDED, "A rim is too large.");
+            throw new TrixelException(ErrorCode.LIMIT_EXCEEDED, "A halo supplement is too large.");
         };
 
         assertThatThrownBy(() -> widen(kilometres(500))).hasMessageContaining("too large");
@@ -232,7 +232,7 @@ class HaloWideningTest implements PeerNetwork {
         return new Member("a1", "a", "a1", 1, 2);
     }
 
-    /** The node then builds its rims later. */
+    /** The node then builds its halo supplements later. */
     @Override
     public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
         backfilled.add(ModelWire.decode(((BackfillRequest) request).getHalo()));

@@ -69,9 +69,9 @@ class MissingPiecesTest {
             A1, answering(CatalogView.class, Map.of("datasetById", Optional.of(dataset))), () -> map);
 
     @Test
-    void eachPeriodInReachHasOneRim() {
+    void eachPeriodInReachHasOneSupplement() {
         assertThat(expectedPieces
-                        .rims("rain", batch)
+                        .supplements("rain", batch)
                         .map(duty -> duty.key().tile())
                         .filter(tile -> tile.trixel().equals(TRIXEL))
                         .map(tile -> tile.period().start() / BUCKET))

@@ -77,7 +77,7 @@ class PieceFetcherTest {
     }
 
     @Test
-    void aRimIsServedOnlyUnderItsOwnHaloAndNoLargerThanItsReceiverReserves(@TempDir Path folder) {
+    void aSupplementIsServedOnlyUnderItsOwnHaloAndNoLargerThanItsReceiverReserves(@TempDir Path folder) {
         Federation federation = new Federation(List.of(A1, A2, B1, B2), Tiling.DEFAULT);
         BatchId batch = new BatchId(UUID.randomUUID(), 0);
         Tile tile = new Tile(new Trixel(128), Tiling.DEFAULT.bucketOf(0));

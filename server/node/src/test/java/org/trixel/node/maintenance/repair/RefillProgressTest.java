@@ -123,12 +123,12 @@ class RefillProgressTest {
     }
 
     @Test
-    void aSmallRimOfLargePiecesIsGathered() {
+    void aSmallSupplementOfLargePiecesIsGathered() {
         assertThat(gather(Batch.MAX_PIECE_BYTES, 128)).containsExactly(tile(128));
     }
 
     @Test
-    void aSourceThatTheDiskCannotReadFailsOnlyItsOwnRims() {
+    void aSourceThatTheDiskCannotReadFailsOnlyItsOwnSupplements() {
         Tile source = HaloExchange.sources(DATASET, batchOf(1), tile(128), WIDER, Tiling.DEFAULT)
                 .findFirst()
                 .orElseThrow();
@@ -138,7 +138,7 @@ class RefillProgressTest {
     }
 
     @Test
-    void aSourceThatFailsItsCallFailsOnlyItsOwnRims() {
+    void aSourceThatFailsItsCallFailsOnlyItsOwnSupplements() {
         network.routes.stream(PeersGrpc.getExtractMethod(), (caller, request, replies) -> {
             if (request.getTargetsList().stream()
                     .anyMatch(target -> ModelWire.decode(target.getTile()).equals(tile(175)))) {
@@ -151,20 +151,20 @@ class RefillProgressTest {
     }
 
     @Test
-    void aBackfillLeavesARimForLaterOnlyIfItCannotBeTooLarge() {
+    void aBackfillLeavesASupplementForLaterOnlyIfItCannotBeTooLarge() {
         isUnreadable = _ -> true;
-        PieceKey rim = new PieceKey(BATCH, tile(128), WIDER);
+        PieceKey supplement = new PieceKey(BATCH, tile(128), WIDER);
 
-        pieceFetcher.backfill(List.of(dutyOf(rim, 1)), 0, () -> {});
-        assertThatThrownBy(() -> pieceFetcher.backfill(List.of(dutyOf(rim, 8 << 20)), 0, () -> {}))
+        pieceFetcher.backfill(List.of(dutyOf(supplement, 1)), 0, () -> {});
+        assertThatThrownBy(() -> pieceFetcher.backfill(List.of(dutyOf(supplement, 8 << 20)), 0, () -> {}))
                 .hasMessageContaining("stays pending");
     }
 
     @Test
-    void aJobWithinTheHaloWaitsForRimsThatAreTooLargeToFetch() {
+    void aJobWithinTheHaloWaitsForSupplementsThatAreTooLargeToFetch() {
         Answer tooLarge = Answer.newBuilder()
                 .addItems(0)
-                .setContent(UnsafeByteOperations.unsafeWrap(new byte[(int) HaloExchange.LARGEST_RIM_BYTES + 1]))
+                .setContent(UnsafeByteOperations.unsafeWrap(new byte[(int) HaloExchange.MAX_SUPPLEMENT_BYTES + 1]))
                 .build();
         network.routes.unary(
                 PeersGrpc.getExtractMethod(),
@@ -187,13 +187,14 @@ class RefillProgressTest {
                 .code();
     }
 
-    /** Returns the tiles whose rims were stored. */
+    /** Returns the tiles whose halo supplements were stored. */
     private List<Tile> gather(long pieceBytes, long... trixels) {
-        List<PieceKey> rims = LongStream.of(trixels)
+        List<PieceKey> supplements = LongStream.of(trixels)
                 .mapToObj(trixel -> new PieceKey(BATCH, tile(trixel), WIDER))
                 .toList();
-        pieceFetcher.gather(rims.stream().map(key -> dutyOf(key, pieceBytes)).toList(), () -> {});
-        return rims.stream().filter(store::has).map(PieceKey::tile).toList();
+        pieceFetcher.gather(
+                supplements.stream().map(key -> dutyOf(key, pieceBytes)).toList(), () -> {});
+        return supplements.stream().filter(store::has).map(PieceKey::tile).toList();
     }
 
     private PieceStore sources() {
@@ -222,7 +223,7 @@ class RefillProgressTest {
             case "largestPiece" -> pieceBytes;
             case "bytes" -> 128 * pieceBytes;
             case "ownedTimes" -> List.of(new OwnedTimes(PERIOD, PERIOD));
-            case "standIns" -> List.of();
+            case "handoffNodes" -> List.of();
             case "equals" -> true;
             default -> throw new UnsupportedOperationException(method.getName());
         });

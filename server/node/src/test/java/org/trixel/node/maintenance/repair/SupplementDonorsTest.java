@@ -32,7 +32,7 @@ class SupplementDonorsTest {
             .toList();
 
     @Test
-    void oneNodeGathersARimAndItCrossesOnceToEachOtherSite() {
+    void oneNodeGathersASupplementAndItCrossesOnceToEachOtherSite() {
         for (Tile tile : TILES) {
             assertThat(MAP.holders(tile).stream()
                             .map(node -> donors(node, Set.of()).roundOf(tile)))
@@ -44,12 +44,12 @@ class SupplementDonorsTest {
     void everyLiveNodesDonorIsALiveHolderOfAnEarlierRound() {
         Set<Member> down = Set.of(NODES.get(0), NODES.get(1), NODES.get(7));
         for (Tile tile : TILES) {
-            ExpectedPieces.Duty rim = new ExpectedPieces.Duty(
+            ExpectedPieces.Duty supplement = new ExpectedPieces.Duty(
                     null, null, new PieceKey(new BatchId(UUID.randomUUID(), 0), tile), 0, false);
             // Not only holders: every node keeps timeless tiles, and those that are moving to it.
             NODES.stream().filter(node -> !down.contains(node)).forEach(node -> {
                 int round = donors(node, down).roundOf(tile);
-                assertThat(donors(node, down).holders(rim))
+                assertThat(donors(node, down).holders(supplement))
                         .hasSize(round == 0 ? 0 : 1)
                         .isSubsetOf(MAP.holders(tile))
                         .allMatch(donor ->

@@ -32,7 +32,7 @@ class ScanLoadTrackerTest {
         }
 
         assertThat(load.byTile())
-                .hasSizeLessThanOrEqualTo(ScanLoadTracker.MOST_TILES)
+                .hasSizeLessThanOrEqualTo(ScanLoadTracker.MAX_TILES)
                 .containsEntry(tile(0), 5.0);
         double remembered =
                 load.byTile().values().stream().mapToDouble(Double::doubleValue).sum();

@@ -124,7 +124,7 @@ class AheadLimitsTest {
                 .build();
         List<JobFrame> frames = new ArrayList<>();
         try (TaskGroup rival = new TaskGroup(1)) {
-            rival.start(() -> cpu.run(cpu.upkeep(), this::getStuck));
+            rival.start(() -> cpu.run(cpu.maintenance(), this::getStuck));
             isStuck.await();
             Stopwatch taken = new Stopwatch();
 

@@ -25,14 +25,14 @@ class HaloPrefetchTest {
     private final List<Integer> groupSizes = new ArrayList<>();
 
     @Test
-    void smallRimsShareTheirCalls() {
+    void smallSupplementsShareTheirCalls() {
         takeInTurn(prefetchOf(1000), targets(128, 129, 130, 131));
 
         assertThat(groupSizes).containsExactly(4);
     }
 
     @Test
-    void largeRimsComeOneByOne() {
+    void largeSupplementsComeOneByOne() {
         takeInTurn(prefetchOf(HaloPrefetch.MAX_BYTES), targets(128, 129, 130));
 
         assertThat(groupSizes).containsExactly(1, 1, 1);
@@ -47,7 +47,7 @@ class HaloPrefetchTest {
     }
 
     @Test
-    void rimsOfOtherBatchesAreNotUsed() {
+    void supplementsOfOtherBatchesAreNotUsed() {
         HaloPrefetch prefetch = prefetchOf(1000);
         List<Target> targets = targets(128, 129);
         prefetch.take(targets.getFirst(), targets.listIterator(1));

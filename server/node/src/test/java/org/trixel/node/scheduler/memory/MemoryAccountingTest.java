@@ -70,12 +70,12 @@ class MemoryAccountingTest {
         assertThat(attempts).hasValueBetween(3, 4);
     }
 
-    /** As when a node gathers a rim from itself: the cutter hands over each part, and the gatherer charges it. */
+    /** As when a node gathers a halo supplement from itself: the cutter hands over each part, and the gatherer charges it. */
     @Test
     void aTaskWithoutRoomIsBegunAgainItselfAndNotTheTaskThatAnswersIt() {
         AtomicLong catalogBytes = new AtomicLong(1 << 30);
         ParentBudget parent = new ParentBudget(1 << 30, catalogBytes::get);
-        MemoryBudget gatherers = MemoryBudget.forUpkeep(100 * MIB, parent, ParentBudget.Role.HOLDER);
+        MemoryBudget gatherers = MemoryBudget.forMaintenance(100 * MIB, parent, ParentBudget.Role.HOLDER);
         AtomicInteger gatherings = new AtomicInteger();
         AtomicInteger cuts = new AtomicInteger();
 

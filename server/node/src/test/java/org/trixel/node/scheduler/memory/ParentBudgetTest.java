@@ -114,19 +114,19 @@ class ParentBudgetTest {
     }
 
     @Test
-    void upkeepThatBeginsAgainStaysWithinItsMinimum() {
+    void maintenanceThatBeginsAgainStaysWithinItsMinimum() {
         fill(Role.WORKER);
-        MemoryBudget upkeep = MemoryBudget.forUpkeep(HEAP / 8, parent, Role.WORKER);
+        MemoryBudget maintenance = MemoryBudget.forMaintenance(HEAP / 8, parent, Role.WORKER);
         AtomicInteger starts = new AtomicInteger();
         AtomicBoolean otherHolds = new AtomicBoolean();
         threads.start(
-                () -> upkeep.with(LARGE, 20 * MIB, () -> {
+                () -> maintenance.with(LARGE, 20 * MIB, () -> {
                     otherHolds.set(true);
                     Threads.until(() -> starts.get() > 0);
                 }),
                 otherHolds::get);
 
-        upkeep.withAccount(LARGE, 0, account -> {
+        maintenance.withAccount(LARGE, 0, account -> {
             try {
                 account.add(MemoryUse.PIECES, 20 * MIB);
             } finally {
