@@ -57,7 +57,7 @@ def test_a_killed_clients_pieces_are_never_seen_and_are_swept(federation, weathe
     assert federation.check(MAIN_JOB)["snapshot"] == version
 
 
-def test_handoff_nodes_handoff_once_the_holders_have_their_copies(federation, weather):
+def test_hinted_copies_go_once_the_holders_have_their_copies(federation, weather):
     cluster = federation.cluster
     first, second, third = cluster.sites()
     # Only segments of up to 8 MiB are rid of every dead byte, so more days would spoil the exact counts.

@@ -30,7 +30,7 @@ class Operators:
     def __init__(self, mode, workload, cluster):
         self.workload, self.history, self.mode = workload, workload.history, mode
         self.machines = threading.Lock()
-        self._members = Members(self._client("maintenance controller"), workload, cluster, self.machines)
+        self._members = Members(self._client("steward"), workload, cluster, self.machines)
         self._watcher = self._client("watcher")
         if mode == "collecting":
             workload.shared.keep_jobs = _KEEP_JOBS_SECONDS

@@ -24,7 +24,7 @@ public final class MaintenanceController implements AutoCloseable {
     /** The planners take turns, since each change to the map voids the proofs that another is gathering. */
     public MaintenanceController(Catalog catalog, List<MaintenancePlanner> planners) {
         periodicTask = new PeriodicTask(
-                "maintenance controller",
+                "maintenance-controller",
                 PAUSE,
                 planners.stream()
                         .<Runnable>map(planner -> () -> runIfLeading(catalog, planner))
