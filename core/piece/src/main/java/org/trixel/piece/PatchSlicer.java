@@ -85,7 +85,7 @@ public final class PatchSlicer {
 
     private byte[] someSteps(int block, int[] steps) {
         FrameReader open = open(block);
-        return ByteAlignedCodes.seal(
+        return ByteAlignedCodes.toBlock(
                         Arrays.stream(steps)
                                 .mapToObj(step -> ByteAlignedCodes.narrowed(frame(open, step)))
                                 .toList(),
@@ -95,7 +95,7 @@ public final class PatchSlicer {
 
     private byte[] someCells(int block, int[] steps, long[] cells, CellMask remaining) {
         FrameReader open = open(block);
-        return ByteAlignedCodes.seal(
+        return ByteAlignedCodes.toBlock(
                         Arrays.stream(steps)
                                 .mapToObj(step -> slicer.slice(frame(open, step), cells, remaining))
                                 .toList(),

@@ -71,7 +71,7 @@ record PieceHeader(List<PatchSteps> stepLists, List<PatchEntry> patches, boolean
         for (int count = in.readCount(); count > 0; count--) {
             stepLists.add(PatchSteps.read(in));
             held += bytesOf(stepLists.getLast());
-            chargeAtTimes(stepLists.size(), held);
+            chargePeriodically(stepLists.size(), held);
         }
         List<PatchEntry> patches = new ArrayList<>();
         int end = PREFIX_BYTES + body.length;
@@ -84,7 +84,7 @@ record PieceHeader(List<PatchSteps> stepLists, List<PatchEntry> patches, boolean
                 patches.add(entry);
                 held += bytesOf(entry);
             }
-            chargeAtTimes(++read, held);
+            chargePeriodically(++read, held);
         }
         Corruption.check(end == bytes.length(), "it is longer than its header says");
         return new PieceHeader(stepLists, patches, patches.size() == read, BYTES_PER_HEADER + held - body.length);
@@ -98,7 +98,7 @@ record PieceHeader(List<PatchSteps> stepLists, List<PatchEntry> patches, boolean
         return BYTES_PER_PATCH + (long) Integer.BYTES * entry.blockCount();
     }
 
-    private static void chargeAtTimes(int entriesRead, long bytes) {
+    private static void chargePeriodically(int entriesRead, long bytes) {
         if (entriesRead % ENTRIES_PER_CHARGE == 0) {
             MemoryAccount.current().raiseTo(MemoryUse.HEADER, bytes);
             YieldPoint.offer();

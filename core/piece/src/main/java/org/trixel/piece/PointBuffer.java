@@ -80,7 +80,7 @@ public final class PointBuffer {
     public int[] delays() {
         if (!hasDelays) {
             delays = delays.length == 0 ? new int[latitudes.length] : delays;
-            int[] greatest = {Math.toIntExact(longestDelay())};
+            int[] greatest = {Math.toIntExact(maxDelay())};
             Corruption.check(curves.read(timesPart, count(), new int[][] {delays}, new int[1], greatest), TIME_OUTSIDE);
             hasDelays = true;
         }
@@ -98,7 +98,7 @@ public final class PointBuffer {
     }
 
     private void readTimes(TimeRange range, int count) {
-        if (longestDelay() > Integer.MAX_VALUE) {
+        if (maxDelay() > Integer.MAX_VALUE) {
             curves.read(timesPart, count, range.start(), times);
             Corruption.check(Arrays.stream(times, 0, count).allMatch(range::contains), TIME_OUTSIDE);
             return;
@@ -110,7 +110,7 @@ public final class PointBuffer {
         }
     }
 
-    private long longestDelay() {
+    private long maxDelay() {
         return shape.times().end() - 1 - shape.times().start();
     }
 

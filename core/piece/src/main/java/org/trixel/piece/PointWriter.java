@@ -45,7 +45,7 @@ public final class PointWriter {
         writePart(out, column);
         // A grid's rows often repeat each other, and its positions are read once for many steps.
         byte[] block =
-                positions.times().length > 0 ? ChecksummedBlock.sealUncompressed(out) : ChecksummedBlock.seal(out);
+                positions.times().length > 0 ? ChecksummedBlock.encodeUncompressed(out) : ChecksummedBlock.encode(out);
         return new Encoded(
                 new PointShape(cells.length, extent, times, PatchDigest.of(cells.length, extent, times, block)), block);
     }

@@ -37,7 +37,7 @@ final class StepStack {
     }
 
     void writeTo(DerivedPiece piece) {
-        for (List<Step> lane : lanes()) {
+        for (List<Step> lane : generations()) {
             int patches = Math.ceilDiv(lane.size(), Patch.MAX_STEPS);
             Lists.partition(lane, Math.ceilDiv(lane.size(), patches)).forEach(run -> piece.add(join(run, piece)));
         }
@@ -47,7 +47,7 @@ final class StepStack {
      * A patch's times must rise, but a step that was replaced has the time of its successor. The first lane takes the
      * last added at each time, so that a scan of the newest version can skip the other lanes.
      */
-    private List<List<Step>> lanes() {
+    private List<List<Step>> generations() {
         List<List<Step>> lanes = new ArrayList<>();
         int depth = 0;
         for (Step step : steps.reversed().stream()
@@ -84,7 +84,7 @@ final class StepStack {
                         .at(step.frame()))
                 .map(ByteAlignedCodes::narrowed)
                 .toList();
-        return ByteAlignedCodes.seal(
+        return ByteAlignedCodes.toBlock(
                         frames, run.getFirst().source().patch().shape().cells())
                 .join();
     }

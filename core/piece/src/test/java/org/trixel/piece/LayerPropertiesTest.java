@@ -149,7 +149,7 @@ class LayerPropertiesTest {
         assertThat((double) frame.length)
                 .isLessThanOrEqualTo(FrameEncoder.MAX_OVERHEAD_BYTES + count * FrameEncoder.MAX_BYTES_PER_CELL);
         VisibleSteps steps = new VisibleSteps(List.of(), new int[] {0}, 1, TimeRange.ALWAYS, new long[1]);
-        return new StoredLayer(shape, steps, new BlockBuffer(FrameEncoder.seal(List.of(frame))));
+        return new StoredLayer(shape, steps, new BlockBuffer(FrameEncoder.toBlock(List.of(frame))));
     }
 
     private static GridShape randomShape(Random random) {

@@ -26,7 +26,7 @@ import org.trixel.piece.PieceBytes;
  */
 public final class DiskPieceStore implements PieceStore {
     private static final int MAX_OPEN_SEGMENTS = 256;
-    private static final int KEYS_A_PAGE = 1024;
+    private static final int KEYS_PER_PAGE = 1024;
 
     private final Path folder;
     private final Closer resources;
@@ -34,7 +34,7 @@ public final class DiskPieceStore implements PieceStore {
     private final SegmentFiles segments;
     private final SegmentInventory inventory;
     private final PieceAppender appender;
-    private final PutQueue queue;
+    private final GroupCommitQueue queue;
     private final SegmentRewriter rewriter;
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
@@ -86,7 +86,7 @@ public final class DiskPieceStore implements PieceStore {
         SegmentWriter writer = new SegmentWriter(segments, disk, inventory.load());
         resources.register(writer::closeSegment);
         this.appender = new PieceAppender(writer, inventory, segmentBytes);
-        this.queue = new PutQueue(this::write);
+        this.queue = new GroupCommitQueue(this::write);
         resources.register(queue::close);
         this.rewriter = new SegmentRewriter(segments, inventory, freeSpace, queue, appender, this::announceRebuilt);
     }
@@ -124,7 +124,7 @@ public final class DiskPieceStore implements PieceStore {
 
     @Override
     public Optional<PieceBytes> open(PieceKey key) {
-        return StoredBytes.open(segments, inventory, PieceKeyCodec.encode(key));
+        return SegmentPieceBytes.open(segments, inventory, PieceKeyCodec.encode(key));
     }
 
     @Override
@@ -140,9 +140,9 @@ public final class DiskPieceStore implements PieceStore {
     public Stream<PieceKey> keysOf(UUID ingest) {
         Predicate<PieceKey> isIts = key -> ingestOf(key).equals(ingest);
         return Stream.iterate(
-                        inventory.keysFrom(PieceKeyCodec.before(ingest), KEYS_A_PAGE, isIts),
+                        inventory.keysFrom(PieceKeyCodec.before(ingest), KEYS_PER_PAGE, isIts),
                         page -> !page.isEmpty(),
-                        page -> inventory.keysFrom(PieceKeyCodec.after(page.getLast()), KEYS_A_PAGE, isIts))
+                        page -> inventory.keysFrom(PieceKeyCodec.after(page.getLast()), KEYS_PER_PAGE, isIts))
                 .flatMap(List::stream);
     }
 
@@ -161,16 +161,16 @@ public final class DiskPieceStore implements PieceStore {
     }
 
     @Override
-    public void tidy() {
-        tidy(/* isThorough= */ true);
+    public void reclaimSpace() {
+        reclaimSpace(/* isThorough= */ true);
     }
 
     @Override
-    public void tidyIfWasteful() {
-        tidy(/* isThorough= */ false);
+    public void reclaimSpaceIfWasteful() {
+        reclaimSpace(/* isThorough= */ false);
     }
 
-    private void tidy(boolean isThorough) {
+    private void reclaimSpace(boolean isThorough) {
         try {
             if (inventory.shouldReload()) {
                 queue.run(inventory::load);
@@ -219,7 +219,7 @@ public final class DiskPieceStore implements PieceStore {
                 .forEach(ingest -> listeners.forEach(listener -> listener.added(ingest)));
     }
 
-    private void change(PutQueue.Action action) {
+    private void change(GroupCommitQueue.Action action) {
         inventory.checkWritable();
         try {
             queue.run(action);

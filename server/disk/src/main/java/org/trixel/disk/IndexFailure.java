@@ -5,18 +5,18 @@ import org.rocksdb.Status;
 
 /** RocksDB failed a call. */
 final class IndexFailure extends RuntimeException {
-    private final boolean isForWantOfSpace;
+    private final boolean isOutOfSpace;
 
     IndexFailure(RocksDBException cause) {
         super(cause.getMessage(), cause);
-        isForWantOfSpace = isForWantOfSpace(cause);
+        isOutOfSpace = isOutOfSpace(cause);
     }
 
-    static boolean isForWantOfSpace(RocksDBException failure) {
+    static boolean isOutOfSpace(RocksDBException failure) {
         return failure.getStatus() != null && failure.getStatus().getSubCode() == Status.SubCode.NoSpace;
     }
 
-    boolean isForWantOfSpace() {
-        return isForWantOfSpace;
+    boolean isOutOfSpace() {
+        return isOutOfSpace;
     }
 }

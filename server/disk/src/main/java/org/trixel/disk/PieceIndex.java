@@ -155,7 +155,7 @@ final class PieceIndex implements AutoCloseable {
         try {
             return openVerified(folder);
         } catch (RocksDBException e) {
-            if (IndexFailure.isForWantOfSpace(e)) {
+            if (IndexFailure.isOutOfSpace(e)) {
                 throw e;
             }
             MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);

@@ -47,15 +47,15 @@ public interface PieceStore extends AutoCloseable {
     /** Forgets a damaged piece, so that it is absent until it is put again. */
     void discard(PieceKey key);
 
-    /** Returns once the pieces would stay absent after a power loss. Their space returns with {@link #tidy}. */
+    /** Returns once the pieces would stay absent after a power loss. Their space returns with {@link #reclaimSpace}. */
     void remove(Collection<PieceKey> keys);
 
     /** Mends what has failed, and gives back dead space. For one thread, to call often: it mostly has nothing to do. */
-    void tidy();
+    void reclaimSpace();
 
-    /** As {@link #tidy}, but it leaves a little dead space for later, unless the disk is full. */
-    default void tidyIfWasteful() {
-        tidy();
+    /** As {@link #reclaimSpace}, but it leaves a little dead space for later, unless the disk is full. */
+    default void reclaimSpaceIfWasteful() {
+        reclaimSpace();
     }
 
     void listen(Listener listener);

@@ -68,8 +68,7 @@ final class SegmentInventory implements AutoCloseable {
 
     boolean shouldReload() {
         IndexFailure last = failure;
-        return last != null
-                && (!last.isForWantOfSpace() || freeSpace.freeBytes().getAsLong() >= BYTES_TO_REOPEN);
+        return last != null && (!last.isOutOfSpace() || freeSpace.freeBytes().getAsLong() >= BYTES_TO_REOPEN);
     }
 
     /** So that writers go elsewhere rather than queue behind a reload. */
@@ -190,7 +189,7 @@ final class SegmentInventory implements AutoCloseable {
 
     private static TrixelException unavailable(IndexFailure cause) {
         return new TrixelException(
-                        cause.isForWantOfSpace() ? ErrorCode.DISK_FULL : ErrorCode.DATA_UNAVAILABLE,
+                        cause.isOutOfSpace() ? ErrorCode.DISK_FULL : ErrorCode.DATA_UNAVAILABLE,
                         "The index of pieces failed, and the node is mending it: %s.",
                         cause.getMessage())
                 .causedBy(cause);

@@ -37,9 +37,9 @@ final class SegmentMapping implements AutoCloseable {
         }
     }
 
-    /** See {@link PageRequests}. */
+    /** See {@link ReadAheadAdvice}. */
     void request(long offset, long length) {
-        PageRequests.request(bytes, offset, length);
+        ReadAheadAdvice.request(bytes, offset, length);
     }
 
     /** Fills the start of an array, or returns false. */

@@ -20,12 +20,12 @@ final class SegmentRewriter {
     private static final int DEAD_SHARE_WHEN_FULL = 32;
 
     /** Puts take their turns in between. */
-    private static final int BYTES_A_STEP = 4 << 20;
+    private static final int BYTES_PER_STEP = 4 << 20;
 
     private final SegmentFiles segments;
     private final SegmentInventory inventory;
     private final FreeSpace freeSpace;
-    private final PutQueue queue;
+    private final GroupCommitQueue queue;
     private final PieceAppender appender;
     private final Runnable onLoss;
 
@@ -33,7 +33,7 @@ final class SegmentRewriter {
             SegmentFiles segments,
             SegmentInventory inventory,
             FreeSpace freeSpace,
-            PutQueue queue,
+            GroupCommitQueue queue,
             PieceAppender appender,
             Runnable onLoss) {
         this.segments = segments;
@@ -83,7 +83,7 @@ final class SegmentRewriter {
     }
 
     private void rewriteIfWasteful(int segment, Threshold threshold) throws IOException {
-        if (!queue.call(() -> sealIfWasteful(segment, threshold))) {
+        if (!queue.call(() -> closeIfWasteful(segment, threshold))) {
             return;
         }
         if (inventory.liveBytes(segment) > 0) {
@@ -97,7 +97,7 @@ final class SegmentRewriter {
     }
 
     /** On the writing thread, since to any other the records that are synced but not yet indexed look dead. */
-    private boolean sealIfWasteful(int segment, Threshold threshold) throws IOException {
+    private boolean closeIfWasteful(int segment, Threshold threshold) throws IOException {
         inventory.checkLoaded();
         boolean wasteful = isWasteful(segment, threshold);
         if (wasteful) {
@@ -111,7 +111,7 @@ final class SegmentRewriter {
         AtomicLong bytes = new AtomicLong();
         new SegmentScanner(segments, segment, lengthOf(segment)).scan(0, inventory::pointsTo, (record, piece) -> {
             step.put(record, piece);
-            if (bytes.addAndGet(piece.length) >= BYTES_A_STEP) {
+            if (bytes.addAndGet(piece.length) >= BYTES_PER_STEP) {
                 move(Map.copyOf(step));
                 step.clear();
                 bytes.set(0);

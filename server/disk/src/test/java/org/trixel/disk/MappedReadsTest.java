@@ -85,7 +85,7 @@ class MappedReadsTest {
                 }
             });
             store.remove(List.of(key(1)));
-            store.tidy();
+            store.reclaimSpace();
             isDone.set(true);
             reader.join();
             readAtRandom(stored, 100);

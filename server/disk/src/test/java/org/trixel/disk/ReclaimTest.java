@@ -72,18 +72,18 @@ class ReclaimTest {
         try (PieceStore store = open(folder)) {
             put(store, 0, 100);
             store.remove(keys(0, 5));
-            store.tidy();
+            store.reclaimSpace();
             assertThat(store.bytesStored()).isEqualTo(size(0, 100));
 
             store.remove(keys(5, 20));
             put(store, 20, 50);
-            store.tidy();
+            store.reclaimSpace();
             assertThat(store.bytesStored()).isEqualTo(size(20, 100));
             assertThat(Files.size(segmentsIn(folder).getFirst())).isEqualTo(size(20, 100));
             assertHolds(store, 20, 100);
 
             store.remove(keys(20, 100));
-            store.tidy();
+            store.reclaimSpace();
             assertThat(segmentsIn(folder)).isEmpty();
             assertThat(rebuilds).hasValue(0);
         }
@@ -96,7 +96,7 @@ class ReclaimTest {
         try (PieceStore store = DiskPieceStore.open(folder, disk, freeSpace, freeSpace.segmentBytes(), 4)) {
             put(store, 0, 1400);
             store.remove(keys(1200, 1400));
-            store.tidy();
+            store.reclaimSpace();
             assertThat(store.bytesStored()).isEqualTo(size(0, 1200));
             assertHolds(store, 0, 1200);
         }
@@ -108,11 +108,11 @@ class ReclaimTest {
         try (PieceStore store = DiskPieceStore.open(folder, disk, freeSpace, freeSpace.segmentBytes(), 4)) {
             put(store, 0, 100);
             store.remove(keys(99, 100));
-            store.tidyIfWasteful();
+            store.reclaimSpaceIfWasteful();
             assertThat(store.bytesStored()).isEqualTo(size(0, 100));
 
             store.remove(keys(50, 99));
-            store.tidyIfWasteful();
+            store.reclaimSpaceIfWasteful();
             assertThat(store.bytesStored()).isEqualTo(size(0, 50));
         }
     }
@@ -123,7 +123,7 @@ class ReclaimTest {
             put(store, 0, 100);
             store.remove(keys(0, 50));
             disk.afterSync = () -> copy(folder, synced);
-            store.tidy();
+            store.reclaimSpace();
             copy(folder, deleted);
             disk.afterSync = () -> {};
         }
@@ -131,7 +131,7 @@ class ReclaimTest {
         assertThat(segmentsIn(deleted)).hasSize(1);
         for (Path crashed : List.of(synced, deleted)) {
             try (PieceStore store = open(crashed)) {
-                store.tidy();
+                store.reclaimSpace();
                 assertHolds(store, 50, 100);
                 assertLacks(store, 0);
                 assertThat(store.bytesStored()).isEqualTo(size(50, 100));
@@ -145,11 +145,11 @@ class ReclaimTest {
             put(store, 0, 100);
             store.remove(keys(0, 50));
             disk.syncFails.set(true);
-            assertFails(ErrorCode.IO_FAILURE, store::tidy);
+            assertFails(ErrorCode.IO_FAILURE, store::reclaimSpace);
             assertHolds(store, 50, 100);
 
             disk.syncFails.set(false);
-            store.tidy();
+            store.reclaimSpace();
             assertThat(store.bytesStored()).isEqualTo(size(50, 100));
         }
     }
@@ -161,7 +161,7 @@ class ReclaimTest {
             AtomicBoolean done = new AtomicBoolean();
             Future<?> tidier = threads.submit(() -> {
                 while (!done.get()) {
-                    store.tidy();
+                    store.reclaimSpace();
                 }
             });
             try {
@@ -186,7 +186,7 @@ class ReclaimTest {
                     .toList();
             store.remove(keys(2, 10));
             store.put(Map.of(key(1), new byte[bytes(1).length]));
-            store.tidy();
+            store.reclaimSpace();
 
             assertThat(opened.get(0).readAll()).isEqualTo(bytes(0));
             assertFails(ErrorCode.DATA_UNAVAILABLE, opened.get(1)::readAll);
@@ -211,7 +211,7 @@ class ReclaimTest {
             try {
                 for (int round = 0; round < 100; round++) {
                     put(store, 0, 5);
-                    store.tidy();
+                    store.reclaimSpace();
                 }
             } finally {
                 done.set(true);
@@ -229,7 +229,7 @@ class ReclaimTest {
             put(store, 0, 10);
             store.remove(keys(3, 10));
             overwrite(segmentsIn(folder).getFirst(), RecordHeader.BYTES + 8);
-            store.tidy();
+            store.reclaimSpace();
 
             assertLacks(store, 0);
             assertHolds(store, 1, 3);
@@ -246,7 +246,7 @@ class ReclaimTest {
             assertFails(ErrorCode.DISK_FULL, () -> put(store, 100, 101));
 
             store.remove(keys(0, 10));
-            store.tidy();
+            store.reclaimSpace();
             assertThat(store.bytesStored()).isEqualTo(size(10, 100));
             assertHolds(store, 10, 100);
 
@@ -268,7 +268,7 @@ class ReclaimTest {
             }
             assertFails(ErrorCode.DATA_UNAVAILABLE, () -> assertHolds(store, 1, 2000));
 
-            store.tidy();
+            store.reclaimSpace();
             assertThat(rebuilds).hasValue(1);
             put(store, 2000, 2010);
             assertHolds(store, 1, 2010);

@@ -15,7 +15,7 @@ import org.trixel.piece.codec.bitmap.CellMask;
 public final class RowMap {
     static final int OUTSIDE = -1;
 
-    private static final long[] ALL_CELLS = CellMask.first(CellMask.MOST).words();
+    private static final long[] ALL_CELLS = CellMask.first(CellMask.MAX_CELLS).words();
     private static final long[] NO_CELLS = new long[GridPatch.ROWS];
     private static final double[] UNMATCHED =
             DoubleStream.generate(() -> Double.NaN).limit(GridPatch.MAX_CELLS).toArray();

@@ -29,8 +29,8 @@ public final class ChecksummedBlock {
 
     private ChecksummedBlock() {}
 
-    public static byte[] seal(ByteWriter content) {
-        return seal(content, WORTHWHILE_SHARE, /* maySample= */ false);
+    public static byte[] encode(ByteWriter content) {
+        return encode(content, WORTHWHILE_SHARE, /* maySample= */ false);
     }
 
     /**
@@ -38,7 +38,7 @@ public final class ChecksummedBlock {
      *
      * @param maySample whether a content is taken not to compress if a sample of its bytes looks like noise
      */
-    public static byte[] seal(ByteWriter content, double share, boolean maySample) {
+    public static byte[] encode(ByteWriter content, double share, boolean maySample) {
         int length = content.size();
         checkArgument(length + TRAILER_BYTES <= MAX_BYTES, "A block cannot hold %s bytes", length);
         if (length >= MIN_COMPRESSED && !(maySample && isNoise(content.array(), length, share))) {
@@ -51,13 +51,13 @@ public final class ChecksummedBlock {
     }
 
     /** For content that would take longer to decompress than to use. */
-    public static byte[] sealUncompressed(ByteWriter content) {
+    public static byte[] encodeUncompressed(ByteWriter content) {
         checkArgument(content.size() + TRAILER_BYTES <= MAX_BYTES, "A block cannot hold %s bytes", content.size());
         return withTrailer(content.array(), content.size(), 0);
     }
 
-    /** As {@link #sealUncompressed} of a content that is the head and then the rest, which it does not copy. */
-    public static BlockParts sealUncompressed(byte[] head, List<byte[]> rest) {
+    /** As {@link #encodeUncompressed} of a content that is the head and then the rest, which it does not copy. */
+    public static BlockParts encodeUncompressed(byte[] head, List<byte[]> rest) {
         byte[] trailer = new byte[TRAILER_BYTES];
         List<byte[]> parts = new ArrayList<>(rest.size() + 2);
         parts.add(head);

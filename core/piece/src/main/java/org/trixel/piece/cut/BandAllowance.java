@@ -40,7 +40,7 @@ final class BandAllowance {
 
     private PatchSelection charge(PatchSelection selection) {
         long layerBytes = LAYER_BYTES + (long) (selection.shape().cellCount() * FrameEncoder.MAX_BYTES_PER_CELL);
-        if (left.addAndGet(-(PATCH_BYTES + selection.weight() + layers * layerBytes)) < 0) {
+        if (left.addAndGet(-(PATCH_BYTES + selection.heapBytes() + layers * layerBytes)) < 0) {
             throw new Exceeded();
         }
         return selection;

@@ -52,7 +52,7 @@ final class BandFrames {
     }
 
     /** Roughly the memory that it takes. */
-    long weight() {
+    long heapBytes() {
         long weight = (frames.length + 4L) * CutBudget.ARRAY_OVERHEAD_BYTES;
         for (byte[] frame : frames) {
             weight += frame.length;
@@ -61,9 +61,9 @@ final class BandFrames {
     }
 
     /** Makes a block of each layer of a selection, from successive steps. */
-    static List<BlockParts> seal(List<BandFrames> steps, int selection, CellMask cells) {
+    static List<BlockParts> toBlocks(List<BandFrames> steps, int selection, CellMask cells) {
         return IntStream.range(0, steps.getFirst().layers)
-                .mapToObj(layer -> ByteAlignedCodes.seal(
+                .mapToObj(layer -> ByteAlignedCodes.toBlock(
                         steps.stream().map(step -> step.frame(selection, layer)).toList(), cells))
                 .toList();
     }
@@ -92,7 +92,7 @@ final class BandFrames {
     private void encode(
             LayerValues values, int topRow, int layer, List<? extends PatchSelection> selections, int from, int to) {
         Scratch scratch = Objects.requireNonNullElseGet(SCRATCH.poll(), Scratch::new);
-        boolean isUsual = FrameEncoder.areUsual(values);
+        boolean isUsual = FrameEncoder.arePlainFloats(values);
         for (int index = from; index < to; index++) {
             frames[index * layers + layer] = isUsual
                     ? scratch.encode(((LayerValues.Floats) values).stored(), topRow, selections.get(index))

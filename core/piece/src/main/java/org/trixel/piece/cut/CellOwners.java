@@ -23,9 +23,9 @@ public final class CellOwners {
 
     private static final int BYTES_PER_TRIXEL = 450;
 
-    private record Rectangle(GridMap map, int firstRow, int firstColumn) {}
+    private record Rectangle(GridTrixelMapper map, int firstRow, int firstColumn) {}
 
-    private record SizedMap(GridMap map, int bytes) {}
+    private record SizedMap(GridTrixelMapper map, int bytes) {}
 
     private final int level;
     private final long maxPrefetchedRectangles;
@@ -52,7 +52,7 @@ public final class CellOwners {
 
     /** For one piece, on one thread. */
     public Lookup of(RectilinearGrid grid, Trixel trixel) {
-        GridMap map = mapOf(grid);
+        GridTrixelMapper map = mapOf(grid);
         return patch -> ownersIn(new Rectangle(map, patch.firstRow(), patch.firstColumn()))
                 .getOrDefault(trixel, NO_CELLS);
     }
@@ -63,7 +63,7 @@ public final class CellOwners {
         if (count > maxPrefetchedRectangles) {
             return;
         }
-        GridMap map = mapOf(grid);
+        GridTrixelMapper map = mapOf(grid);
         for (int row = 0; row < grid.rows(); row += GridPatch.ROWS) {
             for (int column = 0; column < grid.columns(); column += GridPatch.COLUMNS) {
                 YieldPoint.offer();
@@ -72,12 +72,12 @@ public final class CellOwners {
         }
     }
 
-    private GridMap mapOf(RectilinearGrid grid) {
+    private GridTrixelMapper mapOf(RectilinearGrid grid) {
         SizedMap sized = maps.asMap()
                 .computeIfAbsent(
                         GridExtents.of(grid),
                         _ -> new SizedMap(
-                                new GridMap(grid, new HaloRule(Halo.NONE), level),
+                                new GridTrixelMapper(grid, new HaloRule(Halo.NONE), level),
                                 Ints.saturatedCast(((long) grid.rows() + grid.columns()) * BYTES_PER_LINE)));
         return sized.map();
     }

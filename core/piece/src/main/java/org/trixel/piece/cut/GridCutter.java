@@ -32,10 +32,10 @@ final class GridCutter implements UnitCutter {
     private final CutBudget budget;
     private final BatchBuilder batches;
 
-    private final Map<SourceBand, List<PatchSelection>> remembered = new HashMap<>();
+    private final Map<SourceBand, List<PatchSelection>> cachedSelections = new HashMap<>();
     private final Map<SourceBand, StagedBand> staged = new LinkedHashMap<>();
     private final Set<SourceBand> halved = new HashSet<>();
-    private long rememberedBytes;
+    private long cachedBytes;
     private long stagedBytes;
 
     GridCutter(
@@ -92,14 +92,14 @@ final class GridCutter implements UnitCutter {
             CellSource source, int unit, PatchSteps.Entry entry, SourceBand band, List<PatchSelection> selections) {
         Set<TimeRange> buckets = bucketsOf.apply((IngestUnit.Step) entry.unit());
         BandFrames frames = budget.cutterLimits().compute(() -> new BandFrames(source, unit, band, selections));
-        long weight = frames.weight() * buckets.size();
+        long weight = frames.heapBytes() * buckets.size();
         if (stagedBytes + weight > budget.stageBytes()) {
             finish();
             batches.flushIfHalfFull();
         }
         if (!staged.containsKey(band)) {
             staged.put(band, new StagedBand(selections));
-            stagedBytes += remembered.containsKey(band) ? 0 : weightOf(selections);
+            stagedBytes += cachedSelections.containsKey(band) ? 0 : heapBytesOf(selections);
         }
         staged.get(band).add(entry, frames, buckets);
         stagedBytes += weight;
@@ -108,23 +108,24 @@ final class GridCutter implements UnitCutter {
 
     /** Steps visit the bands in a cycle, so evicting old maps for new ones would never give a hit. */
     private Optional<List<PatchSelection>> selectionsOf(CellSource source, SourceBand band) {
-        List<PatchSelection> known = staged.containsKey(band) ? staged.get(band).selections() : remembered.get(band);
+        List<PatchSelection> known =
+                staged.containsKey(band) ? staged.get(band).selections() : cachedSelections.get(band);
         if (known != null) {
             return Optional.of(known);
         }
         Optional<List<PatchSelection>> made =
                 BandAllowance.within(budget, charge -> selector.select(source, band, charge));
         made.ifPresent(selections -> {
-            long weight = weightOf(selections);
-            if (rememberedBytes + weight <= budget.batchBytes()) {
-                remembered.put(band, selections);
-                rememberedBytes += weight;
+            long weight = heapBytesOf(selections);
+            if (cachedBytes + weight <= budget.batchBytes()) {
+                cachedSelections.put(band, selections);
+                cachedBytes += weight;
             }
         });
         return made;
     }
 
-    private static long weightOf(List<PatchSelection> selections) {
-        return selections.stream().mapToLong(PatchSelection::weight).sum();
+    private static long heapBytesOf(List<PatchSelection> selections) {
+        return selections.stream().mapToLong(PatchSelection::heapBytes).sum();
     }
 }

@@ -15,14 +15,14 @@ import org.trixel.piece.GridPatch;
 /** What one trixel keeps of a rectilinear grid's patch. Every batch asks the same again, so answers are remembered. */
 final class GridShares {
     /** At 700 bytes each. */
-    private static final int MAX_REMEMBERED = 32_768;
+    private static final int MAX_CACHED = 32_768;
 
     private static final int MIN_BLOCK_CELLS = 2;
 
     private record Rectangle(Object gridToken, long millimetres, Trixel trixel, int firstRow, int firstColumn) {}
 
-    private static final Cache<Rectangle, CellShare> REMEMBERED = CacheBuilder.newBuilder()
-            .maximumSize(MAX_REMEMBERED)
+    private static final Cache<Rectangle, CellShare> CACHE = CacheBuilder.newBuilder()
+            .maximumSize(MAX_CACHED)
             .concurrencyLevel(16)
             .build();
 
@@ -50,11 +50,11 @@ final class GridShares {
     CellShare of(GridPatch patch, Trixel trixel) {
         Rectangle key =
                 new Rectangle(gridToken, rule.halo().millimetres(), trixel, patch.firstRow(), patch.firstColumn());
-        CellShare whole = REMEMBERED.getIfPresent(key);
+        CellShare whole = CACHE.getIfPresent(key);
         if (whole == null) {
             whole = new CellShare();
             new Search(trixel, whole).divide(patch.firstRow(), endRow(patch), patch.firstColumn(), endColumn(patch));
-            REMEMBERED.put(key, whole);
+            CACHE.put(key, whole);
         }
         CellShare share = new CellShare();
         for (int row = 0; row < GridPatch.ROWS; row++) {
@@ -72,7 +72,7 @@ final class GridShares {
         return Math.min(patch.firstColumn() + GridPatch.COLUMNS, grid.columns());
     }
 
-    /** Halves blocks of cells until they are clearly in or clearly away, as {@link GridMap} does for all trixels. */
+    /** Halves blocks of cells until they are clearly in or clearly away, as {@link GridTrixelMapper} does for all trixels. */
     private final class Search {
         private final Trixel trixel;
         private final CellShare share;

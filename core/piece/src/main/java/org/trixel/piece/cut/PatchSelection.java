@@ -29,7 +29,7 @@ sealed interface PatchSelection {
     EncodedPatch toPatch(boolean isOwned, PatchSteps steps, List<BlockParts> layers);
 
     /** Roughly the memory that it takes. */
-    int weight();
+    int heapBytes();
 
     /** Cells of a rectilinear grid that has so many columns. */
     record OfGrid(Trixel trixel, boolean isInside, GridShape shape, int columns) implements PatchSelection {
@@ -50,7 +50,7 @@ sealed interface PatchSelection {
         }
 
         @Override
-        public int weight() {
+        public int heapBytes() {
             return 3 * CutBudget.ARRAY_OVERHEAD_BYTES + (shape.isFull() ? 0 : GridPatch.ROWS * Long.BYTES);
         }
     }
@@ -82,7 +82,7 @@ sealed interface PatchSelection {
         }
 
         @Override
-        public int weight() {
+        public int heapBytes() {
             return 8 * CutBudget.ARRAY_OVERHEAD_BYTES + cells.length * Integer.BYTES + points.block().length;
         }
     }

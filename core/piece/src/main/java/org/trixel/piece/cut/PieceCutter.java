@@ -78,12 +78,12 @@ public final class PieceCutter {
 
     private UnitCutter newUnitCutter(Tiling tiling, CutBudget budget) {
         HaloRule rule = new HaloRule(dataset.ingestHalo());
-        PointMap points = new PointMap(rule, tiling.level(), budget.patchCells());
+        PointTrixelMapper points = new PointTrixelMapper(rule, tiling.level(), budget.patchCells());
         Function<IngestUnit.Step, Set<TimeRange>> bucketsOf =
                 step -> dataset.schema().isTimeless() ? Set.of(TimeRange.ALWAYS) : rule.bucketsOf(step, tiling);
         return switch (dataset.schema().geometry()) {
             case RectilinearGrid grid -> {
-                GridMap map = new GridMap(grid, rule, tiling.level());
+                GridTrixelMapper map = new GridTrixelMapper(grid, rule, tiling.level());
                 int bandRows = budget.gridBandRows(grid.columns());
                 yield new GridCutter(
                         (_, band, charge) -> map.select(band, charge), bandRows, bucketsOf, budget, batches);

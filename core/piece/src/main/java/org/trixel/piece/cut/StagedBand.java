@@ -68,7 +68,7 @@ final class StagedBand {
             List<Step> all = next.getValue();
             all.sort(Comparator.comparingLong(Step::time));
             for (List<Step> run : Lists.partition(all, runLength(all, budget.layers()))) {
-                List<EncodedPatch> patches = budget.cutterLimits().compute(() -> seal(next.getKey(), run));
+                List<EncodedPatch> patches = budget.cutterLimits().compute(() -> toPatches(next.getKey(), run));
                 for (int index = 0; index < patches.size(); index++) {
                     batches.add(
                             new Tile(
@@ -88,7 +88,7 @@ final class StagedBand {
         return Math.ceilDiv(all.size(), Math.ceilDiv(all.size(), longest));
     }
 
-    private List<EncodedPatch> seal(Destination to, List<Step> run) {
+    private List<EncodedPatch> toPatches(Destination to, List<Step> run) {
         PatchSteps units = new PatchSteps(run.stream().map(Step::entry).toList());
         List<BandFrames> frames = run.stream().map(Step::frames).toList();
         return ParallelLoop.range(selections.size(), (long) selections.size() * Patch.MAX_CELLS)
@@ -97,7 +97,7 @@ final class StagedBand {
                     return selection.toPatch(
                             to.isHome() && selection.isInside(),
                             units,
-                            BandFrames.seal(frames, index, selection.shape().cells()));
+                            BandFrames.toBlocks(frames, index, selection.shape().cells()));
                 })
                 .toList();
     }

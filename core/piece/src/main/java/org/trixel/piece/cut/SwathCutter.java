@@ -19,7 +19,7 @@ import org.trixel.piece.EncodedPatch;
 import org.trixel.piece.PatchSteps;
 
 /** Cuts granules. Each cell has a time of its own, so it alone decides which buckets get it. */
-record SwathCutter(PointMap map, Tiling tiling, CutBudget budget, BatchBuilder batches) implements UnitCutter {
+record SwathCutter(PointTrixelMapper map, Tiling tiling, CutBudget budget, BatchBuilder batches) implements UnitCutter {
 
     private record Placement(TimeRange bucket, boolean isOwned, PatchSelection selection) {}
 
@@ -100,13 +100,16 @@ record SwathCutter(PointMap map, Tiling tiling, CutBudget budget, BatchBuilder b
                     return selection.toPatch(
                             placements.get(index).isOwned(),
                             granule,
-                            BandFrames.seal(frames, index, selection.shape().cells()));
+                            BandFrames.toBlocks(frames, index, selection.shape().cells()));
                 })
                 .toList();
     }
 
     private List<Placement> place(
-            PointMap.Share share, CellPositions positions, long firstIndex, UnaryOperator<PatchSelection> charge) {
+            PointTrixelMapper.Share share,
+            CellPositions positions,
+            long firstIndex,
+            UnaryOperator<PatchSelection> charge) {
         long[] times = positions.times();
         List<Placement> placements = new ArrayList<>();
         for (TimeRange bucket : bucketsReached(share.cells(), times)) {

@@ -56,8 +56,8 @@ class VectorLoopsTest {
         long[] decoded = bitmap(random);
         int length =
                 loops.decodeEdges(bytes, random.nextInt(50), random.nextInt() & ~mixed, mixed, bitmap(random), decoded);
-        int count = random.nextInt(1, BitPlanes.MOST + 1);
-        long[][] planes = new long[BitPlanes.MOST][];
+        int count = random.nextInt(1, BitPlanes.MAX_PLANES + 1);
+        long[][] planes = new long[BitPlanes.MAX_PLANES][];
         Arrays.setAll(planes, plane -> plane < count ? bitmap(random) : new long[BitStreams.WORDS]);
         long[] kept = bitmap(random);
         loops.retain(planes, count, random.nextInt(1 << (1 << count)), bitmap(random), -random.nextInt(2), kept);
@@ -66,19 +66,19 @@ class VectorLoopsTest {
 
     private static Object[] read(ValueLoops loops, int seed) {
         Random random = new Random(seed);
-        CellMask cells = random.nextBoolean() ? CellMask.first(CellMask.MOST) : CellMask.of(bitmap(random));
+        CellMask cells = random.nextBoolean() ? CellMask.first(CellMask.MAX_CELLS) : CellMask.of(bitmap(random));
         int[] indexes = IntStream.range(0, cells.count()).toArray();
         byte[] encoded =
-                new FrameEncoder(CellMask.MOST).encode(RandomValues.of(random, indexes.length), indexes, cells);
-        FrameReader frame = new FrameReader(FrameEncoder.seal(List.of(encoded)), 1, cells).at(0);
+                new FrameEncoder(CellMask.MAX_CELLS).encode(RandomValues.of(random, indexes.length), indexes, cells);
+        FrameReader frame = new FrameReader(FrameEncoder.toBlock(List.of(encoded)), 1, cells).at(0);
         long[] kept = random.nextInt(4) == 0 ? cells.words().clone() : bitmap(random);
         long[] chosen = new long[BitStreams.WORDS];
         Arrays.setAll(chosen, word -> kept[word] & frame.nonZero()[word]);
-        int[] places = new int[CellMask.MOST];
-        double[] numbers = new double[CellMask.MOST];
-        int at = Math.min(random.nextInt(20), CellMask.MOST - BitStreams.count(chosen));
+        int[] places = new int[CellMask.MAX_CELLS];
+        double[] numbers = new double[CellMask.MAX_CELLS];
+        int at = Math.min(random.nextInt(20), CellMask.MAX_CELLS - BitStreams.count(chosen));
         int end = loops.pick(frame, chosen, places, numbers, at);
-        double[] sums = new double[CellMask.MOST];
+        double[] sums = new double[CellMask.MAX_CELLS];
         if (frame.floatQuantum() > 0) {
             loops.add(
                     frame,

@@ -31,7 +31,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
-import org.trixel.piece.PieceMerger;
+import org.trixel.piece.PieceCompactor;
 
 /** A merged piece is compared with the pieces that went into it, and with a bulk ingest's. */
 @PropertyDefaults(tries = 60, shrinking = ShrinkingMode.OFF)
@@ -90,7 +90,7 @@ class PieceMergerTest {
                 new Scenario(dataset, Tiling.DEFAULT, 500_000_000, hours).cut().getFirst();
 
         bulk.pieces().forEach((tile, expected) -> {
-            PieceMerger merger = new PieceMerger();
+            PieceCompactor merger = new PieceCompactor();
             Streams.forEachPair(
                     piecesOf(hourly, tile).stream(),
                     IntStream.range(0, hours.size()).boxed(),
@@ -112,12 +112,12 @@ class PieceMergerTest {
     }
 
     private static byte[] merge(List<byte[]> pieces, Set<Integer> leftOut) {
-        PieceMerger merger = new PieceMerger();
+        PieceCompactor merger = new PieceCompactor();
         for (int piece = 0; piece < pieces.size(); piece++) {
             int first = piece * UNITS;
             merger.add(
                     PieceBytes.of(pieces.get(piece)),
-                    unit -> leftOut.contains(first + unit) ? PieceMerger.LEFT_OUT : first + unit);
+                    unit -> leftOut.contains(first + unit) ? PieceCompactor.LEFT_OUT : first + unit);
         }
         return merger.toBytes();
     }

@@ -102,6 +102,6 @@ class SupplementMemoryTest {
         ByteWriter content = new ByteWriter(256);
         content.writeVarint(frame.size());
         content.write(frame.toByteArray());
-        return ChecksummedBlock.seal(content);
+        return ChecksummedBlock.encode(content);
     }
 }

@@ -283,7 +283,7 @@ class PieceVerifierTest {
                 .toPatch(
                         true,
                         new PatchSteps(List.of(new PatchSteps.Entry(0, new IngestUnit.Granule(granule)))),
-                        List.of(FrameEncoder.seal(List.of(frame))));
+                        List.of(FrameEncoder.toBlock(List.of(frame))));
     }
 
     private static PatchSlicer slicerOf(Patch patch) {

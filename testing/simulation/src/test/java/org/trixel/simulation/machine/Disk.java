@@ -197,7 +197,7 @@ public final class Disk {
         }
 
         @Override
-        public void tidy() {}
+        public void reclaimSpace() {}
 
         @Override
         public TileSizes sizes() {

@@ -13,12 +13,12 @@ import org.trixel.piece.codec.value.PackedCodes;
  * condition on them is a few operations on whole words. Not thread-safe.
  */
 public final class BitPlanes {
-    public static final int MOST = 4;
-    public static final int CLASSES = 1 << MOST;
+    public static final int MAX_PLANES = 4;
+    public static final int CLASSES = 1 << MAX_PLANES;
 
     private static final long[] UNUSED = new long[BitStreams.WORDS];
     private static final long LOWEST_BITS = 0x1111111111111111L;
-    private static final int CODES_IN_A_WORD = Long.SIZE / MOST;
+    private static final int CODES_IN_A_WORD = Long.SIZE / MAX_PLANES;
 
     private final long[][] planes = {UNUSED, UNUSED, UNUSED, UNUSED};
     private int count;
@@ -29,7 +29,7 @@ public final class BitPlanes {
     }
 
     void read(ByteReader in, int planeCount, CellMask cells) {
-        Corruption.check(planeCount <= MOST, "a frame has too many planes");
+        Corruption.check(planeCount <= MAX_PLANES, "a frame has too many planes");
         int forms = in.readByte();
         for (int bit = 0; bit < planeCount; bit++, forms >>= BitmapCodec.FORM_BITS) {
             if (planes[bit] == UNUSED) {
@@ -37,7 +37,7 @@ public final class BitPlanes {
             }
             BitmapCodec.read(in, forms & BitmapCodec.FORM_MASK, cells, planes[bit]);
         }
-        for (int bit = planeCount; bit < MOST && planes[bit] != UNUSED; bit++) {
+        for (int bit = planeCount; bit < MAX_PLANES && planes[bit] != UNUSED; bit++) {
             Arrays.fill(planes[bit], 0);
         }
         count = planeCount;
@@ -62,7 +62,7 @@ public final class BitPlanes {
     /** The non-zero classes, as any other frame has its values. They are good until this is called again. */
     public PackedCodes toCodes(long[] nonZero, int nonZeros) {
         if (codes.length == 0) {
-            codes = new byte[CellMask.MOST * MOST / Byte.SIZE + BlockBuffer.SPARE_BYTES];
+            codes = new byte[CellMask.MAX_CELLS * MAX_PLANES / Byte.SIZE + BlockBuffer.SPARE_BYTES];
         }
         Arrays.fill(codes, (byte) 0);
         long[] binary = new long[BitStreams.WORDS];
@@ -77,6 +77,6 @@ public final class BitPlanes {
                 LittleEndian.putLong(codes, at, LittleEndian.longAt(codes, at) | spread);
             }
         }
-        return new PackedCodes(codes, 0, 0, 0, MOST, (1 << count) - 1);
+        return new PackedCodes(codes, 0, 0, 0, MAX_PLANES, (1 << count) - 1);
     }
 }

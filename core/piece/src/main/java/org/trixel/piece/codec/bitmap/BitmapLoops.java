@@ -8,7 +8,7 @@ import org.trixel.piece.simd.VectorKernels;
 /** The loops that read a frame's bitmaps. This is the plain way, and {@link VectorBitmapLoops} is its twin. */
 public class BitmapLoops {
     public static final VectorKernels<BitmapLoops> KERNELS =
-            new VectorKernels<>(new BitmapLoops(), () -> new VectorBitmapLoops(), BitmapLoops::rehearsal);
+            new VectorKernels<>(new BitmapLoops(), () -> new VectorBitmapLoops(), BitmapLoops::warmUpTask);
 
     /**
      * Decodes {@link EdgeCodedBitmap} from the bytes after their marks, and returns the number of bytes of edges. Damage may make
@@ -65,13 +65,13 @@ public class BitmapLoops {
         return choice & ifSet | ~choice & ifClear;
     }
 
-    private static Runnable rehearsal(BitmapLoops loops) {
+    private static Runnable warmUpTask(BitmapLoops loops) {
         byte[] bytes = new byte[BlockBuffer.SPARE_BYTES];
         Arrays.fill(bytes, (byte) 5);
         long[] bitmap = new long[BitStreams.WORDS];
         long[][] planes = {bitmap, bitmap, bitmap, bitmap};
         return () -> {
-            for (int count = 1; count <= BitPlanes.MOST; count++) {
+            for (int count = 1; count <= BitPlanes.MAX_PLANES; count++) {
                 loops.decodeEdges(bytes, count == 1 ? bytes.length / 2 : 0, 1, 0x5F0F30, bitmap, bitmap);
                 loops.retain(planes, count, loops.count(bitmap), bitmap, 0, bitmap);
             }

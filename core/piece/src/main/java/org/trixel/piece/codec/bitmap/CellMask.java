@@ -5,12 +5,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Which bits of a frame's bitmaps are cells. They are numbered word by word, from the lowest bit up. */
 public final class CellMask {
-    public static final int MOST = BitStreams.WORDS * Long.SIZE;
+    public static final int MAX_CELLS = BitStreams.WORDS * Long.SIZE;
 
-    private static final CellMask ALL = new CellMask(lowest(MOST));
+    private static final CellMask ALL = new CellMask(lowest(MAX_CELLS));
 
     /** By count. */
-    private static final @Nullable CellMask[] FIRST = new CellMask[MOST + 1];
+    private static final @Nullable CellMask[] FIRST = new CellMask[MAX_CELLS + 1];
 
     private final long[] words;
     private final int count;
@@ -38,7 +38,7 @@ public final class CellMask {
         // A race only makes one twice: its fields are final.
         CellMask cells = FIRST[count];
         if (cells == null) {
-            cells = count == MOST ? ALL : new CellMask(lowest(count));
+            cells = count == MAX_CELLS ? ALL : new CellMask(lowest(count));
             FIRST[count] = cells;
         }
         return cells;

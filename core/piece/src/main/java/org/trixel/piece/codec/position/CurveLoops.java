@@ -14,7 +14,7 @@ class CurveLoops {
     static final int MAX_LANES = 16;
 
     static final VectorKernels<CurveLoops> KERNELS =
-            new VectorKernels<>(new CurveLoops(), () -> new VectorCurveLoops(), CurveLoops::rehearsal);
+            new VectorKernels<>(new CurveLoops(), () -> new VectorCurveLoops(), CurveLoops::warmUpTask);
 
     /** Numbers {@code base + (offset << shift)}, whose offsets are {@code width} bits from {@code first} of each {@code stride}. */
     record Field(byte[] bytes, int start, int stride, int first, int width, int shift, int base) {
@@ -63,7 +63,7 @@ class CurveLoops {
         return signs >= 0;
     }
 
-    private Runnable rehearsal() {
+    private Runnable warmUpTask() {
         int[] numbers = new int[CurveReader.roomFor(300)];
         Field[] fields = IntStream.of(0, 3, 7, 20, 32, 40)
                 .mapToObj(stride -> new Field(new byte[40 * stride + 8], 0, stride, 0, stride / 2, 0, stride & 1))

@@ -16,7 +16,7 @@ public final class CurveReader {
             int[] widths = new int[columns];
             int width = 0;
             for (int column = 0; column < columns; column++) {
-                widths[column] = in.readBetween(0, CurveWriter.WIDEST);
+                widths[column] = in.readBetween(0, CurveWriter.MAX_WIDTH);
                 width += widths[column];
             }
             int breaks = in.readBetween(0, count);

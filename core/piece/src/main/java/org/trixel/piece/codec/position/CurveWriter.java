@@ -14,7 +14,7 @@ import org.trixel.piece.codec.value.PackedCodes;
  */
 public final class CurveWriter {
     /** So that the codes of two columns fit in one loaded word. */
-    static final int WIDEST = 28;
+    static final int MAX_WIDTH = 28;
 
     /** About what it costs if a difference does not fit, which often shares its break with others. */
     private static final int BITS_OF_A_MISFIT = 28;
@@ -70,7 +70,7 @@ public final class CurveWriter {
         }
         int cheapest = 0;
         int leastCost = Integer.MAX_VALUE;
-        for (int width = 0, misfits = differences.length; width <= WIDEST; width++) {
+        for (int width = 0, misfits = differences.length; width <= MAX_WIDTH; width++) {
             misfits -= needing[width];
             int cost = width * differences.length + BITS_OF_A_MISFIT * misfits;
             if (cost < leastCost) {

@@ -16,13 +16,13 @@ public final class ByteAlignedCodes {
     /** More bytes have to be decompressed at every scan, so a good part of the stored ones must be saved. */
     private static final double WORTHWHILE_SHARE = 0.85;
 
-    private static final int WIDEST = Integer.SIZE;
+    private static final int MAX_WIDTH = Integer.SIZE;
 
     private ByteAlignedCodes() {}
 
-    /** As {@link FrameEncoder#sealInParts}, in whichever way is better. */
-    public static BlockParts seal(List<byte[]> frames, CellMask cells) {
-        BlockParts block = FrameEncoder.sealInParts(frames);
+    /** As {@link FrameEncoder#toBlockParts}, in whichever way is better. */
+    public static BlockParts toBlock(List<byte[]> frames, CellMask cells) {
+        BlockParts block = FrameEncoder.toBlockParts(frames);
         if (!ChecksummedBlock.isCompressed(block)) {
             return block;
         }
@@ -42,7 +42,7 @@ public final class ByteAlignedCodes {
         for (int frame = 0; frame < frames.size(); frame++) {
             widened.add(straddles(stored.at(frame)) ? widen(stored, frames.get(frame)) : frames.get(frame));
         }
-        BlockParts other = widened.equals(frames) ? block : FrameEncoder.sealInParts(widened);
+        BlockParts other = widened.equals(frames) ? block : FrameEncoder.toBlockParts(widened);
         return other.length() < WORTHWHILE_SHARE * block.length() ? other : block;
     }
 
@@ -50,7 +50,7 @@ public final class ByteAlignedCodes {
     public static byte[] narrowed(FrameReader frame) {
         byte[] bytes = frame.toBytes();
         int width = frame.hasPlanes() ? 0 : frame.codes().width();
-        if (width == 0 || width > WIDEST || frame.codes().largest() >>> width - 1 != 0) {
+        if (width == 0 || width > MAX_WIDTH || frame.codes().largest() >>> width - 1 != 0) {
             return bytes;
         }
         long[] codes = new long[frame.nonZeroCount()];
@@ -64,7 +64,7 @@ public final class ByteAlignedCodes {
     /** Narrower codes stay as they are, since conditions are tested on whole words of them. */
     private static boolean straddles(FrameReader frame) {
         int width = frame.hasPlanes() ? 0 : frame.codes().width();
-        return width > PackedCodes.WIDEST_MATCHED && width < WIDEST && width % Byte.SIZE != 0;
+        return width > PackedCodes.MAX_MATCHED_WIDTH && width < MAX_WIDTH && width % Byte.SIZE != 0;
     }
 
     private static byte[] widen(FrameReader frame, byte[] bytes) {

@@ -31,9 +31,8 @@ final class CodeCheck {
     /** @param isPacked whether the numbers are yet to be unpacked, so that a zero among them need not be a zero value */
     static void run(ValueCoding coding, PackedCodes codes, int count, boolean isPacked) {
         long base = codes.base();
-        Corruption.check(
-                base >= coding.leastCode() && base <= coding.greatestCode(), "a frame has codes that no number has");
-        long greatestLegal = coding.greatestCode() - base >>> codes.shift();
+        Corruption.check(base >= coding.minCode() && base <= coding.maxCode(), "a frame has codes that no number has");
+        long greatestLegal = coding.maxCode() - base >>> codes.shift();
         // Scans turn the top into a bound, which must not wrap. It is rounded up, so it may pass the legal codes a
         // little.
         Corruption.check(

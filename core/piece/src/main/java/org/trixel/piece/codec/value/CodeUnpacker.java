@@ -7,12 +7,12 @@ import org.trixel.piece.simd.VectorKernels;
 /** Decodes the codes of a frame to float32. This is the plain way, and {@link VectorCodeUnpacker} is its twin. */
 class CodeUnpacker {
     static final VectorKernels<CodeUnpacker> KERNELS =
-            new VectorKernels<>(new CodeUnpacker(), () -> new VectorCodeUnpacker(), CodeUnpacker::rehearsal);
+            new VectorKernels<>(new CodeUnpacker(), () -> new VectorCodeUnpacker(), CodeUnpacker::warmUpTask);
 
     /** An offset that may start at any bit of a byte lies within four bytes only up to this width. */
-    static final int WIDEST_NARROW = 25;
+    static final int MAX_NARROW_WIDTH = 25;
 
-    private static final int WIDEST_VECTOR_BYTES = 64;
+    private static final int MAX_VECTOR_BYTES = 64;
     private static final long BOTH = 0x100000001L;
 
     /** The coding must {@link ValueCoding#givesFloats give floats}. Up to 16 numbers after the last may be overwritten. */
@@ -31,9 +31,9 @@ class CodeUnpacker {
     /** Whether codes of {@link ValueCoding#FLOAT32} are narrow, all have their base's sign, and have a vector's room after them. */
     static boolean canAdd(PackedCodes codes, int count) {
         return codes.shift() > 0
-                && codes.width() <= WIDEST_NARROW
+                && codes.width() <= MAX_NARROW_WIDTH
                 && codes.width() + codes.shift() <= Integer.SIZE
-                && codes.start() + count * codes.width() / Byte.SIZE + WIDEST_VECTOR_BYTES < codes.bytes().length;
+                && codes.start() + count * codes.width() / Byte.SIZE + MAX_VECTOR_BYTES < codes.bytes().length;
     }
 
     /** For each code whose bit is set in a stream, adds the bits of {@code number * scale + addend} to its total. */
@@ -58,7 +58,7 @@ class CodeUnpacker {
         }
     }
 
-    private static Runnable rehearsal(CodeUnpacker unpacker) {
+    private static Runnable warmUpTask(CodeUnpacker unpacker) {
         float[] numbers = new float[512];
         int[] totals = new int[numbers.length];
         long[] kept = {0, 1, -1, 5, 0};

@@ -57,7 +57,7 @@ public final class FrameEncoder {
     }
 
     /** Whether they are float32 that is not packed, whose cells {@link #encode(float[], Cells)} takes. */
-    public static boolean areUsual(LayerValues values) {
+    public static boolean arePlainFloats(LayerValues values) {
         return values instanceof LayerValues.Floats && values.packing().equals(Packing.NONE);
     }
 
@@ -87,12 +87,12 @@ public final class FrameEncoder {
     }
 
     /** Joins the frames of successive steps into a {@link ChecksummedBlock}, which {@link FrameReader} reads. */
-    public static byte[] seal(List<byte[]> frames) {
-        return sealInParts(frames).join();
+    public static byte[] toBlock(List<byte[]> frames) {
+        return toBlockParts(frames).join();
     }
 
     /** Likewise, but long frames that would not compress become parts of the block as they are. */
-    public static BlockParts sealInParts(List<byte[]> frames) {
+    public static BlockParts toBlockParts(List<byte[]> frames) {
         ByteWriter content = Objects.requireNonNullElseGet(CONTENTS.poll(), () -> new ByteWriter(256));
         content.clear();
         frames.forEach(frame -> content.writeVarint(frame.length));
@@ -101,13 +101,13 @@ public final class FrameEncoder {
         byte[] middle = frames.get(frames.size() / 2);
         BlockParts block;
         if (middle.length >= MIN_PART && maySample && ChecksummedBlock.isNoise(middle, middle.length, share)) {
-            block = ChecksummedBlock.sealUncompressed(content.toByteArray(), frames);
+            block = ChecksummedBlock.encodeUncompressed(content.toByteArray(), frames);
         } else {
             frames.forEach(content::write);
             block = BlockParts.of(
                     share > 0
-                            ? ChecksummedBlock.seal(content, share, maySample)
-                            : ChecksummedBlock.sealUncompressed(content));
+                            ? ChecksummedBlock.encode(content, share, maySample)
+                            : ChecksummedBlock.encodeUncompressed(content));
         }
         CONTENTS.add(content);
         return block;

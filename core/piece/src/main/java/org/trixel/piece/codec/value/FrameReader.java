@@ -177,7 +177,7 @@ public final class FrameReader {
 
     /** Writes the value of each offset that the codes could have, and returns their number; 0 if there are too many. */
     public int palette(double[] values) {
-        int count = codes().width() > PackedCodes.WIDEST_MATCHED ? 0 : (int) codes.largest() + 1;
+        int count = codes().width() > PackedCodes.MAX_MATCHED_WIDTH ? 0 : (int) codes.largest() + 1;
         for (int offset = 0; offset < count; offset++) {
             values[offset] = coding().numberOf(codes.codeOf(offset));
         }

@@ -16,7 +16,7 @@ final class FrameWriter {
     private final long[] plane = new long[BitStreams.WORDS];
     private final long[] nonZero = new long[BitStreams.WORDS];
     private final long[] scratch = new long[BitStreams.WORDS];
-    private CellMask cells = CellMask.first(CellMask.MOST);
+    private CellMask cells = CellMask.first(CellMask.MAX_CELLS);
     private int missingForm;
     private int nonZeroForm;
     private int nonZeroStart;
@@ -56,7 +56,7 @@ final class FrameWriter {
         int count = BitStreams.count(nonZero);
         int end = out.claim(0);
         PackedCodes codes = PackedCodes.read(new ByteReader(out.array(), valuesStart, end), count);
-        if (codes.width() + codes.shift() > BitPlanes.MOST
+        if (codes.width() + codes.shift() > BitPlanes.MAX_PLANES
                 || codes.base() < 0
                 || codes.codeOf(codes.largest()) >= BitPlanes.CLASSES) {
             return 0;

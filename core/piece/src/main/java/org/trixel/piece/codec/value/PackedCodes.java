@@ -16,14 +16,14 @@ import org.trixel.piece.codec.bitmap.BitStreams;
 public record PackedCodes(byte[] bytes, int start, long base, int shift, int width, long largest) {
     static final PackedCodes NONE = new PackedCodes(new byte[Long.BYTES], 0, 0, 0, 0, 0);
 
-    static final int WIDEST_MATCHED = 4;
-    private static final int WIDEST_PAIRED = 29;
+    static final int MAX_MATCHED_WIDTH = 4;
+    private static final int MAX_PAIRED_WIDTH = 29;
 
     /** By width, the lowest bit of each offset that {@link #match} takes from a word. */
     private static final long[] LOWEST_BITS = {0, -1, 0x5555555555555555L, 0x249249249249L, 0x1111111111111111L};
 
     /** An offset that may start at any bit of a byte fits in one loaded word only up to this width. */
-    private static final int WIDEST_UNALIGNED = 56;
+    private static final int MAX_UNALIGNED_WIDTH = 56;
 
     public static void write(long[] codes, int count, ByteWriter out) {
         long least = codes[0];
@@ -36,7 +36,7 @@ public record PackedCodes(byte[] bytes, int start, long base, int shift, int wid
         }
         int shift = Long.numberOfTrailingZeros(differing) % Long.SIZE;
         int width = Long.SIZE - Long.numberOfLeadingZeros((most - least) >>> shift);
-        width = width > WIDEST_UNALIGNED ? Long.SIZE : width;
+        width = width > MAX_UNALIGNED_WIDTH ? Long.SIZE : width;
         writeHeader(width, shift, (most - least) >>> shift, least, out);
         if (width > 0) {
             writeOffsets(codes, count, least, shift, width, out);
@@ -136,7 +136,7 @@ public record PackedCodes(byte[] bytes, int start, long base, int shift, int wid
         int width = in.readByte();
         int shift = in.readByte();
         Corruption.check(
-                (width <= WIDEST_UNALIGNED || width == Long.SIZE) && shift < Long.SIZE, "codes have a bad width");
+                (width <= MAX_UNALIGNED_WIDTH || width == Long.SIZE) && shift < Long.SIZE, "codes have a bad width");
         long largest = (in.readByte() + 1L << Math.max(0, width - Byte.SIZE)) - 1 & maskOf(width);
         long base = in.readSigned();
         int start = in.skip(Math.ceilDiv(count * width, Byte.SIZE));
@@ -150,7 +150,7 @@ public record PackedCodes(byte[] bytes, int start, long base, int shift, int wid
 
     /** Whether any two offsets from an even index fit in one loaded word, and each, shifted, in 31 bits. */
     boolean comeInPairs() {
-        return width <= WIDEST_PAIRED && width + shift < Integer.SIZE;
+        return width <= MAX_PAIRED_WIDTH && width + shift < Integer.SIZE;
     }
 
     /** Deposits offsets {@code 2 * pair} and the next, which may be undefined, at the bits of {@code lanes}. */
@@ -174,7 +174,7 @@ public record PackedCodes(byte[] bytes, int start, long base, int shift, int wid
 
     /**
      * Writes a stream of {@link BitStreams} that says which codes have an offset in a set, a whole word of them at a time. Only
-     * for widths from 1 to {@link #WIDEST_MATCHED}.
+     * for widths from 1 to {@link #MAX_MATCHED_WIDTH}.
      */
     void match(int offsets, int count, long[] stream) {
         int perWord = width > 2 ? 16 : Long.SIZE / width;

@@ -78,15 +78,15 @@ enum ValueCoding {
     }
 
     /** No encoder writes a code below this. */
-    long leastCode() {
+    long minCode() {
         return switch (this) {
-            case INTEGER, BINARY_FRACTIONS, TENTHS, HUNDREDTHS, THOUSANDTHS, TEN_THOUSANDTHS -> -greatestCode();
+            case INTEGER, BINARY_FRACTIONS, TENTHS, HUNDREDTHS, THOUSANDTHS, TEN_THOUSANDTHS -> -maxCode();
             case FLOAT32, FLOAT64 -> zeroCode();
         };
     }
 
     /** Nor one above this. All the codes between the two stand for finite numbers. */
-    long greatestCode() {
+    long maxCode() {
         return switch (this) {
             case INTEGER -> MAX_INTEGER;
             case BINARY_FRACTIONS, TENTHS, HUNDREDTHS, THOUSANDTHS, TEN_THOUSANDTHS -> MAX_MULTIPLE;

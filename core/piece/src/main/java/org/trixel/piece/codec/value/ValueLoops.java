@@ -12,7 +12,7 @@ import org.trixel.piece.simd.VectorKernels;
  */
 public class ValueLoops {
     static final VectorKernels<ValueLoops> KERNELS =
-            new VectorKernels<>(new ValueLoops(), () -> new VectorValueLoops(), ValueLoops::rehearsal);
+            new VectorKernels<>(new ValueLoops(), () -> new VectorValueLoops(), ValueLoops::warmUpTask);
 
     /** Lists the chosen cells' bit numbers and stored numbers from index {@code at} on. Returns the index after the last. */
     public int pick(FrameReader frame, long[] chosen, int[] places, double[] numbers, int at) {
@@ -64,18 +64,18 @@ public class ValueLoops {
         return coding == ValueCoding.FLOAT32 ? ValueCoding.toFloat(codes.get(rank)) : coding.numberOf(codes.get(rank));
     }
 
-    private static Runnable rehearsal(ValueLoops loops) {
+    private static Runnable warmUpTask(ValueLoops loops) {
         Random random = new Random(0);
-        float[] values = new float[CellMask.MOST];
+        float[] values = new float[CellMask.MAX_CELLS];
         for (int cell = 0; cell < 300; cell++) {
             values[cell] = cell % 50 < 30 ? random.nextFloat() : 0;
         }
-        CellMask all = CellMask.first(CellMask.MOST);
-        byte[] block = FrameEncoder.seal(List.of(new FrameEncoder(CellMask.MOST).encode(values, all)));
+        CellMask all = CellMask.first(CellMask.MAX_CELLS);
+        byte[] block = FrameEncoder.toBlock(List.of(new FrameEncoder(CellMask.MAX_CELLS).encode(values, all)));
         FrameReader frame = new FrameReader(block, 1, all).at(0);
-        int[] places = new int[CellMask.MOST];
+        int[] places = new int[CellMask.MAX_CELLS];
         int[] starts = new int[BitStreams.WORDS];
-        double[] numbers = new double[CellMask.MOST];
+        double[] numbers = new double[CellMask.MAX_CELLS];
         long[] cells = new long[BitStreams.WORDS];
         return () -> {
             for (int turn = 0; turn < 4; turn++) {

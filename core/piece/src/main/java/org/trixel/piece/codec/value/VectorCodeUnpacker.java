@@ -38,7 +38,7 @@ final class VectorCodeUnpacker extends CodeUnpacker {
         }
         int end = at + vectors * LANES;
         int turn = coding == ValueCoding.FLOAT32 ? Integer.SIZE - 1 : 0;
-        if (codes.width() <= WIDEST_NARROW) {
+        if (codes.width() <= MAX_NARROW_WIDTH) {
             unpackNarrow(codes, turn, numbers, at, end);
         } else {
             unpackWide(codes, turn, numbers, at, end);

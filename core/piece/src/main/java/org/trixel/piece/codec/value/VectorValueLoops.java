@@ -34,7 +34,7 @@ public final class VectorValueLoops extends ValueLoops {
     /** Otherwise an octet takes two vectors of doubles, and no instruction compresses bytes. */
     private static final boolean IS_WIDE = DOUBLES.length() == Byte.SIZE;
 
-    private static final int OCTETS = CellMask.MOST / Byte.SIZE;
+    private static final int OCTETS = CellMask.MAX_CELLS / Byte.SIZE;
 
     /** Unpacking this many values costs as much as decoding an octet's on their own. */
     private static final int VALUES_AN_OCTET_PAYS_FOR = 128;
@@ -42,7 +42,7 @@ public final class VectorValueLoops extends ValueLoops {
     private static final long EACH_OCTET = 0x0706050403020100L;
     private static final long EACH_WORD = 0x0808080808080808L;
     private static final VectorShuffle<Float> UPPER_HALF = VectorShuffle.iota(EIGHT_FLOATS, 4, 1, true);
-    private static final int[] PLACES = IntStream.range(0, CellMask.MOST).toArray();
+    private static final int[] PLACES = IntStream.range(0, CellMask.MAX_CELLS).toArray();
     private static final byte[] OCTET_NUMBERS = new byte[OCTETS];
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
@@ -52,7 +52,7 @@ public final class VectorValueLoops extends ValueLoops {
 
     private static final class Scratch {
         final byte[] octets = new byte[OCTETS];
-        final float[] floats = new float[CellMask.MOST + Long.SIZE];
+        final float[] floats = new float[CellMask.MAX_CELLS + Long.SIZE];
         final int[] firstRanks = new int[BitStreams.WORDS];
         final long[] stream = new long[BitStreams.WORDS + 1];
         /** Whose floats these are. A frame has new codes each time that it is moved to. */

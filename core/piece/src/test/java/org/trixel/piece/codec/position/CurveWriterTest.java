@@ -70,7 +70,7 @@ class CurveWriterTest {
     private static ByteReader written(long[]... columns) {
         ByteWriter out = new ByteWriter(16);
         CurveWriter.write(out, Arrays.stream(columns).map(long[]::clone).toArray(long[][]::new));
-        return ChecksummedBlock.open(ChecksummedBlock.sealUncompressed(out));
+        return ChecksummedBlock.open(ChecksummedBlock.encodeUncompressed(out));
     }
 
     /** Parabolas of any length, with noise of any size. */

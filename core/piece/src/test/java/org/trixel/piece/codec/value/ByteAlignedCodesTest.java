@@ -28,12 +28,13 @@ class ByteAlignedCodesTest {
                 Stream.generate(() -> runsOf(distinct, unit)).limit(4).toList();
         int[] all = IntStream.range(0, CELLS.count()).toArray();
         List<byte[]> frames = steps.stream()
-                .map(step -> new FrameEncoder(CellMask.MOST).encode(new LayerValues.Doubles(step, packing), all, CELLS))
+                .map(step ->
+                        new FrameEncoder(CellMask.MAX_CELLS).encode(new LayerValues.Doubles(step, packing), all, CELLS))
                 .toList();
 
-        byte[] block = ByteAlignedCodes.seal(frames, CELLS).join();
+        byte[] block = ByteAlignedCodes.toBlock(frames, CELLS).join();
 
-        assertThat(block.length).isLessThan(FrameEncoder.seal(frames).length);
+        assertThat(block.length).isLessThan(FrameEncoder.toBlock(frames).length);
         FrameReader stored = new FrameReader(block, steps.size(), CELLS);
         double[] values = new double[CELLS.count()];
         double[] bounds = new double[2];

@@ -18,7 +18,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.scheduler.memory.PieceTaskRunner;
 import org.trixel.piece.PieceBytes;
-import org.trixel.piece.PieceMerger;
+import org.trixel.piece.PieceCompactor;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.BuildRequest;
@@ -34,7 +34,7 @@ public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pi
     private record Source(BatchId id, TileSetProto footprint, int[] kept, int first) {
         int newIndex(int unit) {
             int place = Arrays.binarySearch(kept, unit);
-            return place < 0 ? PieceMerger.LEFT_OUT : first + place;
+            return place < 0 ? PieceCompactor.LEFT_OUT : first + place;
         }
     }
 
@@ -73,17 +73,17 @@ public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pi
 
     private Optional<byte[]> merge(List<Source> sources, Tile tile) {
         Tile base = catalog.view().tileMap().tiling().baseOf(tile);
-        PieceMerger merger = new PieceMerger();
+        PieceCompactor compactor = new PieceCompactor();
         for (Source source : sources) {
             if (TileSetWire.contains(source.footprint(), base)) {
                 Optional<byte[]> piece = pieces.readCharged(new PieceKey(source.id(), tile));
                 if (piece.isEmpty()) {
                     return Optional.empty();
                 }
-                merger.add(PieceBytes.of(piece.get()), source::newIndex);
+                compactor.add(PieceBytes.of(piece.get()), source::newIndex);
             }
         }
-        return Optional.of(merger.toBytes());
+        return Optional.of(compactor.toBytes());
     }
 
     private static List<Source> sourcesOf(BuildRequest request) {

@@ -24,10 +24,10 @@ final class ReclaimDutyCycle {
     void tidy() {
         if (rest.isOver()) {
             Stopwatch work = new Stopwatch();
-            store.tidy();
+            store.reclaimSpace();
             rest = new IdleTimeout(Comparators.min(MAX_REST, work.elapsed().multipliedBy(REST_TO_WORK)));
         } else {
-            store.tidyIfWasteful();
+            store.reclaimSpaceIfWasteful();
         }
     }
 }

@@ -14,7 +14,7 @@ import org.trixel.model.cells.CellSource;
 import org.trixel.piece.PointWriter;
 
 /** Maps the positions of a swath or a curvilinear grid to trixels, a cluster of neighbours at a time. */
-record PointMap(HaloRule rule, int level, int patchCells) {
+record PointTrixelMapper(HaloRule rule, int level, int patchCells) {
     /** With more trixels than this near a cluster, descending from the roots for each cell beats trying them all. */
     private static final int MAX_CANDIDATES = 16;
 

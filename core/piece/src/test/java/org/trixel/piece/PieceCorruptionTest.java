@@ -10,7 +10,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.piece.SamplePieces.Sample;
 
-class PieceDamageTest {
+class PieceCorruptionTest {
     @Test
     void theSamplesAreSoundAndOfEveryGeometry() {
         for (Sample sample : SamplePieces.ALL) {

@@ -21,7 +21,7 @@ import org.trixel.model.tile.PieceKey;
  * Runs puts, and every other change, on a thread of its own. Puts that arrive during one sync share the next, and a
  * caller's interrupt cannot reach the file.
  */
-final class PutQueue implements AutoCloseable {
+final class GroupCommitQueue implements AutoCloseable {
     interface Writer {
         void write(List<Map.Entry<PieceKey, byte[]>> pieces) throws IOException;
     }
@@ -37,7 +37,7 @@ final class PutQueue implements AutoCloseable {
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("piece-writer").daemon().factory());
 
-    PutQueue(Writer writer) {
+    GroupCommitQueue(Writer writer) {
         this.writer = writer;
     }
 

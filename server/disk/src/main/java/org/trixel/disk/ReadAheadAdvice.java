@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  * Asks the system for just the pages that are about to be read. Left to guess, it reads up to megabytes beyond them. Those
  * are other tiles' pieces, and with data beyond memory they are evicted unused.
  */
-final class PageRequests {
+final class ReadAheadAdvice {
     private static final int WILL_NEED = 3;
     /** A multiple of the usual sizes of a page. */
     private static final long ALIGNMENT = 16 << 10;
 
     private static final @Nullable MethodHandle MADVISE = findMadvise();
 
-    private PageRequests() {}
+    private ReadAheadAdvice() {}
 
     @SuppressWarnings("restricted")
     private static @Nullable MethodHandle findMadvise() {

@@ -17,7 +17,7 @@ import org.trixel.piece.codec.ChecksummedBlock;
  * the same order give the same bytes. It holds the result, and one layer of one patch besides, and charges the current
  * {@link MemoryAccount}. A result too long for a {@link DerivedPiece} is refused. Not thread-safe.
  */
-public final class PieceMerger {
+public final class PieceCompactor {
     /** The new index of a unit that is to be left out. */
     public static final int LEFT_OUT = -1;
 
@@ -36,7 +36,7 @@ public final class PieceMerger {
 
     private record Scattered(PointShape shape, ByteBuffer positions) implements Place {}
 
-    private final DerivedPiece merged = new DerivedPiece();
+    private final DerivedPiece compacted = new DerivedPiece();
     private final Map<Cells, StepStack> stacks = new LinkedHashMap<>();
 
     /** @param newIndex takes a unit's index in this piece, and gives that in the result or {@link #LEFT_OUT} */
@@ -56,18 +56,20 @@ public final class PieceMerger {
                 }
             }
             if (!kept.isEmpty() && steps.isGranule()) {
-                merged.add(copy(source, new PatchSteps(List.of(kept.getFirst().entry()))));
+                compacted.add(
+                        copy(source, new PatchSteps(List.of(kept.getFirst().entry()))));
             } else if (!kept.isEmpty()) {
                 MemoryAccount.current().add(MemoryUse.PATCHES, (long) BYTES_PER_STEP * kept.size());
-                stacks.computeIfAbsent(cellsOf(source), PieceMerger::newStack).addAll(kept);
+                stacks.computeIfAbsent(cellsOf(source), PieceCompactor::newStack)
+                        .addAll(kept);
             }
         }
     }
 
     /** Call it once, at the end. The piece may have no patch. */
     public byte[] toBytes() {
-        stacks.values().forEach(stack -> stack.writeTo(merged));
-        return merged.toBytes();
+        stacks.values().forEach(stack -> stack.writeTo(compacted));
+        return compacted.toBytes();
     }
 
     private static StepStack newStack(Cells cells) {
@@ -81,7 +83,7 @@ public final class PieceMerger {
         PatchEntry patch = source.patch();
         List<byte[]> blocks = IntStream.range(0, patch.blockCount())
                 .mapToObj(source::block)
-                .map(merged::count)
+                .map(compacted::count)
                 .toList();
         blocks.forEach(ChecksummedBlock::verify);
         return EncodedPatch.of(patch.isOwned(), patch.shape(), steps, blocks);

@@ -20,7 +20,7 @@ import org.trixel.piece.codec.Corruption;
  * <p>A scan reads many small blocks, and a system call for each would cost more than its bytes. So after the first few
  * reads, whole parts of the piece are brought into the page cache, and copied from a {@link SegmentMapping}.
  */
-final class StoredBytes implements PieceBytes {
+final class SegmentPieceBytes implements PieceBytes {
     private static final int READS_BEFORE_MAPPING = 4;
     /** A piece is asked about in up to 64 parts, of at least 2 to this power of bytes. */
     private static final int MIN_PART_BITS = 19;
@@ -45,7 +45,7 @@ final class StoredBytes implements PieceBytes {
 
     private volatile long askedAt = System.nanoTime();
 
-    private StoredBytes(SegmentFiles segments, SegmentInventory inventory, AtomicReference<RecordHeader> latest) {
+    private SegmentPieceBytes(SegmentFiles segments, SegmentInventory inventory, AtomicReference<RecordHeader> latest) {
         this.segments = segments;
         this.inventory = inventory;
         this.latest = latest;
@@ -54,7 +54,7 @@ final class StoredBytes implements PieceBytes {
 
     static Optional<PieceBytes> open(SegmentFiles segments, SegmentInventory inventory, byte[] key) {
         return locate(segments, inventory, key)
-                .map(record -> new StoredBytes(segments, inventory, new AtomicReference<>(record)));
+                .map(record -> new SegmentPieceBytes(segments, inventory, new AtomicReference<>(record)));
     }
 
     @Override
@@ -85,7 +85,7 @@ final class StoredBytes implements PieceBytes {
 
     @Override
     public PieceBytes reopen() {
-        StoredBytes fresh = new StoredBytes(segments, inventory, latest);
+        SegmentPieceBytes fresh = new SegmentPieceBytes(segments, inventory, latest);
         // It will likely be read as it was before.
         fresh.reads = reads > READS_BEFORE_MAPPING ? READS_BEFORE_MAPPING : 0;
         return fresh;
@@ -131,7 +131,7 @@ final class StoredBytes implements PieceBytes {
                 return Optional.of(RecordHeader.decode(header, location.segment(), location.offset())
                         .filter(record -> Arrays.equals(record.key(), key)
                                 && record.location().equals(location))
-                        .orElseThrow(() -> damage(segments, location, "its record is not there")));
+                        .orElseThrow(() -> corruption(segments, location, "its record is not there")));
             }
         }
         return Optional.empty();
@@ -151,11 +151,11 @@ final class StoredBytes implements PieceBytes {
                 // A file that cannot be opened for now, for want of descriptors say, is no reason to discard a piece.
                 throw DiskPieceStore.failure("read", segments.folder(), e);
             }
-            throw damage(segments, location, e.toString()).causedBy(e);
+            throw corruption(segments, location, e.toString()).causedBy(e);
         }
     }
 
-    private static TrixelException damage(SegmentFiles segments, RecordLocation location, String why) {
+    private static TrixelException corruption(SegmentFiles segments, RecordLocation location, String why) {
         return Corruption.found(
                 "it cannot be read at byte %d of %s (%s)", location.offset(), segments.path(location.segment()), why);
     }

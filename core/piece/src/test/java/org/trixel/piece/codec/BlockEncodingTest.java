@@ -12,7 +12,7 @@ import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.value.FrameEncoder;
 
 /** The short cuts in sealing, against a block that is put together and then offered to Zstandard. */
-class SealingTest {
+class BlockEncodingTest {
     private final Random random = new Random(1);
 
     @Test
@@ -20,7 +20,7 @@ class SealingTest {
         List<byte[]> frames = Stream.generate(() -> frame(_ -> 280 + random.nextGaussian()))
                 .limit(10)
                 .toList();
-        BlockParts block = FrameEncoder.sealInParts(frames);
+        BlockParts block = FrameEncoder.toBlockParts(frames);
 
         assertThat(block.parts()).containsAll(frames);
         assertThat(block.join()).hasSize(block.length()).isEqualTo(plainly(frames));
@@ -38,21 +38,21 @@ class SealingTest {
     }
 
     private static void assertCompressed(List<byte[]> frames) {
-        assertThat(FrameEncoder.seal(frames)).isEqualTo(plainly(frames)).hasSizeLessThan(frames.size() * 1000);
+        assertThat(FrameEncoder.toBlock(frames)).isEqualTo(plainly(frames)).hasSizeLessThan(frames.size() * 1000);
     }
 
     private static byte[] frame(IntToDoubleFunction field) {
-        float[] values = new float[CellMask.MOST];
+        float[] values = new float[CellMask.MAX_CELLS];
         for (int cell = 0; cell < values.length; cell++) {
             values[cell] = (float) field.applyAsDouble(cell);
         }
-        return new FrameEncoder(CellMask.MOST).encode(values, CellMask.first(CellMask.MOST));
+        return new FrameEncoder(CellMask.MAX_CELLS).encode(values, CellMask.first(CellMask.MAX_CELLS));
     }
 
     private static byte[] plainly(List<byte[]> frames) {
         ByteWriter content = new ByteWriter(0);
         frames.forEach(frame -> content.writeVarint(frame.length));
         frames.forEach(content::write);
-        return ChecksummedBlock.seal(content);
+        return ChecksummedBlock.encode(content);
     }
 }

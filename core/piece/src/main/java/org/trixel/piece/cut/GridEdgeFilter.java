@@ -15,7 +15,7 @@ import org.trixel.model.dataset.RectilinearGrid;
  * their distances from those great circles, positive on the inner side. With the sines and cosines of the axes at hand, a
  * height takes two multiplications. Whatever is not clear by a wide margin is left to {@link HaloRule} and the locator.
  */
-final class GridSides {
+final class GridEdgeFilter {
     /** Six metres, where the rules that this must agree with are out by 23 cm at most. */
     private static final double CLEAR = 1e-6;
 
@@ -70,7 +70,7 @@ final class GridSides {
     private final double reachSine;
 
     /** For a block of cells within one patch, ends excluded. Tables for a whole grid could take 150 MB. */
-    GridSides(RectilinearGrid grid, Halo halo, int top, int bottom, int left, int right) {
+    GridEdgeFilter(RectilinearGrid grid, Halo halo, int top, int bottom, int left, int right) {
         this.left = left;
         this.right = right;
         GridExtents extents = GridExtents.of(grid);

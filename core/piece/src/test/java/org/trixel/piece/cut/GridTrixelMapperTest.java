@@ -14,7 +14,7 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
 
 /** The map's short cuts must give each cell just what the rules give it when they are asked about that cell alone. */
-class GridMapTest {
+class GridTrixelMapperTest {
     private record Share(long trixel, boolean isInside, int cell) {}
 
     @Test
@@ -41,7 +41,7 @@ class GridMapTest {
     private static Set<Share> mapped(RectilinearGrid grid, HaloRule rule, int level) {
         Set<Share> shares = new HashSet<>();
         for (PatchSelection selection :
-                new GridMap(grid, rule, level).select(new SourceBand(0, grid.rows()), made -> made)) {
+                new GridTrixelMapper(grid, rule, level).select(new SourceBand(0, grid.rows()), made -> made)) {
             for (int cell : selection.indexes(0, new int[selection.shape().cellCount()])) {
                 shares.add(new Share(selection.trixel().id(), selection.isInside(), cell));
             }

@@ -15,9 +15,9 @@ import org.trixel.piece.GridShape;
 
 /**
  * Maps a rectilinear grid to trixels. A block of cells that only one trixel is near belongs to it whole, and one that many
- * are near is halved. In the others, {@link GridSides} leaves few cells for the exact rules.
+ * are near is halved. In the others, {@link GridEdgeFilter} leaves few cells for the exact rules.
  */
-final class GridMap {
+final class GridTrixelMapper {
     /** Asking about a block costs as much as asking about a few cells. */
     private static final int MIN_BLOCK_CELLS = 2;
 
@@ -29,7 +29,7 @@ final class GridMap {
     private final HaloRule rule;
     private final int level;
 
-    GridMap(RectilinearGrid grid, HaloRule rule, int level) {
+    GridTrixelMapper(RectilinearGrid grid, HaloRule rule, int level) {
         this.grid = grid;
         this.extents = GridExtents.of(grid);
         this.rule = rule;
@@ -131,10 +131,10 @@ final class GridMap {
             long[] insideAndClose = new long[2];
             long[] owned = new long[GridPatch.ROWS];
             long[][] close = new long[near.size()][GridPatch.ROWS];
-            GridSides sides = new GridSides(grid, rule.halo(), top, bottom, left, right);
-            List<GridSides.Border> borders = new ArrayList<>();
+            GridEdgeFilter sides = new GridEdgeFilter(grid, rule.halo(), top, bottom, left, right);
+            List<GridEdgeFilter.Border> borders = new ArrayList<>();
             for (Trixel trixel : near) {
-                GridSides.Border border = sides.borderOf(trixel);
+                GridEdgeFilter.Border border = sides.borderOf(trixel);
                 for (int row = top; row < bottom; row++) {
                     border.sift(row, insideAndClose);
                     mark(inside, trixel, row, insideAndClose[0]);
@@ -158,14 +158,14 @@ final class GridMap {
             }
         }
 
-        private void markHalo(Trixel trixel, GridSides.Border border, int row, long close) {
+        private void markHalo(Trixel trixel, GridEdgeFilter.Border border, int row, long close) {
             long[] own = close == 0 ? null : inside.get(trixel);
             long reached = 0;
             for (long cells = own == null ? close : close & ~own[row - firstRow]; cells != 0; cells &= cells - 1) {
                 int column = firstColumn + Long.numberOfTrailingZeros(cells);
-                GridSides.Side side = border.sideOf(row, column);
-                if (side == GridSides.Side.TOUCHING
-                        || (side == GridSides.Side.UNCLEAR && rule.reaches(trixel, grid, row, column))) {
+                GridEdgeFilter.Side side = border.sideOf(row, column);
+                if (side == GridEdgeFilter.Side.TOUCHING
+                        || (side == GridEdgeFilter.Side.UNCLEAR && rule.reaches(trixel, grid, row, column))) {
                     reached |= Long.lowestOneBit(cells);
                 }
             }
