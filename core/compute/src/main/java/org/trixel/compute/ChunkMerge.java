@@ -106,7 +106,7 @@ public final class ChunkMerge {
     }
 
     /** How many blocks may be made at once within {@link #bytesNeeded}, give or take a few megabytes. */
-    public int mostBlocksAtOnce() {
+    public int maxBlocksAtOnce() {
         return (int) Math.max(1, SPARE_PROGRAM_BYTES / programBytes(job));
     }
 

@@ -217,7 +217,7 @@ public final class MergeService {
         /** It may be begun again with more memory. Blocks hold final values, so those that come twice do no harm. */
         private void merge(Chunk chunk, TileListing tiles, MemoryAccount account) {
             ChunkMerge merge = account.call(() -> new ChunkMerge(plan.job(), chunk));
-            try (BlockSender blockSender = new BlockSender(Math.min(cpu.cores(), merge.mostBlocksAtOnce()), out)) {
+            try (BlockSender blockSender = new BlockSender(Math.min(cpu.cores(), merge.maxBlocksAtOnce()), out)) {
                 if (chunk.groupCount() > FEW_GROUPS) {
                     blockSender.add(() -> {
                         cpu.run(share, merge::makeRoom);
