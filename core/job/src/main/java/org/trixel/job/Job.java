@@ -17,7 +17,6 @@ import org.trixel.job.group.SpaceGroups;
 import org.trixel.job.group.TimeGroups;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
-import org.trixel.job.join.Reduce;
 import org.trixel.mesh.Box;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
@@ -189,22 +188,58 @@ public final class Job {
                 entry.name(),
                 entry.text(),
                 bare.map(this::unitsOf).orElse(""),
-                bare.filter(Aggregate.Count.class::isInstance).isPresent(),
-                entry.evaluate(index -> aggregates().get(index) instanceof Aggregate.Count ? 0 : Double.NaN));
+                bare.filter(Job::isCount).isPresent(),
+                entry.evaluate(index -> isCount(aggregates().get(index)) ? 0 : Double.NaN));
+    }
+
+    /** A count is written as an integer, and is 0 for an empty group, where any other aggregate is missing. */
+    private static boolean isCount(Aggregate aggregate) {
+        return switch (aggregate) {
+            case Aggregate.Count _ -> true;
+            case Aggregate.Min _,
+                    Aggregate.Max _,
+                    Aggregate.Sum _,
+                    Aggregate.Mean _,
+                    Aggregate.WeightedMean _,
+                    Aggregate.Variance _,
+                    Aggregate.StandardDeviation _,
+                    Aggregate.Quantile _ -> false;
+        };
+    }
+
+    private static boolean keepsUnits(Aggregate aggregate) {
+        return switch (aggregate) {
+            case Aggregate.Count _, Aggregate.Variance _ -> false;
+            case Aggregate.Min _,
+                    Aggregate.Max _,
+                    Aggregate.Sum _,
+                    Aggregate.Mean _,
+                    Aggregate.WeightedMean _,
+                    Aggregate.StandardDeviation _,
+                    Aggregate.Quantile _ -> true;
+        };
+    }
+
+    private static boolean keepsUnits(Match match) {
+        return switch (match) {
+            case Match.Cell _, Match.Nearest _, Match.Offset _ -> true;
+            case Match.Reducing reducing ->
+                switch (reducing.reduce()) {
+                    case COUNT -> false;
+                    case SUM, MEAN, MIN, MAX -> true;
+                };
+        };
     }
 
     private String unitsOf(Aggregate aggregate) {
-        if (aggregate instanceof Aggregate.Count
-                || aggregate instanceof Aggregate.Variance
-                || !(aggregate.argument() instanceof Expression.Value value)) {
+        if (!keepsUnits(aggregate) || !(aggregate.argument() instanceof Expression.Value value)) {
             return "";
         }
         if (value.join() == Expression.Value.DRIVER) {
             return unitsOf(driver.schema(), value.layer());
         }
         Join join = joins.get(value.join());
-        boolean counts = join.match() instanceof Match.Reducing match && match.reduce() == Reduce.COUNT;
-        return counts ? "" : unitsOf(join.dataset().schema(), value.layer());
+        return keepsUnits(join.match()) ? unitsOf(join.dataset().schema(), value.layer()) : "";
     }
 
     private static String unitsOf(Schema schema, int layer) {

@@ -13,10 +13,7 @@ public record JobFormulas(Optional<Expression> where, List<Aggregate> aggregates
         BitSet layers = new BitSet();
         where.ifPresent(condition -> collectLayers(condition, join, layers));
         for (Aggregate aggregate : aggregates) {
-            collectLayers(aggregate.argument(), join, layers);
-            if (aggregate instanceof Aggregate.WeightedMean mean) {
-                collectLayers(mean.weight(), join, layers);
-            }
+            argumentsOf(aggregate).forEach(argument -> collectLayers(argument, join, layers));
         }
         return layers.stream().toArray();
     }
@@ -27,12 +24,24 @@ public record JobFormulas(Optional<Expression> where, List<Aggregate> aggregates
         where.ifPresent(condition -> collectSteps(condition, steps));
         entries.forEach(entry -> collectSteps(entry.expression(), steps));
         for (Aggregate aggregate : aggregates) {
-            collectSteps(aggregate.argument(), steps);
-            if (aggregate instanceof Aggregate.WeightedMean mean) {
-                collectSteps(mean.weight(), steps);
-            }
+            argumentsOf(aggregate).forEach(argument -> collectSteps(argument, steps));
         }
         return steps.size();
+    }
+
+    /** The formulas that an aggregate evaluates for each cell. */
+    private static List<Expression> argumentsOf(Aggregate aggregate) {
+        return switch (aggregate) {
+            case Aggregate.WeightedMean mean -> List.of(mean.argument(), mean.weight());
+            case Aggregate.Count _,
+                    Aggregate.Min _,
+                    Aggregate.Max _,
+                    Aggregate.Sum _,
+                    Aggregate.Mean _,
+                    Aggregate.Variance _,
+                    Aggregate.StandardDeviation _,
+                    Aggregate.Quantile _ -> List.of(aggregate.argument());
+        };
     }
 
     private static void collectSteps(Expression expression, Set<Expression> steps) {

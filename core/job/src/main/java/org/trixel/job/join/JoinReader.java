@@ -61,11 +61,12 @@ public final class JoinReader {
                 checkGridIsShared();
                 yield new Match.Window(cells("rows", 0), cells("columns", 0), reduce());
             }
-            default -> {
+            case "offset" -> {
                 allow("rows", "columns");
                 checkGridIsShared();
                 yield new Match.Offset(cells("rows", -FARTHEST_CELLS), cells("columns", -FARTHEST_CELLS));
             }
+            default -> throw new IllegalArgumentException("Not a match: " + kind);
         };
     }
 
@@ -103,7 +104,11 @@ public final class JoinReader {
         long millis = within.isPresent() && !usesBounds
                 ? within.parsed(Durations::parse).toMillis()
                 : 0;
-        if (match instanceof Match.Offset && (usesBounds || millis > 0)) {
+        boolean allowsWithin = switch (match) {
+            case Match.Offset _ -> false;
+            case Match.Cell _, Match.Nearest _, Match.Radius _, Match.InTrixel _, Match.Window _ -> true;
+        };
+        if (!allowsWithin && (usesBounds || millis > 0)) {
             throw within.refusal("an offset's partner is always at the same step. Remove 'within'.");
         }
         if (usesBounds) {

@@ -25,13 +25,26 @@ final class MultiSiteScanPolicy {
     /** @param matches those of the job's joins */
     static boolean pays(CostEstimate job, boolean isOnGrid, List<Match> matches, int siteCores, JobLimits limits) {
         // Each site would gather the same halos, or the same summaries of coarse trixels.
-        boolean repeatsWork = job.haloBytes() > 0 || matches.stream().anyMatch(Match.InTrixel.class::isInstance);
-        long searches = matches.stream()
-                .filter(match -> match instanceof Match.Nearest || match instanceof Match.Radius)
-                .count();
+        boolean repeatsWork = job.haloBytes() > 0 || matches.stream().anyMatch(MultiSiteScanPolicy::mayNeedSummaries);
+        long searches =
+                matches.stream().filter(MultiSiteScanPolicy::searchesByDistance).count();
         double nanos = job.cells() * ((isOnGrid ? GRID_NANOS : POINT_NANOS) + searches * SEARCH_NANOS);
         return !repeatsWork
                 && nanos / siteCores >= 1e9 * MIN_SECONDS
                 && job.resultBytes() + job.crossSiteBytes(1) <= Math.min(MAX_BYTES, limits.crossSiteBytes() / 8);
+    }
+
+    private static boolean mayNeedSummaries(Match match) {
+        return switch (match) {
+            case Match.InTrixel _ -> true;
+            case Match.Cell _, Match.Nearest _, Match.Radius _, Match.Window _, Match.Offset _ -> false;
+        };
+    }
+
+    private static boolean searchesByDistance(Match match) {
+        return switch (match) {
+            case Match.Nearest _, Match.Radius _ -> true;
+            case Match.Cell _, Match.InTrixel _, Match.Window _, Match.Offset _ -> false;
+        };
     }
 }

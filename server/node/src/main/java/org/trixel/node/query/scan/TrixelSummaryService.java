@@ -101,10 +101,13 @@ public final class TrixelSummaryService {
 
     /** The join's trixel around a tile, if it is larger than the tile. */
     static Optional<Trixel> coarseTrixel(Join join, Tile tile) {
-        return join.match() instanceof Match.InTrixel match
-                        && match.level() < tile.trixel().level()
-                ? Optional.of(tile.trixel().ancestor(match.level()))
-                : Optional.empty();
+        return switch (join.match()) {
+            case Match.InTrixel match ->
+                match.level() < tile.trixel().level()
+                        ? Optional.of(tile.trixel().ancestor(match.level()))
+                        : Optional.empty();
+            case Match.Cell _, Match.Nearest _, Match.Radius _, Match.Window _, Match.Offset _ -> Optional.empty();
+        };
     }
 
     /** One summary from each tile that has partners for driving cells in this trixel at these times. */
