@@ -87,17 +87,17 @@ public interface Catalog extends AutoCloseable {
     boolean votersHealthy();
 
     /** Says which pieces may be removed, and makes it so. */
-    IngestRegistry custody();
+    IngestRegistry ingests();
 
     /** Changes who the members are. */
-    MemberWriter enrolment();
+    MemberWriter members();
 
     /** Says how long versions and jobs are kept, drops datasets, and collects what has expired. */
-    RetentionRegistry keeping();
+    RetentionRegistry retention();
 
     CompactionRegistry compactions();
 
-    TileMapWriter reshaping();
+    TileMapWriter tileMapWriter();
 
     /** Whether this node leads the log. Only a hint: for a moment, two may think so. */
     boolean leads();

@@ -78,7 +78,7 @@ public abstract class LoggedCatalog implements Catalog {
             JobRecord refused = job.toBuilder()
                     .setSnapshot(snapshot.orElseGet(view()::version))
                     .build();
-            keeping().check(refused);
+            retention().check(refused);
             replica().checkRoom(refused);
             // It was refused by the log, and would not be now.
             return new TrixelException(
@@ -109,13 +109,13 @@ public abstract class LoggedCatalog implements Catalog {
     }
 
     @Override
-    public IngestRegistry custody() {
-        return replica().custody(this::write);
+    public IngestRegistry ingests() {
+        return replica().ingests(this::write);
     }
 
     @Override
-    public MemberWriter enrolment() {
-        return replica().enrolment(this::write);
+    public MemberWriter members() {
+        return replica().members(this::write);
     }
 
     @Override
@@ -124,12 +124,12 @@ public abstract class LoggedCatalog implements Catalog {
     }
 
     @Override
-    public RetentionRegistry keeping() {
-        return replica().keeping(this::write);
+    public RetentionRegistry retention() {
+        return replica().retention(this::write);
     }
 
     @Override
-    public TileMapWriter reshaping() {
+    public TileMapWriter tileMapWriter() {
         return new TileMapWriter(this::write);
     }
 

@@ -68,7 +68,7 @@ public final class RatisCatalog extends LoggedCatalog {
                 folder, initialMembers, settings.retention().entries(), catalogThreads::announceChange);
         try {
             // Long enough for a new leader to find a voter silent, and give its seat to another.
-            SeatOffer offer = new SeatOffer(settings.longestSilence().multipliedBy(2));
+            SeatOffer offer = new SeatOffer(settings.maxSilence().multipliedBy(2));
             node = new CatalogNodeContext(
                     settings.seedMembers(),
                     settings.self(),

@@ -6,7 +6,7 @@ import java.util.Map;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.TileSplit;
 import org.trixel.catalog.state.IngestRegistry;
-import org.trixel.catalog.state.tables.StoredMap;
+import org.trixel.catalog.state.tables.TileMapTable;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.ProofSet;
 import org.trixel.model.federation.Member;
@@ -20,16 +20,18 @@ public record TileMapWriter(IngestRegistry.Log log) {
      * @param moves each slot's next holders
      */
     public void begin(TileMap map, Map<Integer, List<Member>> moves, List<TileSplit> splits, Duration timeout) {
-        Command.Begin.Builder begin = Command.Begin.newBuilder().setMapIndex(map.index());
-        moves.forEach((slot, holders) -> begin.addMoves(StoredMap.encode(slot, holders)));
-        splits.forEach(split -> begin.addSplits(StoredMap.encode(split)));
+        Command.BeginMapChanges.Builder begin =
+                Command.BeginMapChanges.newBuilder().setMapIndex(map.index());
+        moves.forEach((slot, holders) -> begin.addMoves(TileMapTable.encode(slot, holders)));
+        splits.forEach(split -> begin.addSplits(TileMapTable.encode(split)));
         log.write(Command.newBuilder().setBegin(begin).build(), timeout);
     }
 
     /** Puts into effect those of these pending changes that the proofs allow, and leaves the others pending. */
     public void switchOver(List<Integer> slots, List<TileSplit> splits, ProofSet proofs, Duration timeout) {
-        Command.Switch.Builder command =
-                Command.Switch.newBuilder().setChanges(pending(slots, splits)).setProofs(proofs);
+        Command.SwitchMapChanges.Builder command = Command.SwitchMapChanges.newBuilder()
+                .setChanges(pending(slots, splits))
+                .setProofs(proofs);
         log.write(Command.newBuilder().setSwitchOver(command).build(), timeout);
     }
 
@@ -38,8 +40,9 @@ public record TileMapWriter(IngestRegistry.Log log) {
         log.write(Command.newBuilder().setCancel(pending(slots, splits)).build(), timeout);
     }
 
-    private static Command.Pending.Builder pending(List<Integer> slots, List<TileSplit> splits) {
-        Command.Pending.Builder pending = Command.Pending.newBuilder().addAllSlots(slots);
+    private static Command.PendingMapChanges.Builder pending(List<Integer> slots, List<TileSplit> splits) {
+        Command.PendingMapChanges.Builder pending =
+                Command.PendingMapChanges.newBuilder().addAllSlots(slots);
         splits.forEach(split -> pending.addTiles(ModelWire.encode(split.tile())));
         return pending;
     }

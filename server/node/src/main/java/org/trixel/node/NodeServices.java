@@ -138,8 +138,8 @@ public final class NodeServices implements AutoCloseable {
                         new MapSwitchover(catalog, new CompletenessCollector(network, catalog)),
                         new AutomaticSplitter(network, catalog),
                         new Rebalancer(catalog, new CompletenessCollector(network, catalog)),
-                        new GarbageCollectionTrigger(catalog.keeping())::plan));
-        jobLeaseRenewer = new JobLeaseRenewer(catalog.keeping());
+                        new GarbageCollectionTrigger(catalog.retention())::plan));
+        jobLeaseRenewer = new JobLeaseRenewer(catalog.retention());
         new RetentionService(catalog).route(routes);
         compactor = new Compactor(network, catalog, sweepService.renewalPeriod());
         routes.unary(ClientsGrpc.getCompactionMethod(), compactor::configure);
@@ -242,7 +242,7 @@ public final class NodeServices implements AutoCloseable {
         routes.unary(ClientsGrpc.getCommitMethod(), request -> {
             loaders.withManifest(
                     request, manifest -> committer.commit(manifest, Duration.ofMillis(request.getTimeoutMillis())));
-            return catalog.custody()
+            return catalog.ingests()
                     .outcomeOf(UUID.fromString(request.getManifest().getIngest()))
                     .orElseThrow();
         });
@@ -264,8 +264,8 @@ public final class NodeServices implements AutoCloseable {
     }
 
     private void routeSweeping() {
-        routes.unary(ClientsGrpc.getRenewMethod(), request -> write(request, catalog.custody()::renew));
-        routes.unary(ClientsGrpc.getAbandonMethod(), request -> write(request, catalog.custody()::abandon));
+        routes.unary(ClientsGrpc.getRenewMethod(), request -> write(request, catalog.ingests()::renew));
+        routes.unary(ClientsGrpc.getAbandonMethod(), request -> write(request, catalog.ingests()::abort));
         routes.unary(
                 PeersGrpc.getVouchMethod(),
                 new ReceiptService(network.self(), catalog::disk, catalog.view(), pieces, removals, cpu)::vouch);

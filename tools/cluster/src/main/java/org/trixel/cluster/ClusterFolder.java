@@ -73,7 +73,8 @@ record ClusterFolder(Path root) {
     }
 
     BootstrapPermit permit(Federation federation) {
-        return BootstrapPermit.beside(config(InitialVoters.first(federation).name()));
+        return BootstrapPermit.beside(
+                config(InitialVoters.bootstrapNode(federation).name()));
     }
 
     Path hosts(String site) {

@@ -92,9 +92,9 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
             for (Member member : federation.members()) {
                 writeNode(member, authority, TokenHashes.of(token, loaderToken), folder.resolve(member.name()));
             }
-            BootstrapPermit.beside(
-                            folder.resolve(InitialVoters.first(federation).name())
-                                    .resolve(CONFIG))
+            BootstrapPermit.beside(folder.resolve(
+                                    InitialVoters.bootstrapNode(federation).name())
+                            .resolve(CONFIG))
                     .issue();
             writeEnvironments(folder, federation.members(), token);
             Files.writeString(

@@ -19,7 +19,7 @@ import org.trixel.catalog.store.DurableFile;
  */
 public record BootstrapPermit(Path file) {
     private static final Logger LOG = LoggerFactory.getLogger(BootstrapPermit.class);
-    private static final Duration LIFE = Duration.ofDays(7);
+    private static final Duration LIFETIME = Duration.ofDays(7);
 
     public static BootstrapPermit beside(Path config) {
         return new BootstrapPermit(
@@ -27,10 +27,10 @@ public record BootstrapPermit(Path file) {
     }
 
     public void issue() throws IOException {
-        Files.writeString(file, Instant.now().plus(LIFE).truncatedTo(ChronoUnit.SECONDS) + "\n");
+        Files.writeString(file, Instant.now().plus(LIFETIME).truncatedTo(ChronoUnit.SECONDS) + "\n");
     }
 
-    boolean stands() throws IOException {
+    boolean isValid() throws IOException {
         try {
             String lapse = Files.readString(file).strip();
             return lapse.isEmpty() || Instant.now().isBefore(Instant.parse(lapse));
@@ -40,7 +40,7 @@ public record BootstrapPermit(Path file) {
     }
 
     /** A configuration may well be read-only to its node, which must start all the same. */
-    void withdraw() {
+    void revoke() {
         try {
             if (Files.exists(file) && Files.deleteIfExists(file)) {
                 DurableFile.syncFolder(file.getParent());

@@ -37,12 +37,12 @@ final class CatalogBootstrap {
 
     /** Whom to ask about the bootstrap, and about this node's past. */
     List<Member> whomToAsk(CatalogPeerClient peers) {
-        return node.identity().bootstrap().isEmpty() && mayFound() ? eligibleBut(Set.of()) : peers.contacts();
+        return node.identity().bootstrap().isEmpty() && mayBootstrap() ? eligibleBut(Set.of()) : peers.contacts();
     }
 
     /** Whether this node can do nothing until a peer {@link #hasNews has news}. */
-    boolean awaitsInitialMember() {
-        return node.identity().bootstrap().isEmpty() && !mayFound();
+    boolean awaitsBootstrapNode() {
+        return node.identity().bootstrap().isEmpty() && !mayBootstrap();
     }
 
     /** Whether a peer knows of a bootstrap, or has a configuration that would abort one. */
@@ -52,7 +52,7 @@ final class CatalogBootstrap {
     }
 
     /** Returns whether this node belongs to a bootstrap now. Throws if it cannot belong with those who answered. */
-    boolean settle(Map<Member, Description> answers) throws IOException {
+    boolean joinOrBootstrap(Map<Member, Description> answers) throws IOException {
         if (node.identity().bootstrap().isPresent()) {
             checkSameBootstrap(Maps.filterKeys(answers, node.voters()::contains).values());
             return true;
@@ -62,9 +62,9 @@ final class CatalogBootstrap {
                 .map(Description::getBootstrap)
                 .findFirst();
         known.ifPresent(this::checkFederation);
-        Optional<Bootstrap> bootstrap = known.isPresent() ? known : found(answers);
+        Optional<Bootstrap> bootstrap = known.isPresent() ? known : bootstrapIfSafe(answers);
         if (bootstrap.isPresent()) {
-            permit.withdraw();
+            permit.revoke();
             node.identity().join(bootstrap.get());
         }
         return bootstrap.isPresent();
@@ -85,7 +85,7 @@ final class CatalogBootstrap {
         }
     }
 
-    private Optional<Bootstrap> found(Map<Member, Description> allAnswers) throws IOException {
+    private Optional<Bootstrap> bootstrapIfSafe(Map<Member, Description> allAnswers) throws IOException {
         Map<Member, Description> answers = Maps.filterKeys(allAnswers, voters::contains);
         List<Bootstrap> differing = answers.values().stream()
                 .map(Description::getBootstrap)
@@ -94,13 +94,13 @@ final class CatalogBootstrap {
         if (2 * differing.size() >= voters.size()) {
             checkFederation(differing.getFirst());
         }
-        if (!mayFound() || answers.size() < voters.size() - 1 || !differing.isEmpty()) {
+        if (!mayBootstrap() || answers.size() < voters.size() - 1 || !differing.isEmpty()) {
             return Optional.empty();
         }
         if (InitialVoters.couldBeMajority(node.seedMembers().initialMembers(), eligibleBut(allAnswers.keySet()))) {
             return Optional.empty();
         }
-        checkNeverFounded(allAnswers.values());
+        checkNeverBootstrapped(allAnswers.values());
         Bootstrap.Builder bootstrap = Bootstrap.newBuilder()
                 .setId(UUID.randomUUID().toString())
                 .addAllFederation(node.federationText())
@@ -109,11 +109,11 @@ final class CatalogBootstrap {
         return Optional.of(bootstrap.build());
     }
 
-    private void checkNeverFounded(Collection<Description> answers) throws IOException {
+    private void checkNeverBootstrapped(Collection<Description> answers) throws IOException {
         if (node.replica().index() >= 0 || answers.stream().anyMatch(answer -> answer.getIndex() >= 0)) {
-            throw node.beyondRepair("Its identity is lost");
+            throw node.unrecoverableError("Its identity is lost");
         }
-        if (!permit.stands()) {
+        if (!permit.isValid()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "Node %s has an empty disk, and no node that it knows belongs to a federation. If nodes have joined"
@@ -125,7 +125,7 @@ final class CatalogBootstrap {
     }
 
     /** If nodes have joined, there is a catalog already, and its seats may be with them whatever became of the initial members. */
-    private boolean mayFound() {
+    private boolean mayBootstrap() {
         return node.self().equals(voters.getFirst())
                 && node.seedMembers().joined().isEmpty();
     }

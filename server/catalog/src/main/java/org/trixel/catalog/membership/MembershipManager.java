@@ -34,7 +34,7 @@ public final class MembershipManager implements AutoCloseable {
     private final CommandWriter writer;
     private final LocalHealth health;
     private final CatalogBootstrap catalogBootstrap;
-    private final VoterSupervisor keeper;
+    private final VoterSupervisor supervisor;
     private final VoterAssignment voterAssignment;
     private final StuckLogWatchdog watchdog;
     private final LaggingVoterMonitor laggingVoterMonitor = new LaggingVoterMonitor();
@@ -54,12 +54,12 @@ public final class MembershipManager implements AutoCloseable {
         this.writer = writer;
         this.health = settings.health();
         this.catalogBootstrap = new CatalogBootstrap(node, permit);
-        this.keeper = new VoterSupervisor(node, settings, logFolder, makeRoom);
-        this.voterAssignment = new VoterAssignment(node, peers, settings.longestSilence(), health);
+        this.supervisor = new VoterSupervisor(node, settings, logFolder, makeRoom);
+        this.voterAssignment = new VoterAssignment(node, peers, settings.maxSilence(), health);
         this.watchdog = new StuckLogWatchdog(node.replica()::index, health);
         node.identity().bootstrap().ifPresent(bootstrap -> {
             catalogBootstrap.checkFederation(bootstrap);
-            permit.withdraw();
+            permit.revoke();
         });
     }
 
@@ -68,7 +68,7 @@ public final class MembershipManager implements AutoCloseable {
      * while its disk has no room for the log, so that clients go to another node.
      */
     public boolean isReady() {
-        return ready && !keeper.isOutOfRoom();
+        return ready && !supervisor.isOutOfRoom();
     }
 
     /**
@@ -78,15 +78,15 @@ public final class MembershipManager implements AutoCloseable {
      */
     public void step() throws InterruptedException, IOException {
         if (node.federation().hasLeft(node.self())) {
-            throw node.farewell();
+            throw node.hasLeftError();
         }
-        node.replica().checkSound();
+        node.replica().checkNotCorrupt();
         Optional<RaftVoter> voter = node.voter();
         if (voter.isPresent()) {
-            tend(voter.get());
+            superviseVoter(voter.get());
         }
         ready = ready && node.replica().isRegistered(node.identity().registration());
-        if (!ready || (hasClaim() && node.voter().isEmpty())) {
+        if (!ready || (hasSeatOrOffer() && node.voter().isEmpty())) {
             join();
         }
         Thread.sleep(ready ? SETTLED_PAUSE : JOINING_PAUSE);
@@ -95,34 +95,34 @@ public final class MembershipManager implements AutoCloseable {
     @Override
     public void close() {
         ready = false;
-        keeper.close();
+        supervisor.close();
     }
 
-    private boolean hasClaim() {
-        return node.voters().contains(node.self()) || node.offer().stands();
+    private boolean hasSeatOrOffer() {
+        return node.voters().contains(node.self()) || node.offer().isValid();
     }
 
-    private void tend(RaftVoter voter) throws InterruptedException, IOException {
+    private void superviseVoter(RaftVoter voter) throws InterruptedException, IOException {
         // The log stays, with all that it promised: the same seat may be offered again.
-        if (!hasClaim() && catalogWorks() && !hasClaim()) {
+        if (!hasSeatOrOffer() && catalogWorks() && !hasSeatOrOffer()) {
             LOG.info("{} has no seat, and follows the log without voting.", node.self());
-            keeper.close();
+            supervisor.close();
             return;
         }
-        if (keeper.isOutOfRoom()) {
+        if (supervisor.isOutOfRoom()) {
             LOG.warn("The disk of {} is full. It will not vote until there is room.", node.self());
-            keeper.close();
+            supervisor.close();
             return;
         }
         if (!voter.isAlive() || watchdog.findsStuck(voter.progress(), voter.expectsEntries())) {
             LOG.warn("Ratis has stopped, or takes no more entries, on {}. Starting it again.", node.self());
-            keeper.close();
+            supervisor.close();
             return;
         }
-        voter.renewSilentConnections();
+        voter.resetStaleConnections();
         if (voter.leads()) {
-            nameStragglers(voter);
-            voterAssignment.tend(voter);
+            reportLaggingSeats(voter);
+            voterAssignment.reconcile(voter);
         }
         if (ready
                 && node.replica()
@@ -130,27 +130,28 @@ public final class MembershipManager implements AutoCloseable {
                         .getSeatsList()
                         .contains(node.identity().seat().id())) {
             node.offer().forget();
-            keeper.removeOldLogs();
+            supervisor.removeOldLogs();
         }
     }
 
-    private void nameStragglers(RaftVoter leader) {
+    private void reportLaggingSeats(RaftVoter leader) {
         laggingVoterMonitor.check(node.replica().head(), leader.acknowledged()).ifPresent(seats -> {
             LOG.info("The seats whose logs lag are now {}.", seats);
-            write(Command.newBuilder().setLagging(Command.Lagging.newBuilder().addAllSeats(seats)));
+            write(Command.newBuilder()
+                    .setLagging(Command.LaggingSeats.newBuilder().addAllSeats(seats)));
         });
     }
 
     private void join() throws InterruptedException, IOException {
-        if (catalogBootstrap.awaitsInitialMember() && !peers.sampleHasNews(catalogBootstrap::hasNews)) {
+        if (catalogBootstrap.awaitsBootstrapNode() && !peers.sampleHasNews(catalogBootstrap::hasNews)) {
             return;
         }
-        Map<Member, Description> answers = peers.survey(catalogBootstrap.whomToAsk(peers));
-        if (!catalogBootstrap.settle(answers)) {
+        Map<Member, Description> answers = peers.describe(catalogBootstrap.whomToAsk(peers));
+        if (!catalogBootstrap.joinOrBootstrap(answers)) {
             return;
         }
         VoterSupervisor.Verdict verdict =
-                hasClaim() && node.voter().isEmpty() ? keeper.start(answers) : VoterSupervisor.Verdict.SOUND;
+                hasSeatOrOffer() && node.voter().isEmpty() ? supervisor.start(answers) : VoterSupervisor.Verdict.SOUND;
         switch (verdict) {
             case UNDECIDED -> {}
             case SOUND -> register();
@@ -169,7 +170,7 @@ public final class MembershipManager implements AutoCloseable {
 
     private void register() {
         Registration start = node.identity().registration();
-        if (enrol() && write(Command.newBuilder().setRegister(start))) {
+        if (joinMemberRegistry() && write(Command.newBuilder().setRegister(start))) {
             ready = node.replica().isRegistered(start);
             if (!ready) {
                 LOG.warn("The disk of {} was rolled back. It counts as a new one from now on.", node.self());
@@ -179,16 +180,16 @@ public final class MembershipManager implements AutoCloseable {
     }
 
     /** A new node enrols itself: its certificate is its warrant, and a node that never starts is never waited for. */
-    private boolean enrol() {
+    private boolean joinMemberRegistry() {
         return node.federation().members().contains(node.self())
                 || attempt(() -> node.replica()
-                        .enrolment(writer::write)
+                        .members(writer::write)
                         .join(node.self(), node.seedMembers().weight(), writeTimeout()));
     }
 
     private void renewDisk() {
         ready = false;
-        keeper.startAfresh();
+        supervisor.startAfresh();
         node.identity().renewDisk();
     }
 

@@ -42,7 +42,7 @@ final class VoterAssignment {
 
     private final CatalogNodeContext node;
     private final CatalogPeerClient peers;
-    private final Duration longestSilence;
+    private final Duration maxSilence;
     private final LocalHealth health;
     private PendingReconfiguration change =
             PendingReconfiguration.withoutNewcomers(CompletableFuture.completedFuture(null));
@@ -51,13 +51,13 @@ final class VoterAssignment {
         this.health = health;
         this.node = node;
         this.peers = peers;
-        this.longestSilence = longestSilence;
+        this.maxSilence = longestSilence;
     }
 
-    void tend(RaftVoter leader) throws InterruptedException, IOException {
+    void reconcile(RaftVoter leader) throws InterruptedException, IOException {
         if (!change.isDone()) {
             change.abortIfStalled(leader.silences(), leader.acknowledged(), stalled -> abortChange(leader, stalled));
-        } else if (!passLeadIfSeatsAreDropped(leader) && !refill(leader)) {
+        } else if (!transferLeadershipIfSeatsAreDropped(leader) && !replaceLostVoters(leader)) {
             followPlan(leader);
         }
     }
@@ -69,14 +69,14 @@ final class VoterAssignment {
                 leader.changeSeats(next),
                 next.stream().filter(seat -> !seats.contains(seat)).toList(),
                 committed,
-                longestSilence.multipliedBy(MAX_SILENCES_TO_CATCH_UP),
+                maxSilence.multipliedBy(MAX_SILENCES_TO_CATCH_UP),
                 health);
     }
 
     /** Only stepping down ends Ratis's wait. The newcomers are told first, or the next leader would choose them again. */
     private void abortChange(RaftVoter leader, List<VoterSeat> stalled) throws InterruptedException, IOException {
         LOG.warn("Stepping down, since {} did not catch up.", stalled);
-        peers.withdrawSeats(stalled.stream().map(this::holder).toList());
+        peers.withdrawSeats(stalled.stream().map(this::nodeOf).toList());
         leader.stepDown();
     }
 
@@ -84,7 +84,7 @@ final class VoterAssignment {
      * Ratis takes a voter for a newcomer once the thread that serves it has failed, and drops all newcomers when a change
      * of seats fails. It then sends that voter nothing, nor reports its silence, for as long as it leads.
      */
-    private boolean passLeadIfSeatsAreDropped(RaftVoter leader) throws IOException {
+    private boolean transferLeadershipIfSeatsAreDropped(RaftVoter leader) throws IOException {
         List<VoterSeat> followers = new ArrayList<>(leader.seats());
         followers.remove(node.identity().seat());
         Map<VoterSeat, Duration> silences = leader.silences();
@@ -96,14 +96,14 @@ final class VoterAssignment {
         LOG.warn(
                 "Passing the lead to {}, since Ratis has stopped serving a voter.",
                 successor.get().id());
-        change = PendingReconfiguration.withoutNewcomers(leader.passLead(successor.get()));
+        change = PendingReconfiguration.withoutNewcomers(leader.transferLeadership(successor.get()));
         return true;
     }
 
     /** Returns whether it began a change. */
-    private boolean refill(RaftVoter leader) throws InterruptedException, IOException {
+    private boolean replaceLostVoters(RaftVoter leader) throws InterruptedException, IOException {
         List<VoterSeat> seats = leader.seats();
-        Map<VoterSeat, Member> heirs = chooseHeirs(seats, leader.silences());
+        Map<VoterSeat, Member> heirs = chooseReplacements(seats, leader.silences());
         Map<Member, VoterSeat> accepted = offerSeats(List.copyOf(heirs.values()));
         Map<VoterSeat, VoterSeat> successors = heirs.entrySet().stream()
                 .filter(heir -> accepted.containsKey(heir.getValue()))
@@ -136,13 +136,13 @@ final class VoterAssignment {
             LOG.info(
                     "Passing the lead to {}, before this seat is given up.",
                     nextLeader.get().id());
-            change = PendingReconfiguration.withoutNewcomers(leader.passLead(nextLeader.get()));
+            change = PendingReconfiguration.withoutNewcomers(leader.transferLeadership(nextLeader.get()));
             return;
         }
         List<Member> heirs = new ArrayList<>();
         for (Map.Entry<String, Integer> vacant :
                 reconfigurationPlanner.vacancies().entrySet()) {
-            liveSpares(vacant.getKey(), seats.stream().map(this::holder).toList(), 0).stream()
+            liveSpares(vacant.getKey(), seats.stream().map(this::nodeOf).toList(), 0).stream()
                     .limit(vacant.getValue())
                     .forEach(heirs::add);
         }
@@ -168,22 +168,22 @@ final class VoterAssignment {
         return accepted;
     }
 
-    private Map<VoterSeat, Member> chooseHeirs(List<VoterSeat> seats, Map<VoterSeat, Duration> silences)
+    private Map<VoterSeat, Member> chooseReplacements(List<VoterSeat> seats, Map<VoterSeat, Duration> silences)
             throws InterruptedException {
-        List<Member> voters = seats.stream().map(this::holder).toList();
+        List<Member> voters = seats.stream().map(this::nodeOf).toList();
         Map<VoterSeat, Member> heirs = new HashMap<>();
         Map<String, List<Member>> sparesBySite = new HashMap<>();
         Set<Member> back = candidatesAmong(seats.stream()
                         .filter(this::hasNewDisk)
-                        .map(this::holder)
+                        .map(this::nodeOf)
                         .toList())
                 .keySet();
         for (VoterSeat seat : seats) {
-            Duration overdue = silences.getOrDefault(seat, Duration.ZERO).minus(longestSilence);
-            if (back.contains(holder(seat))) {
-                heirs.put(seat, holder(seat));
+            Duration overdue = silences.getOrDefault(seat, Duration.ZERO).minus(maxSilence);
+            if (back.contains(nodeOf(seat))) {
+                heirs.put(seat, nodeOf(seat));
             } else if (overdue.isPositive()) {
-                String site = holder(seat).site();
+                String site = nodeOf(seat).site();
                 if (!sparesBySite.containsKey(site)) {
                     sparesBySite.put(site, liveSpares(site, voters, overdue.dividedBy(TURN)));
                 }
@@ -212,7 +212,7 @@ final class VoterAssignment {
 
     /** The answers of those that would take a seat. */
     private Map<Member, Description> candidatesAmong(List<Member> members) throws InterruptedException {
-        return Maps.filterValues(peers.survey(members), answer -> !answer.getDeclinesSeat());
+        return Maps.filterValues(peers.describe(members), answer -> !answer.getDeclinesSeat());
     }
 
     private boolean hasNewDisk(VoterSeat seat) {
@@ -224,10 +224,10 @@ final class VoterAssignment {
     }
 
     private Optional<String> registeredDisk(VoterSeat seat) {
-        return node.replica().view().diskOf(holder(seat));
+        return node.replica().view().diskOf(nodeOf(seat));
     }
 
-    private Member holder(VoterSeat seat) {
+    private Member nodeOf(VoterSeat seat) {
         return node.federation().member(seat.node());
     }
 }

@@ -143,7 +143,7 @@ final class VoterSupervisor implements AutoCloseable {
     /** Any other node waits for its peers to mend it. */
     private void stopIfAlone(String reason) {
         if (node.known().equals(List.of(node.self()))) {
-            throw node.beyondRepair(reason);
+            throw node.unrecoverableError(reason);
         }
     }
 

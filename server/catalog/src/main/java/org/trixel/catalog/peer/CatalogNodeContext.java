@@ -63,7 +63,7 @@ public final class CatalogNodeContext {
     }
 
     /** Why a node that has left stops. */
-    public TrixelException farewell() {
+    public TrixelException hasLeftError() {
         return new TrixelException(
                 ErrorCode.BAD_ARGUMENT,
                 "Node %s has left the federation, which no longer needs its data. Its machine can join again, as a new node.",
@@ -71,7 +71,7 @@ public final class CatalogNodeContext {
     }
 
     /** Why a node stops that has a damaged catalog, and nobody to copy from. */
-    public TrixelException beyondRepair(String reason) {
+    public TrixelException unrecoverableError(String reason) {
         return new TrixelException(
                 ErrorCode.IO_FAILURE,
                 "The catalog on node %s is damaged, and no node that it knows has another. %s. If nodes have joined since"

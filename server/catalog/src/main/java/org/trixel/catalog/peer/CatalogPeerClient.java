@@ -28,7 +28,7 @@ import org.trixel.protocol.rpc.LocalHealth;
 
 /** Calls to other nodes' catalogs. Every one has a deadline, since a frozen node neither answers nor hangs up. */
 public final class CatalogPeerClient {
-    private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(1);
     private static final int OTHERS_ASKED = 5;
     private static final int SAMPLE_SIZE = 3;
 
@@ -68,17 +68,17 @@ public final class CatalogPeerClient {
             return true;
         }
         Collections.shuffle(contacts.subList(1, contacts.size()));
-        return survey(contacts.subList(0, SAMPLE_SIZE), (_, answer) -> isNews.test(answer)).values().stream()
+        return describe(contacts.subList(0, SAMPLE_SIZE), (_, answer) -> isNews.test(answer)).values().stream()
                 .anyMatch(isNews);
     }
 
     /** Asks them all at once, and returns the answers that come within a second, or a few on a starved machine. */
-    public Map<Member, Description> survey(List<Member> members) throws InterruptedException {
-        return survey(members, (_, _) -> false);
+    public Map<Member, Description> describe(List<Member> members) throws InterruptedException {
+        return describe(members, (_, _) -> false);
     }
 
     /** Returns early once an answer is {@code enough}. */
-    Map<Member, Description> survey(List<Member> members, BiPredicate<Member, Description> enough)
+    Map<Member, Description> describe(List<Member> members, BiPredicate<Member, Description> enough)
             throws InterruptedException {
         return ask(members, question().build(), enough);
     }
@@ -104,7 +104,7 @@ public final class CatalogPeerClient {
             throws InterruptedException {
         BlockingQueue<Optional<Map.Entry<Member, Description>>> arrivals = new LinkedBlockingQueue<>();
         for (Member member : members) {
-            this.<Description>call(member, SURVEY_TIMEOUT, (stub, reply) -> stub.describe(request, reply))
+            this.<Description>call(member, DESCRIBE_TIMEOUT, (stub, reply) -> stub.describe(request, reply))
                     .whenComplete((answer, _) ->
                             arrivals.add(Optional.ofNullable(answer).map(_ -> Map.entry(member, answer))));
         }
@@ -112,7 +112,7 @@ public final class CatalogPeerClient {
         for (int left = members.size(); left > 0; left--) {
             Optional<Map.Entry<Member, Description>> arrival = arrivals.take();
             if (arrival.filter(answer -> saysThisNodeHasLeft(answer.getValue())).isPresent()) {
-                throw node.farewell();
+                throw node.hasLeftError();
             }
             arrival.ifPresent(answer -> answers.put(answer.getKey(), answer.getValue()));
             if (arrival.filter(answer -> enough.test(answer.getKey(), answer.getValue()))

@@ -28,7 +28,7 @@ import org.trixel.protocol.rpc.IdleTimeout;
 public final class CommandWriter {
     private static final Logger LOG = LoggerFactory.getLogger(CommandWriter.class);
     /** How often a waiting write looks whether the leader has changed. */
-    private static final long LOOK_MILLIS = 50;
+    private static final long POLL_MILLIS = 50;
 
     private final CatalogNodeContext node;
     private final CatalogPeerClient peers;
@@ -127,7 +127,7 @@ public final class CommandWriter {
 
     private static void pause(CompletableFuture<Long> outcome) throws InterruptedException {
         try {
-            outcome.get(LOOK_MILLIS, TimeUnit.MILLISECONDS);
+            outcome.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
         } catch (ExecutionException | TimeoutException _) {
             // The caller looks at the outcome itself.
         }

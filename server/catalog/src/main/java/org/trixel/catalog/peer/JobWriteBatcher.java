@@ -25,11 +25,11 @@ import org.trixel.protocol.rpc.IdleTimeout;
  * its arrival. Several writes may be under way, so that a job need not wait for another's round trip unless many do.
  */
 public final class JobWriteBatcher {
-    private static final int WRITES_AT_ONCE = 8;
+    private static final int MAX_CONCURRENT_WRITES = 8;
     /** A larger job goes alone, so that its size fails or delays no other. */
-    private static final int SHARED_JOB_BYTES = 32 << 10;
+    private static final int MAX_BATCHED_JOB_BYTES = 32 << 10;
 
-    private static final int JOBS_IN_A_WRITE = 128;
+    private static final int MAX_JOBS_PER_WRITE = 128;
 
     private record Waiter(Optional<Command.Job> job, IdleTimeout idleTimeout, CompletableFuture<Void> written) {}
 
@@ -51,7 +51,8 @@ public final class JobWriteBatcher {
 
     /** Returns when the replica has applied a write that was sent after this call began, with the job if there is one. */
     public void write(Optional<Command.Job> job, Duration timeout) {
-        if (job.filter(large -> large.getSerializedSize() > SHARED_JOB_BYTES).isPresent()) {
+        if (job.filter(large -> large.getSerializedSize() > MAX_BATCHED_JOB_BYTES)
+                .isPresent()) {
             var _ = writer.applyAsLong(confirm(job.stream()), timeout);
             return;
         }
@@ -71,7 +72,7 @@ public final class JobWriteBatcher {
 
     private synchronized void enqueue(Waiter waiter) {
         waiting.add(waiter);
-        if (writesUnderWay < WRITES_AT_ONCE) {
+        if (writesUnderWay < MAX_CONCURRENT_WRITES) {
             threads.execute(this::writeWhileAnyWait);
             writesUnderWay++;
         }
@@ -81,9 +82,9 @@ public final class JobWriteBatcher {
         waiting.removeIf(other -> other == waiter);
     }
 
-    private synchronized List<Waiter> nextShare() {
+    private synchronized List<Waiter> nextBatch() {
         List<Waiter> share = new ArrayList<>();
-        while (!waiting.isEmpty() && share.size() < JOBS_IN_A_WRITE) {
+        while (!waiting.isEmpty() && share.size() < MAX_JOBS_PER_WRITE) {
             share.add(waiting.remove());
         }
         if (share.isEmpty()) {
@@ -93,7 +94,7 @@ public final class JobWriteBatcher {
     }
 
     private void writeWhileAnyWait() {
-        for (List<Waiter> share; !(share = nextShare()).isEmpty(); ) {
+        for (List<Waiter> share; !(share = nextBatch()).isEmpty(); ) {
             try {
                 Duration longest = Collections.max(share.stream()
                         .map(waiter -> waiter.idleTimeout().left())

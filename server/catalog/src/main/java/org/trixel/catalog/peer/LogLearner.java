@@ -21,7 +21,7 @@ public final class LogLearner {
     /** A voter that Raft has fed nothing for this long asks its leader whether there really is nothing. */
     private static final Duration STANDSTILL = Duration.ofSeconds(5);
     /** After this long, a source at another site is given up if one at home is back. */
-    private static final Duration STAY_ABROAD = Duration.ofSeconds(10);
+    private static final Duration MAX_TIME_ON_REMOTE_SOURCE = Duration.ofSeconds(10);
 
     private final CatalogNodeContext node;
     private final CatalogPeerClient peers;
@@ -83,11 +83,11 @@ public final class LogLearner {
             return Optional.empty();
         }
         Map<Member, Description> answers =
-                peers.survey(peers.contacts(), (member, answer) -> isAtHome(member) && isCurrent(answer));
+                peers.describe(peers.contacts(), (member, answer) -> isAtThisSite(member) && isCurrent(answer));
         Optional<Map.Entry<Member, Description>> best = answers.entrySet().stream()
                 .filter(answer -> isUseful(answer.getValue()))
                 .min(Comparator.comparing((Map.Entry<Member, Description> answer) -> !isCurrent(answer.getValue()))
-                        .thenComparing(answer -> !isAtHome(answer.getKey())));
+                        .thenComparing(answer -> !isAtThisSite(answer.getKey())));
         heardLeader = best.map(answer -> answer.getValue().getLeader()).orElse("");
         foundNoSource = best.isEmpty();
         return best.map(Map.Entry::getKey);
@@ -96,7 +96,8 @@ public final class LogLearner {
     /** Returns whether the source was still sound when it was left. */
     private boolean follow(Member source) throws InterruptedException {
         long start = System.nanoTime();
-        while (node.leader().isEmpty() && (isAtHome(source) || System.nanoTime() - start < STAY_ABROAD.toNanos())) {
+        while (node.leader().isEmpty()
+                && (isAtThisSite(source) || System.nanoTime() - start < MAX_TIME_ON_REMOTE_SOURCE.toNanos())) {
             Optional<LogFetcher.Fetched> fetched = fetcher.fetch(source);
             heardLeader = fetched.map(LogFetcher.Fetched::leader).orElse("");
             if (heardLeader.isEmpty()
@@ -107,7 +108,7 @@ public final class LogLearner {
         return true;
     }
 
-    private boolean isAtHome(Member member) {
+    private boolean isAtThisSite(Member member) {
         return member.site().equals(node.self().site());
     }
 

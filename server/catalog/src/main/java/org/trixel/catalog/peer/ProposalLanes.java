@@ -23,7 +23,7 @@ final class ProposalLanes {
     static final int MAX_SMALL_UNAPPLIED = 256;
 
     /** An entry seems to take longer only if the machine was frozen. */
-    private static final Duration MAX_REST = Duration.ofSeconds(10);
+    private static final Duration MAX_PAUSE = Duration.ofSeconds(10);
 
     private final Map<CostClass, ProposalQueue> lanes = new EnumMap<>(CostClass.class);
 
@@ -41,7 +41,7 @@ final class ProposalLanes {
                                     append,
                                     threads,
                                     1,
-                                    () -> Comparators.min(lastApplyTime.apply(costClass), MAX_REST)));
+                                    () -> Comparators.min(lastApplyTime.apply(costClass), MAX_PAUSE)));
         }
     }
 

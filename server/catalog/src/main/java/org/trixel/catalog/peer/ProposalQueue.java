@@ -37,7 +37,7 @@ final class ProposalQueue {
     private static final class Pending {
         final Proposal proposal;
         final CompletableFuture<ProposeReply> reply = new CompletableFuture<>();
-        int askers;
+        int waiters;
 
         Pending(Proposal proposal) {
             this.proposal = proposal;
@@ -52,10 +52,10 @@ final class ProposalQueue {
     private final Executor threads;
     private final Map<ByteString, Pending> waiting = new LinkedHashMap<>();
     private final Map<ByteString, Pending> uncommitted = new HashMap<>();
-    private final Supplier<Duration> rest;
+    private final Supplier<Duration> pauseAfterEntry;
     private long waitingBytes;
     private int appending;
-    private int freeSlots;
+    private int freePermits;
 
     /**
      * @param append may block until the proposal is in the leader's own log, and completes once the leader has applied it
@@ -67,8 +67,8 @@ final class ProposalQueue {
             Executor threads,
             int slots,
             Supplier<Duration> rest) {
-        this.freeSlots = slots;
-        this.rest = rest;
+        this.freePermits = slots;
+        this.pauseAfterEntry = rest;
         this.append = append;
         this.threads = threads;
     }
@@ -84,7 +84,7 @@ final class ProposalQueue {
             waiting.put(proposal.getId(), pending);
             waitingBytes += pending.bytes();
         }
-        pending.askers++;
+        pending.waiters++;
         CompletableFuture<ProposeReply> reply = pending.reply.copy();
         var _ = reply.whenComplete((_, _) -> withdraw(pending));
         startAppending();
@@ -92,19 +92,19 @@ final class ProposalQueue {
     }
 
     private synchronized void startAppending() {
-        if (!waiting.isEmpty() && freeSlots > 0 && appending < MAX_APPENDING) {
+        if (!waiting.isEmpty() && freePermits > 0 && appending < MAX_APPENDING) {
             threads.execute(this::appendWhileAnyWait);
             appending++;
         }
     }
 
-    private synchronized void freeSlot() {
-        freeSlots++;
+    private synchronized void releasePermit() {
+        freePermits++;
         startAppending();
     }
 
     private synchronized void withdraw(Pending pending) {
-        if (--pending.askers == 0 && waiting.remove(pending.proposal.getId(), pending)) {
+        if (--pending.waiters == 0 && waiting.remove(pending.proposal.getId(), pending)) {
             waitingBytes -= pending.bytes();
         }
     }
@@ -121,14 +121,14 @@ final class ProposalQueue {
 
     private synchronized @Nullable Pending takeNext() {
         Iterator<Pending> oldest = waiting.values().iterator();
-        if (!oldest.hasNext() || freeSlots == 0) {
+        if (!oldest.hasNext() || freePermits == 0) {
             appending--;
             return null;
         }
         Pending next = oldest.next();
         oldest.remove();
         waitingBytes -= next.bytes();
-        freeSlots--;
+        freePermits--;
         uncommitted.put(next.proposal.getId(), next);
         return next;
     }
@@ -142,12 +142,12 @@ final class ProposalQueue {
         } else {
             pending.reply.completeExceptionally(failure);
         }
-        Duration pause = failure == null && reply.hasIndex() ? rest.get() : Duration.ZERO;
+        Duration pause = failure == null && reply.hasIndex() ? pauseAfterEntry.get() : Duration.ZERO;
         if (pause.isZero()) {
-            freeSlot();
+            releasePermit();
         } else {
             CompletableFuture.delayedExecutor(pause.toNanos(), TimeUnit.NANOSECONDS, threads)
-                    .execute(this::freeSlot);
+                    .execute(this::releasePermit);
         }
     }
 }

@@ -9,11 +9,11 @@ import org.trixel.protocol.rpc.IdleTimeout;
  * ends its leader's term. Thread-safe.
  */
 public final class SeatOffer {
-    private static final Duration TERM = Duration.ofMinutes(1);
+    private static final Duration LIFETIME = Duration.ofMinutes(1);
     private static final int MAX_DOUBLINGS = 4;
 
     private final Duration firstBackoff;
-    private IdleTimeout term = new IdleTimeout(Duration.ZERO);
+    private IdleTimeout validity = new IdleTimeout(Duration.ZERO);
     private IdleTimeout backoff = new IdleTimeout(Duration.ZERO);
     private int doublings;
 
@@ -22,7 +22,7 @@ public final class SeatOffer {
     }
 
     synchronized void renew() {
-        term = new IdleTimeout(TERM);
+        validity = new IdleTimeout(LIFETIME);
     }
 
     /** A repeat changes nothing while the node declines. */
@@ -37,13 +37,13 @@ public final class SeatOffer {
         return !backoff.isOver();
     }
 
-    public synchronized boolean stands() {
-        return !term.isOver();
+    public synchronized boolean isValid() {
+        return !validity.isOver();
     }
 
     /** For a node that has its seat. */
     public synchronized void forget() {
-        term = new IdleTimeout(Duration.ZERO);
+        validity = new IdleTimeout(Duration.ZERO);
         backoff = new IdleTimeout(Duration.ZERO);
         doublings = 0;
     }

@@ -23,7 +23,7 @@ public final class InitialVoters {
     }
 
     /** The only node that may found the catalog. */
-    public static Member first(Federation federation) {
+    public static Member bootstrapNode(Federation federation) {
         return of(federation).getFirst();
     }
 

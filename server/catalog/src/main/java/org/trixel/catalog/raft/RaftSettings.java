@@ -33,7 +33,7 @@ import org.trixel.protocol.security.NodeCredentials;
 /**
  * How a node runs Ratis. Whatever is not set here keeps its default: the log is synced, and commits are logged.
  *
- * @param longestSilence after which a voter's seat passes to another node of its site
+ * @param maxSilence after which a voter's seat passes to another node of its site
  */
 public record RaftSettings(
         SeedMembers seedMembers,
@@ -41,7 +41,7 @@ public record RaftSettings(
         NodeCredentials credentials,
         String bindAddress,
         LogRetention retention,
-        Duration longestSilence,
+        Duration maxSilence,
         LocalHealth health) {
     /** Longer than a restart takes, so that one moves no seat. */
     public static final Duration MAX_SILENCE = Duration.ofSeconds(30);

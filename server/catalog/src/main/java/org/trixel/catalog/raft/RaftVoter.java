@@ -49,7 +49,7 @@ public final class RaftVoter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftVoter.class);
 
     /** Writes wait meanwhile. */
-    private static final long PASS_LEAD_MILLIS = 2000;
+    private static final long TRANSFER_TIMEOUT_MILLIS = 2000;
 
     static {
         // Ratis would end the whole process for a port that is taken.
@@ -62,7 +62,7 @@ public final class RaftVoter implements AutoCloseable {
     private final CatalogView view;
     private final RaftServer server;
     private final RaftServer.Division division;
-    private final RatisStateMachine feeder;
+    private final RatisStateMachine stateMachine;
     private final StaleConnectionReset staleConnectionReset;
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
@@ -73,7 +73,7 @@ public final class RaftVoter implements AutoCloseable {
         this.view = view;
         this.server = server;
         this.division = server.getDivision(group);
-        this.feeder = feeder;
+        this.stateMachine = feeder;
         this.staleConnectionReset = new StaleConnectionReset(division, health);
     }
 
@@ -124,13 +124,14 @@ public final class RaftVoter implements AutoCloseable {
 
     /** False once Ratis has given up, as it does after a failed write. A new start may succeed. */
     public boolean isAlive() {
-        return division.getInfo().isAlive() && !feeder.logFailed();
+        return division.getInfo().isAlive() && !stateMachine.logFailed();
     }
 
     /** The node that leads, if this one has a seat, hears from that leader, and gets its entries through Raft. */
     public Optional<String> leader() {
-        boolean fed =
-                isAlive() && !feeder.awaitsCopy() && division.getRaftConf().getPeer(division.getId()) != null;
+        boolean fed = isAlive()
+                && !stateMachine.awaitsCopy()
+                && division.getRaftConf().getPeer(division.getId()) != null;
         return Optional.ofNullable(division.getInfo().getLeaderId())
                 .filter(_ -> fed)
                 .map(id -> VoterSeat.parse(id.toString()).node());
@@ -138,7 +139,9 @@ public final class RaftVoter implements AutoCloseable {
 
     /** Whether it follows a leader, which should bring its log up to date. It need not have its seat yet. */
     public boolean expectsEntries() {
-        return division.getInfo().isFollower() && division.getInfo().getLeaderId() != null && !feeder.awaitsCopy();
+        return division.getInfo().isFollower()
+                && division.getInfo().getLeaderId() != null
+                && !stateMachine.awaitsCopy();
     }
 
     public Progress progress() {
@@ -210,28 +213,28 @@ public final class RaftVoter implements AutoCloseable {
     }
 
     /** For the leader. */
-    public CompletableFuture<Boolean> passLead(VoterSeat successor) throws IOException {
-        return transferLead(RaftPeerId.valueOf(successor.id()));
+    public CompletableFuture<Boolean> transferLeadership(VoterSeat successor) throws IOException {
+        return requestTransfer(RaftPeerId.valueOf(successor.id()));
     }
 
     /** For the leader. An election follows, unless it fails. It may be asked for again at any time. */
     public void stepDown() throws IOException {
-        var _ = transferLead(null);
+        var _ = requestTransfer(null);
     }
 
-    private CompletableFuture<Boolean> transferLead(@Nullable RaftPeerId successor) throws IOException {
+    private CompletableFuture<Boolean> requestTransfer(@Nullable RaftPeerId successor) throws IOException {
         return server.transferLeadershipAsync(new TransferLeadershipRequest(
                         client,
                         division.getId(),
                         division.getMemberId().getGroupId(),
                         calls.incrementAndGet(),
                         successor,
-                        PASS_LEAD_MILLIS))
+                        TRANSFER_TIMEOUT_MILLIS))
                 .thenApply(RaftClientReply::isSuccess);
     }
 
     /** To be called about once a second, by one thread. */
-    public void renewSilentConnections() {
+    public void resetStaleConnections() {
         staleConnectionReset.check();
     }
 

@@ -11,7 +11,7 @@ import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.federation.Member;
 
 /** Says who is above and below its share, and picks a slot's holders by that. */
-record HolderChooser(TargetShares shares, SlotTableDraft draft, Predicate<Member> isAble) {
+record HolderChooser(TargetShares shares, SlotTableDraft draft, Predicate<Member> isAvailable) {
     double target(String site) {
         return shares.of(site) * TileMap.SLOTS;
     }
@@ -33,7 +33,8 @@ record HolderChooser(TargetShares shares, SlotTableDraft draft, Predicate<Member
     /** The sites that could take a slot now, those that lack the most first. */
     List<String> emptiestSites() {
         return shares.sites().stream()
-                .filter(site -> shares.nodesAt(site).stream().filter(isAble).count() >= shares.copiesAt(site))
+                .filter(site ->
+                        shares.nodesAt(site).stream().filter(isAvailable).count() >= shares.copiesAt(site))
                 .sorted(Comparator.comparingDouble(this::excess))
                 .toList();
     }
@@ -78,7 +79,7 @@ record HolderChooser(TargetShares shares, SlotTableDraft draft, Predicate<Member
         }
         for (int missing = shares.copiesAt(site) - here.size(); missing > 0; missing--) {
             shares.nodesAt(site).stream()
-                    .filter(node -> !here.contains(node) && isAble.test(node))
+                    .filter(node -> !here.contains(node) && isAvailable.test(node))
                     .min(Comparator.comparingDouble((Member node) -> Math.floor(excess(node)))
                             .thenComparingInt(node -> draft.inCommon(node, here)))
                     .ifPresent(here::add);

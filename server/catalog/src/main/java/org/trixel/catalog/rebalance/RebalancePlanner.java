@@ -36,10 +36,10 @@ public final class RebalancePlanner {
 
     /**
      * @param seats the plan in force
-     * @param isAble whether a node is up and has room
-     * @param mostArriving how many slots may be on their way to one node, those of pending moves included
+     * @param isAvailable whether a node is up and has room
+     * @param maxArriving how many slots may be on their way to one node, those of pending moves included
      */
-    public record Terms(SeatPlan seats, Predicate<Member> isAble, int mostArriving) {}
+    public record Constraints(SeatPlan seats, Predicate<Member> isAvailable, int maxArriving) {}
 
     private final SeatPlan nextSeats;
     private final TargetShares shares;
@@ -47,23 +47,23 @@ public final class RebalancePlanner {
     private final HolderChooser chooser;
     private final RebalanceRound round;
 
-    private RebalancePlanner(TileMap map, Terms terms) {
+    private RebalancePlanner(TileMap map, Constraints terms) {
         nextSeats = terms.seats().next(map.federation());
         shares = new TargetShares(map.federation());
         draft = new SlotTableDraft(map);
-        chooser = new HolderChooser(shares, draft, terms.isAble());
+        chooser = new HolderChooser(shares, draft, terms.isAvailable());
         round = new RebalanceRound(map, draft, terms, nextSeats.copyRule());
     }
 
     /** Each slot that should begin to move now, with its next holders. */
-    public static SortedMap<Integer, List<Member>> nextRound(TileMap map, Terms terms) {
-        if (isAtRest(map, terms.seats())) {
+    public static SortedMap<Integer, List<Member>> nextRound(TileMap map, Constraints terms) {
+        if (isBalanced(map, terms.seats())) {
             return new TreeMap<>();
         }
         RebalancePlanner rebalancePlanner = new RebalancePlanner(map, terms);
         // Sharing a site's slots out among its nodes is wasted on those that are about to leave the site.
         if (!rebalancePlanner.balanceSites()) {
-            SlotTableDraft.slots().forEach(rebalancePlanner::mend);
+            SlotTableDraft.slots().forEach(rebalancePlanner::fixHolders);
             rebalancePlanner.shares.sites().forEach(rebalancePlanner::balanceNodes);
         }
         return rebalancePlanner.round.moves();
@@ -78,12 +78,13 @@ public final class RebalancePlanner {
                 .mapToInt(move -> RebalanceRound.absentFrom(map.holdersOfSlot(move.getKey()), move.getValue())
                         .size())
                 .sum();
-        if (isAtRest(map, seats)) {
+        if (isBalanced(map, seats)) {
             return underWay;
         }
         TileMap later =
                 map.withHolders(map.moves()).withMoves(Map.of(), map.moves().keySet());
-        if (underWay == 0 && nextRound(later, new Terms(seats, _ -> true, 1)).isEmpty()) {
+        if (underWay == 0
+                && nextRound(later, new Constraints(seats, _ -> true, 1)).isEmpty()) {
             return 0;
         }
         TargetShares shares = new TargetShares(map.federation());
@@ -96,7 +97,7 @@ public final class RebalancePlanner {
     }
 
     /** The usual case, which is told far more quickly than a round is prepared. */
-    private static boolean isAtRest(TileMap map, SeatPlan seats) {
+    private static boolean isBalanced(TileMap map, SeatPlan seats) {
         Multiset<List<Member>> table = HashMultiset.create();
         IntStream.range(0, TileMap.SLOTS)
                 .forEach(slot -> table.add(map.moves().getOrDefault(slot, map.holdersOfSlot(slot))));
@@ -108,7 +109,7 @@ public final class RebalancePlanner {
         });
         TargetShares shares = new TargetShares(map.federation());
         CopyRule rule = seats.next(map.federation()).copyRule();
-        return table.elementSet().stream().allMatch(holders -> shares.isInShape(holders) && rule.isMet(holders))
+        return table.elementSet().stream().allMatch(holders -> shares.hasTargetShape(holders) && rule.isMet(holders))
                 && shares.sites().stream()
                         .noneMatch(site -> isFar(sites.count(site), shares.of(site) * TileMap.SLOTS, SITE_SLACK))
                 && map.federation().active().stream()
@@ -171,9 +172,9 @@ public final class RebalancePlanner {
     }
 
     /** Replaces draining holders, and adds the copies that a grown federation has room for. */
-    private void mend(int slot) {
+    private void fixHolders(int slot) {
         CopyRule rule = nextSeats.copyRule();
-        if (!shares.isInShape(draft.holders(slot)) || !rule.isMet(draft.holders(slot))) {
+        if (!shares.hasTargetShape(draft.holders(slot)) || !rule.isMet(draft.holders(slot))) {
             chooser.place(slot, draft.sitesOf(slot))
                     // Sites of a single node cannot always make up the rule. The voters' sites can.
                     .flatMap(next -> rule.isMet(next)
@@ -186,7 +187,7 @@ public final class RebalancePlanner {
 
     private void balanceNodes(String site) {
         List<Member> takers = new ArrayList<>(shares.nodesAt(site));
-        takers.removeIf(chooser.isAble().negate());
+        takers.removeIf(chooser.isAvailable().negate());
         while (!takers.isEmpty()) {
             Member taker = Collections.min(takers, Comparator.comparingDouble(chooser::excess));
             if (chooser.excess(taker) >= 0) {

@@ -20,15 +20,15 @@ final class RebalanceRound {
 
     private final TileMap map;
     private final SlotTableDraft draft;
-    private final RebalancePlanner.Terms terms;
+    private final RebalancePlanner.Constraints constraints;
     private final CopyRule nextRule;
     private final Multiset<Member> arriving = HashMultiset.create();
     private final SortedMap<Integer, List<Member>> moves = new TreeMap<>();
 
-    RebalanceRound(TileMap map, SlotTableDraft draft, RebalancePlanner.Terms terms, CopyRule nextRule) {
+    RebalanceRound(TileMap map, SlotTableDraft draft, RebalancePlanner.Constraints terms, CopyRule nextRule) {
         this.map = map;
         this.draft = draft;
-        this.terms = terms;
+        this.constraints = terms;
         this.nextRule = nextRule;
         map.moves().forEach((slot, next) -> arriving.addAll(absentFrom(map.holdersOfSlot(slot), next)));
     }
@@ -38,7 +38,7 @@ final class RebalanceRound {
     }
 
     boolean hasRoom(Member node) {
-        return arriving.count(node) < terms.mostArriving();
+        return arriving.count(node) < constraints.maxArriving();
     }
 
     Verdict offer(int slot, List<Member> next) {
@@ -46,9 +46,10 @@ final class RebalanceRound {
         if (map.moves().containsKey(slot)
                 || !next.stream().allMatch(map.federation()::isActive)
                 || !nextRule.isMet(next)
-                || !terms.seats()
+                || !constraints
+                        .seats()
                         .copyRule()
-                        .isMet(next.stream().filter(terms.isAble()).toList())) {
+                        .isMet(next.stream().filter(constraints.isAvailable()).toList())) {
             return Verdict.UNFIT;
         }
         if (!newcomers.stream().allMatch(this::hasRoom)) {

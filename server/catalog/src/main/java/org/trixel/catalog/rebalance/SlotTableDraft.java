@@ -31,7 +31,7 @@ final class SlotTableDraft {
 
     private record Stretch(Member node, int number) {}
 
-    private record Twins(Member one, Member other) {}
+    private record HolderPair(Member one, Member other) {}
 
     private final List<List<Member>> table = new ArrayList<>(Collections.nCopies(TileMap.SLOTS, List.of()));
     private final Map<Member, BitSet> turnsByNode = new HashMap<>();
@@ -39,7 +39,7 @@ final class SlotTableDraft {
     private final Multiset<String> slotsBySite = HashMultiset.create();
     private final Multiset<Member> firsts = HashMultiset.create();
     private final Multiset<Stretch> stretches = HashMultiset.create();
-    private final Multiset<Twins> twins = HashMultiset.create();
+    private final Multiset<HolderPair> pairs = HashMultiset.create();
 
     /** As the map will be after its pending moves. */
     SlotTableDraft(TileMap map) {
@@ -110,7 +110,7 @@ final class SlotTableDraft {
     /** How many slots a node has in common with each of some others at its site, added up. */
     int inCommon(Member node, List<Member> others) {
         return others.stream()
-                .mapToInt(other -> twins.count(new Twins(node, other)))
+                .mapToInt(other -> pairs.count(new HolderPair(node, other)))
                 .sum();
     }
 
@@ -135,7 +135,7 @@ final class SlotTableDraft {
             boolean isFirstAtSite = true;
             for (int other = 0; other < holders.size(); other++) {
                 if (other != place && holders.get(other).site().equals(node.site())) {
-                    add(twins, new Twins(node, holders.get(other)), step);
+                    add(pairs, new HolderPair(node, holders.get(other)), step);
                     isFirstAtSite &= other > place;
                 }
             }

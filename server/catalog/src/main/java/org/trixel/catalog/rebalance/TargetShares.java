@@ -52,7 +52,7 @@ final class TargetShares {
     }
 
     /** Whether a slot has as many sites as it should, and at each as many holders, all of them active. */
-    boolean isInShape(List<Member> holders) {
+    boolean hasTargetShape(List<Member> holders) {
         Multiset<String> sites = HashMultiset.create(Lists.transform(holders, Member::site));
         return sites.elementSet().size() == sitesOfASlot()
                 && holders.stream().allMatch(nodeShares::containsKey)

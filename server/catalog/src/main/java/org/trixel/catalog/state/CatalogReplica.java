@@ -84,7 +84,7 @@ public final class CatalogReplica implements AutoCloseable {
     }
 
     /** @param log puts a command into the log that feeds this replica */
-    public IngestRegistry custody(IngestRegistry.Log log) {
+    public IngestRegistry ingests(IngestRegistry.Log log) {
         return new IngestRegistry(store, log, releaseListeners::add);
     }
 
@@ -92,12 +92,12 @@ public final class CatalogReplica implements AutoCloseable {
         return new CompactionRegistry(store, view, log);
     }
 
-    public RetentionRegistry keeping(IngestRegistry.Log log) {
+    public RetentionRegistry retention(IngestRegistry.Log log) {
         return new RetentionRegistry(store, view, log);
     }
 
-    public MemberWriter enrolment(IngestRegistry.Log log) {
-        return new MemberWriter(view::roll, log);
+    public MemberWriter members(IngestRegistry.Log log) {
+        return new MemberWriter(view::memberRegistry, log);
     }
 
     public Head head() {
@@ -121,7 +121,7 @@ public final class CatalogReplica implements AutoCloseable {
             store.sync();
         }
         switch (outcome.kind()) {
-            case CREATE, BEGIN_WIDENING, FINISH_WIDENING, DROP, COLLECT, JOIN, UPDATE_MEMBERS, LEAVE, SETTLE ->
+            case CREATE, BEGIN_WIDENING, FINISH_WIDENING, DROP, COLLECT, JOIN, UPDATE_MEMBERS, LEAVE, ADOPT_SEAT_PLAN ->
                 view.publishAfterEntry(outcome.changedDataset());
             default -> view.publish(outcome.head(), outcome.map());
         }
@@ -200,7 +200,7 @@ public final class CatalogReplica implements AutoCloseable {
             resumeAfterFullDisk();
             if (copied > index()) {
                 copy.install();
-                announceLeap();
+                announceReplacedState();
             }
         }
     }
@@ -228,8 +228,8 @@ public final class CatalogReplica implements AutoCloseable {
     }
 
     /** @throws TrixelException once a read has met damage, which only a new start mends */
-    public void checkSound() {
-        if (store.isDamaged()) {
+    public void checkNotCorrupt() {
+        if (store.isCorrupt()) {
             throw new TrixelException(
                     ErrorCode.IO_FAILURE,
                     "The catalog's state is damaged on this node's disk. Start the node again, and it will rebuild that.");
@@ -251,14 +251,14 @@ public final class CatalogReplica implements AutoCloseable {
 
     private void resumeAfterFullDisk() {
         if (store.resume(() -> view.storedHead().getIndex() >= index())) {
-            announceLeap();
+            announceReplacedState();
         }
     }
 
     /** The state has moved on by entries that this replica has not seen. */
-    private void announceLeap() {
+    private void announceReplacedState() {
         view.publishFromStore();
-        releaseListeners.forEach(IngestRegistry.Listener::leapt);
+        releaseListeners.forEach(IngestRegistry.Listener::stateReplaced);
         announce(true);
     }
 

@@ -56,7 +56,7 @@ public final class CompactionRegistry {
     }
 
     /** Some of the batches of which a good part may be left out by now. */
-    public List<StoredBatch> wasteful(int limit) {
+    public List<StoredBatch> batchesWithDeadSpace(int limit) {
         long completeThrough = view.version();
         long mapIndex = view.tileMap().index();
         Set<String> current = view.datasets().stream().map(Dataset::id).collect(Collectors.toSet());

@@ -42,7 +42,7 @@ public final class IngestRegistry {
         void released(UUID ingest);
 
         /** Any batch may have been. */
-        void leapt();
+        void stateReplaced();
     }
 
     /** What has become of an attempt at an ingest. Only {@link Open} ever changes. */
@@ -68,8 +68,8 @@ public final class IngestRegistry {
         this.listeners = listeners;
     }
 
-    public Fate fateOf(UUID ingest) {
-        return LeaseCommands.fateOf(store, ingest);
+    public Fate stateOf(UUID ingest) {
+        return LeaseCommands.stateOf(store, ingest);
     }
 
     /** Empty unless this node knows that the attempt has committed. It knows once its own commit has returned. */
@@ -98,15 +98,15 @@ public final class IngestRegistry {
     }
 
     /** The tiles of a committed batch for which a node stands in. Timeless ones are left out. */
-    public List<Tile> lentTo(Member node, Committed ingest, int batch) {
+    public List<Tile> hintedTiles(Member node, Committed ingest, int batch) {
         return store.get(HintedCopyCommands.keyOf(node.name(), ingest.serial(), batch), TileSetProto.parser())
                 .map(TileSetWire::decode)
                 .orElse(List.of());
     }
 
     /** A node's hinted copies, oldest first: from the start, or after one. Stops once they have enough tiles. */
-    public List<HintedCopy> hintedCopiesTo(Member node, Optional<HintedCopy> after, int enoughTiles) {
-        StoreKey all = CatalogTable.HANDOFF_NODES.key.and(node.name());
+    public List<HintedCopy> hintedCopiesOn(Member node, Optional<HintedCopy> after, int enoughTiles) {
+        StoreKey all = CatalogTable.HINTED_COPIES.key.and(node.name());
         StoreKey from = after.map(last -> HintedCopyCommands.keyOf(
                         node.name(), last.serial(), last.batch().number() + 1))
                 .orElse(all);
@@ -130,17 +130,17 @@ public final class IngestRegistry {
 
     /** Refuses an ingest that was aborted ({@code STALE_INGEST}). */
     public void renew(UUID ingest, Duration timeout) {
-        write(Command.newBuilder().setRenew(Command.Renew.newBuilder().setIngest(ingest.toString())), timeout);
+        write(Command.newBuilder().setRenew(Command.RenewLease.newBuilder().setIngest(ingest.toString())), timeout);
     }
 
     /** Aborts an ingest, unless it has committed. */
-    public void abandon(UUID ingest, Duration timeout) {
-        write(Command.newBuilder().setAbort(abort(ingest)), timeout);
+    public void abort(UUID ingest, Duration timeout) {
+        write(Command.newBuilder().setAbort(abortCommand(ingest)), timeout);
     }
 
     /** Aborts an ingest, unless it has committed or was renewed since it was seen so. */
     public void abortIfNotRenewed(UUID ingest, Open seen, Duration timeout) {
-        write(Command.newBuilder().setAbort(abort(ingest).setLease(seen.lease())), timeout);
+        write(Command.newBuilder().setAbort(abortCommand(ingest).setLease(seen.lease())), timeout);
     }
 
     /** Ends a node's hinted copies of the tiles for which every holder has given a receipt, from its current disk. */
@@ -162,7 +162,7 @@ public final class IngestRegistry {
         return store.get(CommitCommands.batchKey(serial, number), BatchRecord.parser());
     }
 
-    private static Command.Abort.Builder abort(UUID ingest) {
+    private static Command.Abort.Builder abortCommand(UUID ingest) {
         return Command.Abort.newBuilder().setIngest(ingest.toString());
     }
 }

@@ -13,11 +13,11 @@ import org.trixel.model.federation.MemberSettings;
 
 /** The writes that change who the members are. They behave as those of {@link Catalog} do. Thread-safe. */
 public final class MemberWriter {
-    private final Supplier<MemberRegistry> roll;
+    private final Supplier<MemberRegistry> registry;
     private final IngestRegistry.Log log;
 
     MemberWriter(Supplier<MemberRegistry> roll, IngestRegistry.Log log) {
-        this.roll = roll;
+        this.registry = roll;
         this.log = log;
     }
 
@@ -32,7 +32,7 @@ public final class MemberWriter {
     public void updateMembers(Collection<Member> members, UnaryOperator<MemberSettings> change, Duration timeout) {
         Command.UpdateMembers.Builder updateMembers;
         do {
-            MemberRegistry seen = roll.get();
+            MemberRegistry seen = registry.get();
             updateMembers = Command.UpdateMembers.newBuilder().setRegistryIndex(seen.index());
             for (Member member : members) {
                 updateMembers.addMembers(MemberRegistry.encode(
@@ -54,10 +54,10 @@ public final class MemberWriter {
     }
 
     /** Puts the {@link SeatPlan#next} plan in force, if it is met. */
-    public void settle(Duration timeout) {
+    public void adoptSeatPlan(Duration timeout) {
         log.write(
                 Command.newBuilder()
-                        .setSettle(Command.Settle.getDefaultInstance())
+                        .setAdoptSeatPlan(Command.AdoptSeatPlan.getDefaultInstance())
                         .build(),
                 timeout);
     }

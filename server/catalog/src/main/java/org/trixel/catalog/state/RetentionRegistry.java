@@ -56,12 +56,12 @@ public final class RetentionRegistry {
     }
 
     /** Refused if the policy has been set to something else since it had been set so often. */
-    public void retain(RetentionPolicy policy, long changesSeen, Duration timeout) {
-        Command.Retain.Builder retain = Command.Retain.newBuilder()
+    public void setPolicy(RetentionPolicy policy, long changesSeen, Duration timeout) {
+        Command.ChangeRetention.Builder retain = Command.ChangeRetention.newBuilder()
                 .setVersionsMillis(policy.versions().toMillis())
                 .setJobsMillis(policy.jobs().toMillis())
                 .setChangesSeen(changesSeen);
-        log.write(Command.newBuilder().setRetain(retain).build(), timeout);
+        log.write(Command.newBuilder().setChangeRetention(retain).build(), timeout);
     }
 
     /**
@@ -88,7 +88,7 @@ public final class RetentionRegistry {
      */
     public boolean collect(Duration timeout) {
         Command command = Command.newBuilder()
-                .setCollect(Command.Collect.getDefaultInstance())
+                .setCollect(Command.CollectGarbage.getDefaultInstance())
                 .build();
         return log.write(command, timeout) > 0;
     }

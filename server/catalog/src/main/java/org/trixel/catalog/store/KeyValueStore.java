@@ -47,7 +47,7 @@ public interface KeyValueStore extends StoreReader, AutoCloseable {
     Replacement beginReplacement();
 
     /** Whether it has met a wrong checksum since it was opened. Never blocks. */
-    default boolean isDamaged() {
+    default boolean isCorrupt() {
         return false;
     }
 

@@ -44,7 +44,7 @@ public final class RocksStore implements KeyValueStore {
 
     private RocksDB database;
     private volatile boolean wasFull;
-    private volatile boolean damaged;
+    private volatile boolean corrupt;
 
     public RocksStore(Path folder) {
         RocksDB.loadLibrary();
@@ -71,7 +71,7 @@ public final class RocksStore implements KeyValueStore {
         try {
             return openWhole();
         } catch (RocksDBException e) {
-            if (!isDamage(e)) {
+            if (!isCorruption(e)) {
                 throw e;
             }
             Path aside = folder.resolveSibling(folder.getFileName() + "-damaged-" + System.currentTimeMillis());
@@ -81,7 +81,7 @@ public final class RocksStore implements KeyValueStore {
         }
     }
 
-    private static boolean isDamage(RocksDBException failure) {
+    private static boolean isCorruption(RocksDBException failure) {
         return failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Corruption;
     }
 
@@ -220,8 +220,8 @@ public final class RocksStore implements KeyValueStore {
     }
 
     @Override
-    public boolean isDamaged() {
-        return damaged;
+    public boolean isCorrupt() {
+        return corrupt;
     }
 
     /** Opening it again turns its log into a table, which is no larger. */
@@ -297,8 +297,8 @@ public final class RocksStore implements KeyValueStore {
         } catch (RocksDBException e) {
             if (e.getStatus() != null && e.getStatus().getSubCode() == Status.SubCode.NoSpace) {
                 wasFull = true;
-            } else if (isDamage(e)) {
-                damaged = true;
+            } else if (isCorruption(e)) {
+                corrupt = true;
             }
             throw new StoreFailure(e);
         } catch (IOException e) {

@@ -94,7 +94,7 @@ public interface CatalogView {
      * Of the first buckets that lie wholly within a range, in order. There is none for a swath, or for a bucket that is empty
      * or has changed since the snapshot: ask for its {@link #batches}. Fails as that does.
      */
-    List<BucketStatistics> outlines(String dataset, TimeRange times, long snapshot, int limit);
+    List<BucketStatistics> bucketStatistics(String dataset, TimeRange times, long snapshot, int limit);
 
     /**
      * The ingests that follow a serial, in order, whether or not they have been replaced since. Deletes, and ingests of no

@@ -103,7 +103,7 @@ final class ReplicaPair implements AutoCloseable {
     void checkMaintenanceGoesOn() {
         assertThat(apply(Command.newBuilder().setConfirm(Command.Confirm.getDefaultInstance())))
                 .isEmpty();
-        assertThat(apply(Command.newBuilder().setCollect(Command.Collect.getDefaultInstance())))
+        assertThat(apply(Command.newBuilder().setCollect(Command.CollectGarbage.getDefaultInstance())))
                 .isEmpty();
     }
 
@@ -113,7 +113,8 @@ final class ReplicaPair implements AutoCloseable {
         CatalogView view = second.view();
         view.datasets().forEach(dataset -> view.summary(dataset.name()));
         view.datasets()
-                .forEach(dataset -> view.outlines(dataset.id(), TimeRange.ALWAYS, view.version(), Integer.MAX_VALUE));
+                .forEach(dataset ->
+                        view.bucketStatistics(dataset.id(), TimeRange.ALWAYS, view.version(), Integer.MAX_VALUE));
         for (var page = view.ingestsAfter(-1, 4096); !page.isEmpty(); ) {
             page = view.ingestsAfter(page.getLast().serial(), 4096);
         }

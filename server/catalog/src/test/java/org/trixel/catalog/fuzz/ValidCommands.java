@@ -19,7 +19,7 @@ import org.trixel.catalog.Samples;
 import org.trixel.catalog.placement.SplitSettings;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.TileSplit;
-import org.trixel.catalog.state.tables.StoredMap;
+import org.trixel.catalog.state.tables.TileMapTable;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.MemberRecord;
 import org.trixel.catalog.v1.ProofSet;
@@ -94,7 +94,7 @@ final class ValidCommands {
                     .put("join", (it, command) -> command.getJoinBuilder().setMember(it.newMember()))
                     .put("restand", (it, command) -> it.drainNewMember(command))
                     .put("leave", ValidCommands::leave)
-                    .put("settle", (_, command) -> command.getSettleBuilder())
+                    .put("settle", (_, command) -> command.getAdoptSeatPlanBuilder())
                     .put("collect", (_, command) -> command.getCollectBuilder())
                     .buildOrThrow();
 
@@ -209,7 +209,7 @@ final class ValidCommands {
     }
 
     private void retain(Command.Builder command) {
-        command.getRetainBuilder()
+        command.getChangeRetentionBuilder()
                 .setVersionsMillis(1000)
                 .setJobsMillis(1000)
                 .setChangesSeen(replicas.replica().head().getExpiry().getChanges());
@@ -241,14 +241,14 @@ final class ValidCommands {
         int slot = view.tileMap().slotOf(tile);
         command.getBeginBuilder()
                 .setMapIndex(view.tileMap().index())
-                .addSplits(StoredMap.encode(new TileSplit(tile, 1, 1, Collections.nCopies(4, slot), true)))
-                .addMoves(StoredMap.encode(slot, view.tileMap().holdersOfSlot((slot + 1) % TileMap.SLOTS)));
+                .addSplits(TileMapTable.encode(new TileSplit(tile, 1, 1, Collections.nCopies(4, slot), true)))
+                .addMoves(TileMapTable.encode(slot, view.tileMap().holdersOfSlot((slot + 1) % TileMap.SLOTS)));
     }
 
-    private Command.Pending.Builder pending() {
-        Command.Begin begin = next("begin").getBegin();
+    private Command.PendingMapChanges.Builder pending() {
+        Command.BeginMapChanges begin = next("begin").getBegin();
         replicas.apply(Command.newBuilder().setBegin(begin));
-        return Command.Pending.newBuilder()
+        return Command.PendingMapChanges.newBuilder()
                 .addSlots(begin.getMoves(0).getSlot())
                 .addTiles(begin.getSplits(0).getTile());
     }

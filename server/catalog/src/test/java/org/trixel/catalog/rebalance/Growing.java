@@ -85,7 +85,7 @@ final class Growing {
     }
 
     Map<Integer, List<Member>> nextRound() {
-        return RebalancePlanner.nextRound(map, new RebalancePlanner.Terms(seats, isAble, mostArriving));
+        return RebalancePlanner.nextRound(map, new RebalancePlanner.Constraints(seats, isAble, mostArriving));
     }
 
     Stream<List<Member>> table() {

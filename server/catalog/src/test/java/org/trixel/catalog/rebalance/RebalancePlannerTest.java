@@ -222,7 +222,8 @@ class RebalancePlannerTest {
                         .size();
             }
             later = later.withHolders(moves).withMoves(Map.of(), moves.keySet());
-            moves = RebalancePlanner.nextRound(later, new RebalancePlanner.Terms(seats, _ -> true, TileMap.SLOTS));
+            moves = RebalancePlanner.nextRound(
+                    later, new RebalancePlanner.Constraints(seats, _ -> true, TileMap.SLOTS));
         } while (!moves.isEmpty());
         return copies;
     }

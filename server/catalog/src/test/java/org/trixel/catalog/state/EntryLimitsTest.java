@@ -28,7 +28,7 @@ import org.trixel.catalog.placement.TileSplit;
 import org.trixel.catalog.state.commands.JobCommands;
 import org.trixel.catalog.state.tables.CommandLimits;
 import org.trixel.catalog.state.tables.ProposalCodec;
-import org.trixel.catalog.state.tables.StoredMap;
+import org.trixel.catalog.state.tables.TileMapTable;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.ProofSet;
@@ -218,7 +218,7 @@ class EntryLimitsTest {
     @Test
     void settingsNeitherOverflowNorPileUp() {
         Command.Builder retain = Command.newBuilder();
-        retain.getRetainBuilder().setVersionsMillis(1000).setJobsMillis(Long.MAX_VALUE);
+        retain.getChangeRetentionBuilder().setVersionsMillis(1000).setJobsMillis(Long.MAX_VALUE);
         assertRefused(ErrorCode.BAD_ARGUMENT, () -> log.append(retain));
         log.confirm("job");
 
@@ -236,7 +236,7 @@ class EntryLimitsTest {
         begin.getBeginBuilder().setMapIndex(log.view.tileMap().index());
         for (Tile tile : tiles) {
             begin.getBeginBuilder()
-                    .addSplits(StoredMap.encode(new TileSplit(tile, 4, 1, Collections.nCopies(256, 0), true)));
+                    .addSplits(TileMapTable.encode(new TileSplit(tile, 4, 1, Collections.nCopies(256, 0), true)));
             switchOver.getSwitchOverBuilder().getChangesBuilder().addTiles(ModelWire.encode(tile));
         }
         log.append(begin);

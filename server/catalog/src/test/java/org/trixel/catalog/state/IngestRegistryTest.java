@@ -40,7 +40,7 @@ class IngestRegistryTest {
     @BeforeEach
     void start(@TempDir Path folder) {
         log = new TestLog(folder);
-        ingestRegistry = log.replica.custody((command, _) -> log.append(command.toBuilder()));
+        ingestRegistry = log.replica.ingests((command, _) -> log.append(command.toBuilder()));
         manifest = Samples.steps(log.view, 0, 1);
         ingest = UUID.fromString(manifest.getIngest());
         holders = log.view.tileMap().holders(TILE);
@@ -54,31 +54,31 @@ class IngestRegistryTest {
 
     @Test
     void anAbortBeforeTheCommitRefusesItAndAnyRenewal() {
-        ingestRegistry.abortIfNotRenewed(ingest, (IngestRegistry.Open) ingestRegistry.fateOf(ingest), SOON);
+        ingestRegistry.abortIfNotRenewed(ingest, (IngestRegistry.Open) ingestRegistry.stateOf(ingest), SOON);
 
         assertRefused(ErrorCode.STALE_INGEST, () -> log.commit(manifest));
         assertRefused(ErrorCode.STALE_INGEST, () -> ingestRegistry.renew(ingest, SOON));
-        assertThat(ingestRegistry.fateOf(ingest)).isEqualTo(new IngestRegistry.Aborted());
+        assertThat(ingestRegistry.stateOf(ingest)).isEqualTo(new IngestRegistry.Aborted());
         assertThat(log.view.version()).isZero();
     }
 
     @Test
     void anAbortAfterTheCommitDoesNothing() {
-        IngestRegistry.Open seen = (IngestRegistry.Open) ingestRegistry.fateOf(ingest);
+        IngestRegistry.Open seen = (IngestRegistry.Open) ingestRegistry.stateOf(ingest);
         long version = log.commit(manifest);
         long serial = log.view.index();
         ingestRegistry.abortIfNotRenewed(ingest, seen, SOON);
-        ingestRegistry.abandon(ingest, SOON);
+        ingestRegistry.abort(ingest, SOON);
         ingestRegistry.renew(ingest, SOON);
 
-        assertThat(ingestRegistry.fateOf(ingest)).isEqualTo(new IngestRegistry.Committed(serial));
+        assertThat(ingestRegistry.stateOf(ingest)).isEqualTo(new IngestRegistry.Committed(serial));
         assertThat(log.commit(manifest)).isEqualTo(version);
     }
 
     @Test
     void aRenewalVoidsAnAbortThatDidNotKnowOfIt() {
         ingestRegistry.renew(ingest, SOON);
-        IngestRegistry.Open seen = (IngestRegistry.Open) ingestRegistry.fateOf(ingest);
+        IngestRegistry.Open seen = (IngestRegistry.Open) ingestRegistry.stateOf(ingest);
         ingestRegistry.renew(ingest, SOON);
         ingestRegistry.abortIfNotRenewed(ingest, seen, SOON);
 
@@ -88,9 +88,9 @@ class IngestRegistryTest {
     @Test
     void aClientMayAbandonWhatItRenewed() {
         ingestRegistry.renew(ingest, SOON);
-        ingestRegistry.abandon(ingest, SOON);
+        ingestRegistry.abort(ingest, SOON);
 
-        assertThat(ingestRegistry.fateOf(ingest)).isEqualTo(new IngestRegistry.Aborted());
+        assertThat(ingestRegistry.stateOf(ingest)).isEqualTo(new IngestRegistry.Aborted());
     }
 
     @Test
@@ -103,7 +103,7 @@ class IngestRegistryTest {
         ingestRegistry.handoff(handoffNode, log.view.tileMap(), Map.of(hintedCopy, receipts(holders)), SOON);
         ingestRegistry.handoff(handoffNode, log.view.tileMap(), Map.of(hintedCopy, receipts(holders)), SOON);
         assertThat(hintedCopies()).isEmpty();
-        assertThat(ingestRegistry.lentTo(handoffNode, new IngestRegistry.Committed(hintedCopy.serial()), 0))
+        assertThat(ingestRegistry.hintedTiles(handoffNode, new IngestRegistry.Committed(hintedCopy.serial()), 0))
                 .isEmpty();
         assertThat(log.view
                         .ingestsAfter(0, 1)
@@ -154,7 +154,7 @@ class IngestRegistryTest {
         log.commit(manifest);
         IngestRegistry.HintedCopy hintedCopy =
                 new IngestRegistry.HintedCopy(log.view.index(), new BatchId(ingest, 0), List.of(TILE));
-        assertThat(ingestRegistry.lentTo(handoffNode, new IngestRegistry.Committed(hintedCopy.serial()), 0))
+        assertThat(ingestRegistry.hintedTiles(handoffNode, new IngestRegistry.Committed(hintedCopy.serial()), 0))
                 .containsExactly(TILE);
 
         ingestRegistry.handoff(handoffNode, log.view.tileMap(), Map.of(hintedCopy, receipts(holders)), SOON);
@@ -171,13 +171,13 @@ class IngestRegistryTest {
         IngestRegistry.HintedCopy hintedCopy =
                 new IngestRegistry.HintedCopy(log.view.index(), new BatchId(ingest, 0), List.of(TILE));
         assertThat(hintedCopies()).containsExactly(hintedCopy);
-        assertThat(ingestRegistry.hintedCopiesTo(handoffNode, Optional.of(hintedCopy), 1))
+        assertThat(ingestRegistry.hintedCopiesOn(handoffNode, Optional.of(hintedCopy), 1))
                 .isEmpty();
         return hintedCopy;
     }
 
     private List<IngestRegistry.HintedCopy> hintedCopies() {
-        return ingestRegistry.hintedCopiesTo(handoffNode, Optional.empty(), 100);
+        return ingestRegistry.hintedCopiesOn(handoffNode, Optional.empty(), 100);
     }
 
     private List<Receipt> receipts(List<Member> nodes) {

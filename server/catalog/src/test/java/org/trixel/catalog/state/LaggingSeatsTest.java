@@ -46,6 +46,7 @@ class LaggingSeatsTest {
     }
 
     private static void reportLag(TestLog log, String... seats) {
-        log.append(Command.newBuilder().setLagging(Command.Lagging.newBuilder().addAllSeats(List.of(seats))));
+        log.append(Command.newBuilder()
+                .setLagging(Command.LaggingSeats.newBuilder().addAllSeats(List.of(seats))));
     }
 }

@@ -31,7 +31,7 @@ public record MembersService(PeerNetwork network, Catalog catalog, CompletenessC
                 .flatMap(name -> named(name).stream())
                 .distinct()
                 .toList();
-        MemberWriter memberWriter = catalog.enrolment();
+        MemberWriter memberWriter = catalog.members();
         switch (request.getChangeCase()) {
             case WEIGHT ->
                 memberWriter.updateMembers(

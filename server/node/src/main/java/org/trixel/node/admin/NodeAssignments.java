@@ -31,8 +31,8 @@ public final class NodeAssignments {
                 .setWeight(federation.weight(node))
                 .setDraining(!federation.isActive(node))
                 .setSlots(slots.getOrDefault(node, 0L).intValue())
-                .setHasHintedCopies(!catalog.custody()
-                        .hintedCopiesTo(node, Optional.empty(), 1)
+                .setHasHintedCopies(!catalog.ingests()
+                        .hintedCopiesOn(node, Optional.empty(), 1)
                         .isEmpty())
                 .setVoter(voters.contains(node))
                 .build();

@@ -20,7 +20,7 @@ public record RetentionService(Catalog catalog) {
     }
 
     private Committed drop(DropRequest request) {
-        long version = catalog.keeping()
+        long version = catalog.retention()
                 .drop(
                         UUID.fromString(request.getId()),
                         request.getDataset(),
@@ -35,11 +35,11 @@ public record RetentionService(Catalog catalog) {
             RetentionStatus wanted = request.getWanted();
             RetentionPolicy policy = new RetentionPolicy(
                     Duration.ofMillis(wanted.getVersionsMillis()), Duration.ofMillis(wanted.getJobsMillis()));
-            catalog.keeping().retain(policy, wanted.getChanges(), timeout);
+            catalog.retention().setPolicy(policy, wanted.getChanges(), timeout);
         } else {
             catalog.sync(timeout);
         }
-        RetentionRegistry.State state = catalog.keeping().state();
+        RetentionRegistry.State state = catalog.retention().state();
         return RetentionStatus.newBuilder()
                 .setVersionsMillis(state.policy().versions().toMillis())
                 .setJobsMillis(state.policy().jobs().toMillis())

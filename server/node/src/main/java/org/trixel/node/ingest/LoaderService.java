@@ -62,7 +62,7 @@ public final class LoaderService {
             throw new TrixelException(ErrorCode.BAD_PIECE, "A parcel has no piece. %s", PieceVerifier.REMEDY);
         }
         // Holders refuse this too, but one that lacks the piece may not have heard of the commit yet.
-        if (catalog.custody().fateOf(batch.ingest()) instanceof IngestRegistry.Committed) {
+        if (catalog.ingests().stateOf(batch.ingest()) instanceof IngestRegistry.Committed) {
             throw WriteOnceStore.committedAlready(batch);
         }
         BatchContents contents = verifier.verify(parcel, datasetOf(request.getCut(), timeout), request.getCut());
@@ -123,7 +123,7 @@ public final class LoaderService {
             return replicator.replicate(verified.build());
         } catch (TrixelException e) {
             if (e.code() == ErrorCode.BAD_PIECE) {
-                catalog.custody().abandon(batch.ingest(), timeout);
+                catalog.ingests().abort(batch.ingest(), timeout);
             }
             throw e;
         }

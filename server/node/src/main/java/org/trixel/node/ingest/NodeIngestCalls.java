@@ -58,18 +58,18 @@ final class NodeIngestCalls implements IngestCalls {
 
     @Override
     public void renew(UUID ingest, Duration wait) {
-        catalog.custody().renew(ingest, wait);
+        catalog.ingests().renew(ingest, wait);
     }
 
     @Override
     public void abandon(UUID ingest, Duration wait) {
-        catalog.custody().abandon(ingest, wait);
+        catalog.ingests().abort(ingest, wait);
     }
 
     @Override
     public Committed commit(IngestManifest manifest) {
         committer.commit(manifest.toBuilder().setSeenVersion(seenVersion).build(), maxWait());
-        return catalog.custody()
+        return catalog.ingests()
                 .outcomeOf(UUID.fromString(manifest.getIngest()))
                 .orElseThrow();
     }

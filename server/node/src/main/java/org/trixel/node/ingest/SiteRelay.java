@@ -43,7 +43,7 @@ public final class SiteRelay {
         this.network = network;
         this.catalog = catalog;
         this.pieces = new WriteOnceStore(
-                pieces, ingest -> catalog.custody().fateOf(ingest) instanceof IngestRegistry.Committed);
+                pieces, ingest -> catalog.ingests().stateOf(ingest) instanceof IngestRegistry.Committed);
     }
 
     /** Makes as many of the copies as the site can. The sender judges whether that is enough. */

@@ -80,13 +80,13 @@ public final class StreamingIngestService {
         }
         UUID earlier = UUID.fromString(start.getEarlierAttempt());
         calls.abandon(earlier, calls.maxWait());
-        if (catalog.custody().isCommittedElsewhere(earlier, datasetId(start))) {
+        if (catalog.ingests().isCommittedElsewhere(earlier, datasetId(start))) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "'earlier_attempt' is not of an ingest into dataset '%s'. Nothing was ingested. Set it only to fail over.",
                     start.getDataset());
         }
-        return catalog.custody().outcomeOf(earlier);
+        return catalog.ingests().outcomeOf(earlier);
     }
 
     private Committed attempt(

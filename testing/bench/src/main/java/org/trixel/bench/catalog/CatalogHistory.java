@@ -89,7 +89,7 @@ final class CatalogHistory implements AutoCloseable {
                 catalog.write(commit);
             }
             for (boolean more = true; more; ) {
-                more = catalog.keeping().collect(NO_WAIT);
+                more = catalog.retention().collect(NO_WAIT);
             }
         }
     }
@@ -104,12 +104,12 @@ final class CatalogHistory implements AutoCloseable {
         Collections.shuffle(tiles, random);
         for (List<Tile> some : Lists.partition(tiles.subList(0, Math.min(count, tiles.size())), SPLITS_AT_ONCE)) {
             List<TileSplit> splits = some.stream().map(this::splitOf).toList();
-            catalog.reshaping().begin(catalog.view().tileMap(), Map.of(), splits, NO_WAIT);
+            catalog.tileMapWriter().begin(catalog.view().tileMap(), Map.of(), splits, NO_WAIT);
             ProofSet proofs = ProofSet.newBuilder()
                     .setLogIndex(catalog.view().index())
                     .addProofs(Proof.newBuilder().setSignature(signature))
                     .build();
-            catalog.reshaping().switchOver(List.of(), splits, proofs, NO_WAIT);
+            catalog.tileMapWriter().switchOver(List.of(), splits, proofs, NO_WAIT);
             checkState(catalog.view().tileMap().pendingSplits().isEmpty(), "The splits were not switched");
         }
     }

@@ -96,14 +96,14 @@ public final class Substitutes {
     }
 
     /** Likewise, by all that it depends on. */
-    public static SortedMap<Integer, List<Member>> nextRound(TileMap map, RebalancePlanner.Terms terms) {
+    public static SortedMap<Integer, List<Member>> nextRound(TileMap map, RebalancePlanner.Constraints terms) {
         List<Object> given = List.of(
                 map.federation(),
                 IntStream.range(0, TileMap.SLOTS).mapToObj(map::holdersOfSlot).toList(),
                 map.moves(),
                 terms.seats(),
-                terms.mostArriving(),
-                map.federation().members().stream().filter(terms.isAble()).toList());
+                terms.maxArriving(),
+                map.federation().members().stream().filter(terms.isAvailable()).toList());
         return ROUNDS.asMap().computeIfAbsent(given, _ -> RebalancePlanner.nextRound(map, terms));
     }
 

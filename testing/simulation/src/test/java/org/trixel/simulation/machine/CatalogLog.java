@@ -68,7 +68,7 @@ public final class CatalogLog {
 
     /** For reading only. */
     public IngestRegistry custody() {
-        return truth.custody((_, _) -> {
+        return truth.ingests((_, _) -> {
             throw new UnsupportedOperationException();
         });
     }

@@ -79,7 +79,7 @@ final class SimulatedCatalog extends LoggedCatalog {
     /** As {@code Membership} does. A registration that an earlier process proposed may yet displace this one's. */
     private void register() {
         if (view().federation().find(machine.member().name()).isEmpty()) {
-            enrolment().join(machine.member(), 1, FOR_EVER);
+            members().join(machine.member(), 1, FOR_EVER);
         }
         while (!view().federation().hasLeft(machine.member())) {
             Registration start = machine.registration();

@@ -54,7 +54,7 @@ record Copies(Cluster cluster) {
     List<Tile> lentTo(Machine machine, StoredBatch batch) {
         return cluster.log()
                 .custody()
-                .lentTo(
+                .hintedTiles(
                         machine.member(),
                         new IngestRegistry.Committed(batch.serial()),
                         batch.id().number());

@@ -70,7 +70,7 @@ final class Reshaper {
         split(catalog, leaf);
         if (dice.chance(0.3)) {
             InterruptibleWaits.sleep(dice.millis(50, 2000));
-            catalog.reshaping().cancel(List.of(), catalog.view().tileMap().pendingSplits(), TIMEOUT);
+            catalog.tileMapWriter().cancel(List.of(), catalog.view().tileMap().pendingSplits(), TIMEOUT);
             InterruptibleWaits.sleep(dice.millis(50, 2000));
             split(catalog, leaf);
         }
@@ -83,7 +83,7 @@ final class Reshaper {
         move(catalog, slot, next);
         if (dice.chance(0.3)) {
             InterruptibleWaits.sleep(dice.millis(50, 2000));
-            catalog.reshaping().cancel(List.of(slot), List.of(), TIMEOUT);
+            catalog.tileMapWriter().cancel(List.of(slot), List.of(), TIMEOUT);
             InterruptibleWaits.sleep(dice.millis(50, 2000));
             move(catalog, slot, next);
         } else if (dice.chance(0.6)) {
@@ -106,7 +106,7 @@ final class Reshaper {
             List<Integer> slots = TileSplit.childrenOf(leaf, shape.levels(), shape.parts()).stream()
                     .map(_ -> drawSlotAtTheSitesOf(map, leaf))
                     .toList();
-            catalog.reshaping()
+            catalog.tileMapWriter()
                     .begin(
                             map,
                             Map.of(),
@@ -131,7 +131,7 @@ final class Reshaper {
         if (!map.moves().containsKey(slot)
                 && !map.holdersOfSlot(slot).equals(next)
                 && next.stream().allMatch(map.federation()::isActive)) {
-            catalog.reshaping().begin(map, Map.of(slot, next), List.of(), TIMEOUT);
+            catalog.tileMapWriter().begin(map, Map.of(slot, next), List.of(), TIMEOUT);
         }
     }
 

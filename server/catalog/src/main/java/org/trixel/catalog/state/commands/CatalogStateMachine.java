@@ -66,7 +66,7 @@ public final class CatalogStateMachine {
         Command command = Command.getDefaultInstance();
         try {
             command = ProposalCodec.unpack(entry.getProposal(), budget);
-            RefusalTable.repeat(store, command);
+            RefusalTable.checkNotRefusedBefore(store, command);
             ReserveQuotas.check(store, before, command);
             ReserveQuotas.charge(before, transition.head(), command);
             head = transition.head().build();
@@ -95,7 +95,7 @@ public final class CatalogStateMachine {
     private long run(Command command, StateView before, StateTransition transition) {
         DatasetCommands datasets = new DatasetCommands(transition, before.datasetsByName());
         Federation federation = before.federation();
-        MemberCommands members = new MemberCommands(transition, before.roll());
+        MemberCommands members = new MemberCommands(transition, before.memberRegistry());
         return switch (command.getKindCase()) {
             case CREATE -> datasets.create(command.getCreate(), before.droppedDatasets());
             case BEGIN_WIDENING -> datasets.beginWidening(command.getBeginWidening());
@@ -109,7 +109,7 @@ public final class CatalogStateMachine {
                 yield 0;
             }
             case CONFIRM -> JobCommands.confirm(transition, datasets.byName(), command.getConfirm());
-            case RETAIN -> VersionHorizon.retain(transition, command.getRetain());
+            case CHANGE_RETENTION -> VersionHorizon.changeRetention(transition, command.getChangeRetention());
             case COLLECT ->
                 new GarbageCollection(transition).collect(datasets.byName().values());
             case REGISTER -> DiskTable.register(transition, federation, command.getRegister());
@@ -124,7 +124,7 @@ public final class CatalogStateMachine {
             case JOIN -> members.join(command.getJoin());
             case UPDATE_MEMBERS -> members.updateMembers(command.getUpdateMembers());
             case LEAVE -> members.leave(command.getLeave());
-            case SETTLE -> members.settle();
+            case ADOPT_SEAT_PLAN -> members.adoptSeatPlan();
             case DISK_REPORT -> ReserveQuotas.report(transition, command.getDiskReport());
             case LAGGING ->
                 transition

@@ -107,7 +107,7 @@ public final class CommitCommands {
             commitCommands.count(source, -1);
         }
         commitCommands.put(merged);
-        new HintedCopyCommands(transition).list(merged);
+        new HintedCopyCommands(transition).index(merged);
         commitCommands.relocate(sources, merged);
         commitCommands.finish(transition.head().getVersion());
     }
@@ -181,7 +181,7 @@ public final class CommitCommands {
                 }
             }
             put(batch.setSerial(serial()).setVersion(version).build());
-            new HintedCopyCommands(transition).list(batch);
+            new HintedCopyCommands(transition).index(batch);
         }
         long[] places = placed.build().sorted().toArray();
         StoreKey prefix = CatalogTable.UNITS.key.and(dataset.id());

@@ -38,14 +38,14 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
     /** A unit that was hidden while the pieces were being built is hidden in the merged batch too. */
     long compact(Command.Compact compact) {
         UUID id = UUID.fromString(compact.getId());
-        if (LeaseCommands.fateOf(transition.store(), id) instanceof IngestRegistry.Committed) {
+        if (LeaseCommands.stateOf(transition.store(), id) instanceof IngestRegistry.Committed) {
             return transition.head().getVersion();
         }
         LeaseCommands.end(transition, id);
         List<BatchRecord> sources = sources(compact.getSourcesList());
         Dataset dataset = datasets.current(sources.getFirst().getDataset());
         checkNotWidened(dataset, compact);
-        MergedRecord union = new MergedRecord(sources.getFirst());
+        CompactedRecord union = new CompactedRecord(sources.getFirst());
         Streams.forEachPair(
                 sources.stream(), compact.getSourcesList().stream(), (batch, source) -> add(union, batch, source));
         BatchRecord merged = union.toRecord()
@@ -102,7 +102,7 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
         return KeyValueStore.parse(record, BatchRecord.parser());
     }
 
-    private void add(MergedRecord union, BatchRecord batch, MergeSource source) {
+    private void add(CompactedRecord union, BatchRecord batch, MergeSource source) {
         long horizon = transition.head().getExpiry().getHorizon();
         transition.budget().chargeHeap((long) HEAP_BYTES_A_UNIT * source.getUnitsCount());
         Set<Integer> kept = ImmutableSet.copyOf(source.getUnitsList());
@@ -131,7 +131,8 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
                                 .setVersion(head.getVersion())
                                 .setSerial(merged.getSerial())
                                 .build());
-        CompactionState.Builder state = head.setLastMerge(merged.getSerial()).getCompactionBuilder();
+        CompactionState.Builder state =
+                head.setLastCompaction(merged.getSerial()).getCompactionBuilder();
         state.setBatchesMade(state.getBatchesMade() + 1)
                 .setBatchesReplaced(state.getBatchesReplaced() + sources.size())
                 .setBytesWritten(state.getBytesWritten() + merged.getBytes());

@@ -83,10 +83,10 @@ final class GarbageCollection {
         }
         DropRecord.Builder after = drop.toBuilder().setIsCondemned(true);
         transition.pendingWrites().remove(CatalogTable.DROPPED_DATASETS.key.and(id));
-        clear(CatalogTable.TIMES.key.and(id), drop.getLastTimeRow(), this::removeBatch)
+        clear(CatalogTable.TIME_INDEX.key.and(id), drop.getLastTimeRow(), this::removeBatch)
                 .ifPresent(after::setLastTimeRow);
         clear(CatalogTable.UNITS.key.and(id), drop.getLastUnitRow(), _ -> {}).ifPresent(after::setLastUnitRow);
-        clear(CatalogTable.OUTLINES.key.and(id), ByteString.EMPTY, _ -> {});
+        clear(CatalogTable.BUCKET_STATISTICS.key.and(id), ByteString.EMPTY, _ -> {});
         clear(CatalogTable.TOMBSTONES.key.and(id), ByteString.EMPTY, _ -> {});
         if (rowsLeft > 0) {
             after.clearLastTimeRow().clearLastUnitRow();

@@ -27,11 +27,11 @@ import org.trixel.protocol.v1.TileSetProto;
  */
 public record HintedCopyCommands(StateTransition transition) {
     public static StoreKey keyOf(String node, long serial, int number) {
-        return CatalogTable.HANDOFF_NODES.key.and(node).and(serial).and(number);
+        return CatalogTable.HINTED_COPIES.key.and(node).and(serial).and(number);
     }
 
     /** Every node keeps timeless tiles for good, so those are not listed. A batch of long steps has both kinds. */
-    void list(BatchRecordOrBuilder batch) {
+    void index(BatchRecordOrBuilder batch) {
         for (BatchRecord.HandoffNode handoffNode : batch.getHandoffNodesList()) {
             List<Tile> lent = transition.tiles().decode(handoffNode.getTiles()).stream()
                     .filter(tile -> !tile.isTimeless())
@@ -50,14 +50,14 @@ public record HintedCopyCommands(StateTransition transition) {
     }
 
     /** Adds to a batch's hinted copies. */
-    void lend(BatchRecord batch, Map<String, List<Tile>> tilesByNode) {
+    void add(BatchRecord batch, Map<String, List<Tile>> tilesByNode) {
         Map<String, TileSetProto> all = new TreeMap<>();
         batch.getHandoffNodesList().forEach(handoffNode -> all.put(handoffNode.getNode(), handoffNode.getTiles()));
         tilesByNode.forEach((node, tiles) -> all.merge(node, TileSetWire.encode(tiles), TileSetWire::union));
         BatchRecord.Builder after = batch.toBuilder().clearHandoffNodes();
         all.forEach(
                 (node, tiles) -> after.addHandoffNodesBuilder().setNode(node).setTiles(tiles));
-        list(after);
+        index(after);
         transition
                 .pendingWrites()
                 .put(CommitCommands.batchKey(batch.getSerial(), batch.getId().getNumber()), after.build());
@@ -77,15 +77,15 @@ public record HintedCopyCommands(StateTransition transition) {
                         .filter(tile -> !transition.tiles().leaves(transition.map(), List.of(tile)).stream()
                                 .allMatch(leaf -> isSafeWithItsHolders(leaf, copies)))
                         .toList();
-                relist(node, batch, kept);
+                keepOnly(node, batch, kept);
             });
         }
         return transition.head().getVersion();
     }
 
     /** Ends all of a node's hinted copies. The caller must know that they are not needed. */
-    void writeOff(String node) {
-        StoreKey hintedCopies = CatalogTable.HANDOFF_NODES.key.and(node);
+    void removeAllOn(String node) {
+        StoreKey hintedCopies = CatalogTable.HINTED_COPIES.key.and(node);
         transition.store().scan(hintedCopies, hintedCopies.end(), (key, _) -> {
             transition.pendingWrites().remove(key);
             return true;
@@ -112,7 +112,7 @@ public record HintedCopyCommands(StateTransition transition) {
                 && transition.copyRule().isMet(holders);
     }
 
-    private void relist(String node, Command.Handoff.Batch batch, List<Tile> kept) {
+    private void keepOnly(String node, Command.Handoff.Batch batch, List<Tile> kept) {
         StoreKey batchKey = CommitCommands.batchKey(batch.getSerial(), batch.getNumber());
         BatchRecord before =
                 transition.store().get(batchKey, BatchRecord.parser()).orElseThrow();

@@ -115,7 +115,7 @@ public final class JobCommands {
 
     /** The oldest snapshot in a range at which a job that is kept reads a dataset. */
     static Optional<Long> oldestSnapshot(StoreReader store, String dataset, long from, long before) {
-        StoreKey prefix = CatalogTable.PINS.key.and(dataset);
+        StoreKey prefix = CatalogTable.SNAPSHOT_PINS.key.and(dataset);
         List<Long> found = new ArrayList<>();
         if (from < before) {
             store.scan(prefix.and(from), prefix.and(before), (pin, _) -> !found.add(pin.numberAfter(prefix)));
@@ -207,7 +207,7 @@ public final class JobCommands {
 
     private static List<StoreKey> pins(JobRecord job) {
         return job.getDatasetsList().stream()
-                .map(dataset -> CatalogTable.PINS
+                .map(dataset -> CatalogTable.SNAPSHOT_PINS
                         .key
                         .and(dataset)
                         .and(job.getSnapshot())

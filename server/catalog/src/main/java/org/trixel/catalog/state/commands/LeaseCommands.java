@@ -20,7 +20,7 @@ public final class LeaseCommands {
     private LeaseCommands() {}
 
     /** The store may move on between the reads, but an ending is final, and a stale lease aborts nothing. */
-    public static IngestRegistry.Fate fateOf(StoreReader store, UUID ingest) {
+    public static IngestRegistry.Fate stateOf(StoreReader store, UUID ingest) {
         Optional<IngestRecord> committed = store.get(key(CatalogTable.INGEST_IDS, ingest), IngestRecord.parser());
         if (committed.isPresent()) {
             return new IngestRegistry.Committed(committed.get().getSerial());
@@ -31,10 +31,10 @@ public final class LeaseCommands {
                         store.number(key(CatalogTable.LEASES, ingest)).orElse(0L));
     }
 
-    static long renew(StateTransition transition, Command.Renew renew) {
+    static long renew(StateTransition transition, Command.RenewLease renew) {
         UUID ingest = UUID.fromString(renew.getIngest());
         checkNotAborted(transition.store(), ingest);
-        if (fateOf(transition.store(), ingest) instanceof IngestRegistry.Open) {
+        if (stateOf(transition.store(), ingest) instanceof IngestRegistry.Open) {
             transition
                     .pendingWrites()
                     .put(key(CatalogTable.LEASES, ingest), transition.head().getIndex());
@@ -44,7 +44,7 @@ public final class LeaseCommands {
 
     static long abort(StateTransition transition, Command.Abort abort) {
         UUID ingest = UUID.fromString(abort.getIngest());
-        if (fateOf(transition.store(), ingest) instanceof IngestRegistry.Open(long lease)
+        if (stateOf(transition.store(), ingest) instanceof IngestRegistry.Open(long lease)
                 && (!abort.hasLease() || abort.getLease() == lease)) {
             end(transition, ingest);
             transition.pendingWrites().put(key(CatalogTable.ABORTED_INGESTS, ingest), new byte[0]);

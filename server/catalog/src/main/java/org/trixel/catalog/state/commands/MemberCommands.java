@@ -67,7 +67,7 @@ public record MemberCommands(StateTransition transition, MemberRegistry memberRe
         for (MemberRecord record : updateMembers.getMembersList()) {
             Member member = federation.member(record.getName());
             if (!federation.hasLeft(member)) {
-                federation = federation.with(member, MemberRegistry.standingOf(record));
+                federation = federation.with(member, MemberRegistry.settingsOf(record));
             } else if (!record.getDraining()) {
                 throw refusal("Node %s has left the federation. Its machine can join again, as a new node.", member);
             }
@@ -97,7 +97,7 @@ public record MemberCommands(StateTransition transition, MemberRegistry memberRe
         leaving.forEach(this::checkDrained);
         checkProven(leave.getProofs(), leaving);
         for (Member node : leaving) {
-            new HintedCopyCommands(transition).writeOff(node.name());
+            new HintedCopyCommands(transition).removeAllOn(node.name());
             federation = federation.without(node);
         }
         return save(federation);
@@ -133,7 +133,7 @@ public record MemberCommands(StateTransition transition, MemberRegistry memberRe
         }
     }
 
-    long settle() {
+    long adoptSeatPlan() {
         SeatPlan next = memberRegistry.seats().next(memberRegistry.federation());
         if (next.isMetBy(voters(), transition.map())) {
             MemberRegistry.save(transition, memberRegistry.federation(), next);

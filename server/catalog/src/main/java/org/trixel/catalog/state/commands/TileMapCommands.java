@@ -16,7 +16,7 @@ import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.TileSplit;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.StateTransition;
-import org.trixel.catalog.state.tables.StoredMap;
+import org.trixel.catalog.state.tables.TileMapTable;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.Command;
@@ -44,7 +44,7 @@ record TileMapCommands(StateTransition transition) {
 
     private static final int STEPS_A_CHILD = 8;
 
-    long begin(Command.Begin begin) {
+    long begin(Command.BeginMapChanges begin) {
         TileMap map = transition.map();
         if (begin.getMapIndex() != map.index()) {
             throw new TrixelException(ErrorCode.STALE_MAP, "The tile map has changed meanwhile. Try again.");
@@ -87,20 +87,20 @@ record TileMapCommands(StateTransition transition) {
                 });
     }
 
-    long cancel(Command.Pending changes) {
+    long cancel(Command.PendingMapChanges changes) {
         TileMap map = transition.map();
         List<Integer> slots = pendingMoves(changes).toList();
         List<Tile> tiles = pendingSplits(changes).map(TileSplit::tile).toList();
         if (!slots.isEmpty() || !tiles.isEmpty()) {
             slots.forEach(slot -> transition.pendingWrites().remove(CatalogTable.MOVES.key.and(slot)));
-            tiles.forEach(tile -> transition.pendingWrites().remove(StoredMap.keyOf(tile)));
+            tiles.forEach(tile -> transition.pendingWrites().remove(TileMapTable.keyOf(tile)));
             transition.setMap(map.withMoves(Map.of(), slots).withSplits(List.of(), tiles));
         }
         return transition.map().index();
     }
 
     /** Leaves pending the changes that fall short, without harm to the others. */
-    long switchOver(Command.Switch command) {
+    long switchOver(Command.SwitchMapChanges command) {
         TileMap before = transition.map();
         CompletenessProofs proofs = CompletenessProofs.stillValid(transition, command.getProofs());
         Map<Integer, List<Member>> moved = new TreeMap<>();
@@ -114,19 +114,20 @@ record TileMapCommands(StateTransition transition) {
         if (!moved.isEmpty() || !split.isEmpty()) {
             moved.forEach((slot, holders) -> {
                 transition.pendingWrites().remove(CatalogTable.MOVES.key.and(slot));
-                transition.pendingWrites().put(CatalogTable.HOLDERS.key.and(slot), StoredMap.encode(slot, holders));
+                transition.pendingWrites().put(CatalogTable.HOLDERS.key.and(slot), TileMapTable.encode(slot, holders));
             });
             split.forEach(this::put);
             transition.setMap(before.withHolders(moved)
                     .withMoves(Map.of(), moved.keySet())
                     .withSplits(split, List.of()));
-            forEachBatchAfter(command.getProofs().getLogIndex(), batch -> lendToFormerHolders(batch, before));
+            forEachBatchAfter(
+                    command.getProofs().getLogIndex(), batch -> addHintedCopiesOnFormerHolders(batch, before));
         }
         return transition.map().index();
     }
 
     /** The proofs say nothing of a later batch, so it stays where it is until it is handed back. */
-    private void lendToFormerHolders(BatchRecord batch, TileMap before) {
+    private void addHintedCopiesOnFormerHolders(BatchRecord batch, TileMap before) {
         Map<String, List<Tile>> hintedCopies = new TreeMap<>();
         List<Tile> leaves = transition.tiles().leaves(before, transition.tiles().decode(batch.getFootprint()));
         transition.budget().chargeSteps((long) STEPS_A_CHILD * leaves.size());
@@ -138,7 +139,7 @@ record TileMapCommands(StateTransition transition) {
                                 .computeIfAbsent(holder.name(), _ -> new ArrayList<>())
                                 .add(leaf)));
         if (!hintedCopies.isEmpty()) {
-            new HintedCopyCommands(transition).lend(batch, hintedCopies);
+            new HintedCopyCommands(transition).add(batch, hintedCopies);
         }
     }
 
@@ -156,13 +157,13 @@ record TileMapCommands(StateTransition transition) {
                 });
     }
 
-    private Stream<Integer> pendingMoves(Command.Pending changes) {
+    private Stream<Integer> pendingMoves(Command.PendingMapChanges changes) {
         return changes.getSlotsList().stream()
                 .filter(transition.map().moves()::containsKey)
                 .distinct();
     }
 
-    private Stream<TileSplit> pendingSplits(Command.Pending changes) {
+    private Stream<TileSplit> pendingSplits(Command.PendingMapChanges changes) {
         return changes.getTilesList().stream()
                 .flatMap(tile -> transition.map().splitOf(ModelWire.decode(tile)).stream())
                 .filter(TileSplit::isPending)
@@ -181,7 +182,7 @@ record TileMapCommands(StateTransition transition) {
                 .budget()
                 .chargeSteps((long) move.getHoldersCount()
                         * map.federation().members().size());
-        List<Member> holders = StoredMap.holdersOf(move, map.federation());
+        List<Member> holders = TileMapTable.holdersOf(move, map.federation());
         checkNoneIs(holders, map.federation()::hasLeft, "has left");
         checkArgument(move.getSlot() >= 0 && move.getSlot() < TileMap.SLOTS, "there is no slot %s", move.getSlot());
         checkArgument(!map.moves().containsKey(move.getSlot()), "slot %s is moving already", move.getSlot());
@@ -205,7 +206,7 @@ record TileMapCommands(StateTransition transition) {
     private TileSplit checked(SplitRecord record) {
         TileMap map = transition.map();
         checkArgument(record.getSlotsCount() <= TileSplit.MAX_CHILDREN, "a split has too many slots");
-        TileSplit split = charged(StoredMap.decode(record));
+        TileSplit split = charged(TileMapTable.decode(record));
         Tile tile = split.tile();
         checkArgument(
                 split.isPending()
@@ -224,7 +225,7 @@ record TileMapCommands(StateTransition transition) {
     }
 
     private void put(TileSplit split) {
-        transition.pendingWrites().put(StoredMap.keyOf(split.tile()), StoredMap.encode(split));
+        transition.pendingWrites().put(TileMapTable.keyOf(split.tile()), TileMapTable.encode(split));
     }
 
     private static Set<String> sitesOf(List<Member> nodes) {

@@ -33,7 +33,7 @@ public final class VersionHorizon {
     }
 
     /** A repeat that comes late must not undo a later change: a shorter time would remove data for good. */
-    static long retain(StateTransition transition, Command.Retain retain) {
+    static long changeRetention(StateTransition transition, Command.ChangeRetention retain) {
         RetentionPolicy wanted = new RetentionPolicy(
                 Duration.ofMillis(retain.getVersionsMillis()), Duration.ofMillis(retain.getJobsMillis()));
         Head.Builder head = transition.head();

@@ -13,12 +13,12 @@ import org.trixel.model.error.TrixelException;
  * batch, or neither, so it is repeated. The lock only keeps a long search from being interrupted for ever. Thread-safe.
  */
 public final class CompactionReadGuard {
-    private final LongSupplier lastMerge;
+    private final LongSupplier lastCompaction;
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
     /** @param lastMerge reads the store, where it changes in the same write as the rows */
     CompactionReadGuard(LongSupplier lastMerge) {
-        this.lastMerge = lastMerge;
+        this.lastCompaction = lastMerge;
     }
 
     <T> T read(Supplier<T> search) {
@@ -46,12 +46,12 @@ public final class CompactionReadGuard {
     }
 
     private <T> Optional<T> attempt(Supplier<T> search) {
-        long before = lastMerge.getAsLong();
+        long before = lastCompaction.getAsLong();
         try {
             T found = search.get();
-            return lastMerge.getAsLong() == before ? Optional.of(found) : Optional.empty();
+            return lastCompaction.getAsLong() == before ? Optional.of(found) : Optional.empty();
         } catch (TrixelException e) {
-            if (lastMerge.getAsLong() == before) {
+            if (lastCompaction.getAsLong() == before) {
                 throw e;
             }
             return Optional.empty();

@@ -39,7 +39,7 @@ import org.trixel.catalog.state.tables.DropTable;
 import org.trixel.catalog.state.tables.EntryBudget;
 import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.state.tables.StateFormat;
-import org.trixel.catalog.state.tables.StoredMap;
+import org.trixel.catalog.state.tables.TileMapTable;
 import org.trixel.catalog.state.tables.TimeIndex;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.StoreKey;
@@ -92,7 +92,7 @@ public final class StateView implements CatalogView {
                 Comparator.comparingLong(Place::serial).thenComparingInt(Place::number);
     }
 
-    private record Search(String dataset, TimeRange times, long snapshot, long lastMerge) {}
+    private record Search(String dataset, TimeRange times, long snapshot, long lastCompaction) {}
 
     private record Answer(List<StoredBatch> batches, long heapBytes) {}
 
@@ -102,7 +102,7 @@ public final class StateView implements CatalogView {
     private final Federation initialMembers;
     private final TileMap firstMap;
     private final CompactionReadGuard compactionReadGuard =
-            new CompactionReadGuard(() -> storedHead().getLastMerge());
+            new CompactionReadGuard(() -> storedHead().getLastCompaction());
     private final Cache<Place, LoadedBatch> batches = Caffeine.newBuilder()
             .executor(Runnable::run)
             .softValues()
@@ -163,7 +163,7 @@ public final class StateView implements CatalogView {
     }
 
     public void publish(Head head, TileMap map) {
-        published = new Published(head, published.datasets(), published.dropped(), roll(), map);
+        published = new Published(head, published.datasets(), published.dropped(), memberRegistry(), map);
     }
 
     public void publishFromStore() {
@@ -195,7 +195,7 @@ public final class StateView implements CatalogView {
     }
 
     private TileMap storedMap(MemberRegistry memberRegistry) {
-        return StoredMap.load(store, firstMap.withFederation(memberRegistry.federation()), storedHead());
+        return TileMapTable.load(store, firstMap.withFederation(memberRegistry.federation()), storedHead());
     }
 
     public Head head() {
@@ -206,7 +206,7 @@ public final class StateView implements CatalogView {
         return compactionReadGuard;
     }
 
-    public MemberRegistry roll() {
+    public MemberRegistry memberRegistry() {
         return published.memberRegistry();
     }
 
@@ -327,12 +327,12 @@ public final class StateView implements CatalogView {
 
     @Override
     public Federation federation() {
-        return roll().federation();
+        return memberRegistry().federation();
     }
 
     @Override
     public SeatPlan seatPlan() {
-        return roll().seats();
+        return memberRegistry().seats();
     }
 
     @Override
@@ -341,7 +341,7 @@ public final class StateView implements CatalogView {
         if (datasetById(dataset).isEmpty()) {
             DropTable.checkNotCondemned(store, dataset);
         }
-        Search search = new Search(dataset, times, snapshot, head().getLastMerge());
+        Search search = new Search(dataset, times, snapshot, head().getLastCompaction());
         Answer known = answers.getIfPresent(search);
         Answer answer = known != null ? known : searchOnce(search);
         MemoryAccount.current().raiseTo(MemoryUse.BATCHES, answer.heapBytes());
@@ -386,7 +386,7 @@ public final class StateView implements CatalogView {
     }
 
     @Override
-    public List<BucketStatistics> outlines(String dataset, TimeRange times, long snapshot, int limit) {
+    public List<BucketStatistics> bucketStatistics(String dataset, TimeRange times, long snapshot, int limit) {
         VersionHorizon.checkKept(headAt(snapshot), snapshot);
         List<BucketStatistics> outlines = BucketStatisticsTable.search(store, dataset, times, snapshot, limit);
         if (!outlines.isEmpty()) {

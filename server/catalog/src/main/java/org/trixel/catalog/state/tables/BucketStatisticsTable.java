@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.BatchRecord;
-import org.trixel.catalog.v1.OutlineRecord;
+import org.trixel.catalog.v1.BucketStatisticsRecord;
 import org.trixel.catalog.view.BucketStatistics;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.time.TimeRange;
@@ -34,7 +34,7 @@ public final class BucketStatisticsTable {
         long bytes;
         final SortedMap<Long, Integer> steps = new TreeMap<>();
 
-        Sums(OutlineRecord row) {
+        Sums(BucketStatisticsRecord row) {
             cells = row.getCells();
             bytes = row.getBytes();
             for (int edge = 0; edge < row.getEdgesCount(); edge++) {
@@ -46,9 +46,9 @@ public final class BucketStatisticsTable {
             steps.merge(trixel, by, (one, other) -> one + other == 0 ? null : one + other);
         }
 
-        OutlineRecord.Builder toRow() {
-            OutlineRecord.Builder row =
-                    OutlineRecord.newBuilder().setCells(cells).setBytes(bytes);
+        BucketStatisticsRecord.Builder toRow() {
+            BucketStatisticsRecord.Builder row =
+                    BucketStatisticsRecord.newBuilder().setCells(cells).setBytes(bytes);
             int count = 0;
             for (Map.Entry<Long, Integer> step : steps.entrySet()) {
                 count += step.getValue();
@@ -68,7 +68,7 @@ public final class BucketStatisticsTable {
             KeyValueStore store, String dataset, TimeRange times, long snapshot, int limit) {
         List<BucketStatistics> outlines = new ArrayList<>();
         store.scan(keyOf(dataset, times.start()), keyOf(dataset, times.end()), (key, value) -> {
-            OutlineRecord row = KeyValueStore.parse(value, OutlineRecord.parser());
+            BucketStatisticsRecord row = KeyValueStore.parse(value, BucketStatisticsRecord.parser());
             if (row.getEnd() <= times.end() && row.getVersion() <= snapshot) {
                 TimeRange bucket = new TimeRange(key.numberFromEnd(0), row.getEnd());
                 outlines.add(new BucketStatistics(
@@ -122,21 +122,21 @@ public final class BucketStatisticsTable {
     }
 
     private Sums stored(TimeRange bucket) {
-        OutlineRecord row = transition
+        BucketStatisticsRecord row = transition
                 .store()
-                .get(keyOf(dataset, bucket.start()), OutlineRecord.parser())
-                .orElse(OutlineRecord.getDefaultInstance());
+                .get(keyOf(dataset, bucket.start()), BucketStatisticsRecord.parser())
+                .orElse(BucketStatisticsRecord.getDefaultInstance());
         transition.budget().chargeHeap(HEAP_BYTES_A_BUCKET + (long) HEAP_BYTES_AN_EDGE * row.getEdgesCount());
         return new Sums(row);
     }
 
-    private static int countOf(OutlineRecord row, Trixel trixel) {
+    private static int countOf(BucketStatisticsRecord row, Trixel trixel) {
         int found = Collections.binarySearch(row.getEdgesList(), trixel.id());
         int edge = found >= 0 ? found : -found - 2;
         return edge < 0 ? 0 : row.getCounts(edge);
     }
 
     private static StoreKey keyOf(String dataset, long start) {
-        return CatalogTable.OUTLINES.key.and(dataset).and(start);
+        return CatalogTable.BUCKET_STATISTICS.key.and(dataset).and(start);
     }
 }

@@ -23,7 +23,7 @@ public enum CatalogTable {
     /** Serial, batch number → {@code BatchRecord}. */
     BATCHES(9),
     /** See {@link TimeIndex}. */
-    TIMES(10),
+    TIME_INDEX(10),
     /** Job id → {@code JobRecord}. */
     JOBS(11),
     /** Clock at the confirmation, log index, place in the entry → job id. */
@@ -33,7 +33,7 @@ public enum CatalogTable {
     /** Ingest id → nothing, for those that may never commit. */
     ABORTED_INGESTS(14),
     /** Node, serial, batch number → the {@code TileSetProto} for which it still stands in. */
-    HANDOFF_NODES(15),
+    HINTED_COPIES(15),
     /** Tile → {@code SplitRecord}. */
     SPLITS(16),
     /** Slot → {@code SlotRecord}, for those that have moved since the bootstrap. */
@@ -41,13 +41,13 @@ public enum CatalogTable {
     /** Slot → {@code SlotRecord} of its next holders, while its move is pending. */
     MOVES(18),
     /** See {@link DeadSpaceIndex}. */
-    WASTE(19),
+    DEAD_SPACE(19),
     /** The one {@code MemberRegistryRecord}. */
-    ROLL(25),
+    MEMBERS(25),
     /** Version → the clock when it was made, until the version before it has expired. */
     VERSION_AGES(21),
     /** Dataset, snapshot, job id → nothing, for each job that is kept. */
-    PINS(22),
+    SNAPSHOT_PINS(22),
     /** The version that hid its last unit, serial, batch number → nothing. */
     HIDDEN_BATCHES(23),
     /** Dataset → {@code DropRecord}. */
@@ -68,8 +68,8 @@ public enum CatalogTable {
     SPENT_JOB_IDS(40),
     /** Clock when it was forgotten, job id → job id. */
     SPENT_JOB_AGES(41),
-    /** Dataset, start of a bucket → {@code OutlineRecord}. */
-    OUTLINES(50),
+    /** Dataset, start of a bucket → {@code BucketStatisticsRecord}. */
+    BUCKET_STATISTICS(50),
     /** Dataset, version → the {@code DeleteRequest}'s units. See {@code WriteConflicts}. */
     TOMBSTONES(51),
     /** Request id and dataset name → why it was refused. */

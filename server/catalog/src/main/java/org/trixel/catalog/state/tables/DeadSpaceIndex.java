@@ -34,8 +34,8 @@ public final class DeadSpaceIndex {
     /** The longest waiting first, until the visitor returns false. */
     public static void visit(KeyValueStore store, long horizon, Predicate<BatchRecord> visitor) {
         store.scan(
-                CatalogTable.WASTE.key,
-                CatalogTable.WASTE.key.and(horizon + 1),
+                CatalogTable.DEAD_SPACE.key,
+                CatalogTable.DEAD_SPACE.key.and(horizon + 1),
                 (key, _) -> store.get(
                                 CommitCommands.batchKey(key.numberFromEnd(1), key.numberFromEnd(0)),
                                 BatchRecord.parser())
@@ -50,7 +50,7 @@ public final class DeadSpaceIndex {
                 .sorted()
                 .skip(Math.ceilDiv(batch.getUnitsCount(), SHARE) - 1)
                 .findFirst()
-                .map(version -> CatalogTable.WASTE
+                .map(version -> CatalogTable.DEAD_SPACE
                         .key
                         .and(version)
                         .and(batch.getSerial())

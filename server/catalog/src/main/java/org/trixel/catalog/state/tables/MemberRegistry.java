@@ -19,7 +19,7 @@ import org.trixel.model.tile.Tiling;
  */
 public record MemberRegistry(long index, Federation federation, SeatPlan seats) {
     public static MemberRegistry load(KeyValueStore store, Federation initialMembers) {
-        return store.get(CatalogTable.ROLL.key, MemberRegistryRecord.parser())
+        return store.get(CatalogTable.MEMBERS.key, MemberRegistryRecord.parser())
                 .map(record -> decode(record, initialMembers.tiling()))
                 .orElseGet(() -> new MemberRegistry(0, initialMembers, SeatPlan.of(InitialVoters.of(initialMembers))));
     }
@@ -30,7 +30,7 @@ public record MemberRegistry(long index, Federation federation, SeatPlan seats) 
                 .putAllSeatsBySite(seats.seatsBySite());
         federation.members().forEach(member -> record.addMembers(encode(member, federation.standing(member))));
         federation.gone().forEach(member -> record.addGone(encode(member, MemberSettings.DEFAULT)));
-        transition.pendingWrites().put(CatalogTable.ROLL.key, record.build());
+        transition.pendingWrites().put(CatalogTable.MEMBERS.key, record.build());
     }
 
     public static MemberRecord encode(Member member, MemberSettings memberSettings) {
@@ -49,14 +49,14 @@ public record MemberRegistry(long index, Federation federation, SeatPlan seats) 
         return new Member(record.getName(), record.getSite(), record.getHost(), record.getPort(), record.getRaftPort());
     }
 
-    public static MemberSettings standingOf(MemberRecord record) {
+    public static MemberSettings settingsOf(MemberRecord record) {
         return new MemberSettings(record.getWeight(), record.getDraining());
     }
 
     private static MemberRegistry decode(MemberRegistryRecord record, Tiling tiling) {
         Map<String, MemberSettings> standings = record.getMembersList().stream()
-                .filter(member -> !standingOf(member).equals(MemberSettings.DEFAULT))
-                .collect(Collectors.toUnmodifiableMap(MemberRecord::getName, MemberRegistry::standingOf));
+                .filter(member -> !settingsOf(member).equals(MemberSettings.DEFAULT))
+                .collect(Collectors.toUnmodifiableMap(MemberRecord::getName, MemberRegistry::settingsOf));
         Federation federation = new Federation(
                 record.getMembersList().stream().map(MemberRegistry::memberOf).toList(),
                 tiling,

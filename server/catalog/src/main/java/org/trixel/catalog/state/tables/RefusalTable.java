@@ -17,7 +17,7 @@ import org.trixel.model.error.TrixelException;
 public final class RefusalTable {
     private RefusalTable() {}
 
-    public static void repeat(KeyValueStore store, Command command) {
+    public static void checkNotRefusedBefore(KeyValueStore store, Command command) {
         keyOf(command).flatMap(store::get).ifPresent(message -> {
             throw new TrixelException(codeOf(command), "%s", new String(message, UTF_8));
         });

@@ -74,7 +74,7 @@ public final class StateTransition {
         return map;
     }
 
-    /** The same change must be made to the {@link StoredMap}. */
+    /** The same change must be made to the {@link TileMapTable}. */
     public void setMap(TileMap changed) {
         head.setMapIndex(head.getIndex());
         map = changed.at(head.getIndex());

@@ -193,6 +193,6 @@ public final class TimeIndex {
     }
 
     private static StoreKey prefix(String dataset, int spanClass) {
-        return CatalogTable.TIMES.key.and(dataset).and(spanClass);
+        return CatalogTable.TIME_INDEX.key.and(dataset).and(spanClass);
     }
 }

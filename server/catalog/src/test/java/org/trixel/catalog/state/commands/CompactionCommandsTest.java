@@ -183,7 +183,7 @@ class CompactionCommandsTest {
         ingest(1, 1);
         Planned aborted = plan(allBatches(), 0);
         Planned wiped = plan(allBatches(), 0);
-        log.replica.custody((command, _) -> log.append(command.toBuilder())).abandon(aborted.id(), SOON);
+        log.replica.ingests((command, _) -> log.append(command.toBuilder())).abort(aborted.id(), SOON);
         assertRefused(ErrorCode.STALE_INGEST, () -> commit(aborted));
         wiped.receipts().subList(0, 4).forEach(receipt -> log.register(receipt.getNode(), "empty" + receipt, 1, 0));
         assertRefused(ErrorCode.STALE_INGEST, () -> commit(wiped));
@@ -196,17 +196,17 @@ class CompactionCommandsTest {
         ingest(1, 0, 1, 2, 3);
         long version = log.delete(Samples.deleteHours(0, 1));
         Planned early = plan(allBatches(), version);
-        assertThat(compactions.wasteful(10)).isEmpty();
+        assertThat(compactions.batchesWithDeadSpace(10)).isEmpty();
         assertRefused(ErrorCode.BAD_ARGUMENT, () -> commit(early));
 
-        RetentionRegistry retentionRegistry = log.replica.keeping((command, _) -> log.append(command.toBuilder()));
+        RetentionRegistry retentionRegistry = log.replica.retention((command, _) -> log.append(command.toBuilder()));
         for (int round = 0; log.view.horizon() < version && round < 10_000; round++) {
             log.leaderMillis += HOUR;
             retentionRegistry.collect(SOON);
         }
-        commit(plan(compactions.wasteful(10), log.view.horizon()));
+        commit(plan(compactions.batchesWithDeadSpace(10), log.view.horizon()));
 
-        assertThat(compactions.wasteful(10)).isEmpty();
+        assertThat(compactions.batchesWithDeadSpace(10)).isEmpty();
         assertThat(allBatches()).map(StoredBatch::unitCount).containsExactly(3);
         assertThat(visibleAt(version)).map(Cells::hour).containsExactlyInAnyOrder(1L, 2L, 3L);
         assertThat(visibleAt(log.delete(Samples.deleteHours(2, 3))))

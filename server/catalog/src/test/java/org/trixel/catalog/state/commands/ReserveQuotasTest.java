@@ -37,7 +37,7 @@ class ReserveQuotasTest {
     @BeforeEach
     void start() {
         log = new TestLog(folder);
-        retentionRegistry = log.replica.keeping((command, _) -> log.append(command.toBuilder()));
+        retentionRegistry = log.replica.retention((command, _) -> log.append(command.toBuilder()));
         log.replica.apply(Entry.newBuilder()
                 .setTerm(log.term)
                 .setIndex(log.replica.index() + 1)
@@ -55,7 +55,8 @@ class ReserveQuotasTest {
         report(true, "a1_disk");
         log.commit(steps(log.view, 0));
 
-        log.append(Command.newBuilder().setLagging(Command.Lagging.newBuilder().addSeats("a2_disk")));
+        log.append(Command.newBuilder()
+                .setLagging(Command.LaggingSeats.newBuilder().addSeats("a2_disk")));
         assertRefused(ErrorCode.DISK_FULL, () -> log.commit(steps(log.view, 1)));
 
         report(false, "a1_disk");

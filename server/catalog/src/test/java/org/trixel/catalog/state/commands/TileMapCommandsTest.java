@@ -51,7 +51,7 @@ class TileMapCommandsTest {
         folder = temporary;
         log = new TestLog(folder);
         tileMapWriter = new TileMapWriter((command, _) -> log.append(command.toBuilder()));
-        ingestRegistry = log.replica.custody(tileMapWriter.log());
+        ingestRegistry = log.replica.ingests(tileMapWriter.log());
         slot = map().slotOf(TILE);
         holders = map().holders(TILE);
         joiner = map().candidates(TILE, "a").get(2);
@@ -122,7 +122,7 @@ class TileMapCommandsTest {
         StoredBatch later = newestBatch();
         switchAll(proofs);
 
-        assertThat(ingestRegistry.hintedCopiesTo(holders.getFirst(), Optional.empty(), 100))
+        assertThat(ingestRegistry.hintedCopiesOn(holders.getFirst(), Optional.empty(), 100))
                 .containsExactly(new IngestRegistry.HintedCopy(later.serial(), later.id(), List.of(TILE)));
         assertThat(later.handoffNodes(TILE)).containsExactly(holders.getFirst());
     }
@@ -157,13 +157,13 @@ class TileMapCommandsTest {
 
         Member lender = holders.getFirst();
         IngestRegistry.HintedCopy hintedCopy =
-                ingestRegistry.hintedCopiesTo(lender, Optional.empty(), 100).getFirst();
+                ingestRegistry.hintedCopiesOn(lender, Optional.empty(), 100).getFirst();
         ingestRegistry.handoff(lender, map(), Map.of(hintedCopy, receipts(leaves.subList(0, 3))), WAIT);
-        assertThat(ingestRegistry.hintedCopiesTo(lender, Optional.empty(), 100)).containsExactly(hintedCopy);
+        assertThat(ingestRegistry.hintedCopiesOn(lender, Optional.empty(), 100)).containsExactly(hintedCopy);
         ingestRegistry.handoff(lender, map().at(0), Map.of(hintedCopy, receipts(leaves)), WAIT);
-        assertThat(ingestRegistry.hintedCopiesTo(lender, Optional.empty(), 100)).containsExactly(hintedCopy);
+        assertThat(ingestRegistry.hintedCopiesOn(lender, Optional.empty(), 100)).containsExactly(hintedCopy);
         ingestRegistry.handoff(lender, map(), Map.of(hintedCopy, receipts(leaves)), WAIT);
-        assertThat(ingestRegistry.hintedCopiesTo(lender, Optional.empty(), 100)).isEmpty();
+        assertThat(ingestRegistry.hintedCopiesOn(lender, Optional.empty(), 100)).isEmpty();
     }
 
     @Test

@@ -31,7 +31,7 @@ class WriteConflictsTest {
     @BeforeEach
     void open(@TempDir Path folder) {
         log = new TestLog(folder);
-        ingestRegistry = log.replica.custody((command, _) -> log.append(command.toBuilder()));
+        ingestRegistry = log.replica.ingests((command, _) -> log.append(command.toBuilder()));
     }
 
     @AfterEach
@@ -45,7 +45,7 @@ class WriteConflictsTest {
         log.commit(steps(log.view, 1, 2));
 
         assertConflicts(commit(late));
-        assertThat(ingestRegistry.fateOf(idOf(late))).isInstanceOf(IngestRegistry.Open.class);
+        assertThat(ingestRegistry.stateOf(idOf(late))).isInstanceOf(IngestRegistry.Open.class);
         assertThat(ingestRegistry.outcomeOf(idOf(late))).isEmpty();
 
         assertThat(log.append(commit(late.setSeenVersion(1)))).isEqualTo(2);

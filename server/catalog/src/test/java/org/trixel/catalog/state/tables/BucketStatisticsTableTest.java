@@ -48,7 +48,7 @@ class BucketStatisticsTableTest {
                 TimeRange times = new TimeRange(random.nextLong(2 * BUCKET_HOURS) * HOUR, 11 * BUCKET_HOURS * HOUR / 2);
                 for (long snapshot = Math.max(0, log.view.version() - 5); snapshot <= log.view.version(); snapshot++) {
                     for (BucketStatistics bucketStatistics :
-                            log.view.outlines("rain", times, snapshot, Integer.MAX_VALUE)) {
+                            log.view.bucketStatistics("rain", times, snapshot, Integer.MAX_VALUE)) {
                         assertThat(times.contains(bucketStatistics.bucket())).isTrue();
                         compare(bucketStatistics, log.view.batches("rain", bucketStatistics.bucket(), snapshot));
                         compared++;

@@ -103,7 +103,7 @@ class DatasetCheckTest {
 
             log.append(Command.newBuilder().setDrop(Command.Drop.newBuilder().setName("fine0")));
             assertRefused(ErrorCode.LIMIT_EXCEEDED, () -> create.accept(5));
-            log.append(Command.newBuilder().setCollect(Command.Collect.getDefaultInstance()));
+            log.append(Command.newBuilder().setCollect(Command.CollectGarbage.getDefaultInstance()));
             create.accept(5);
         }
     }

@@ -47,7 +47,7 @@ class MemberRegistryTest {
     @BeforeEach
     void start() {
         log = new TestLog(folder);
-        memberWriter = log.replica.enrolment((command, _) -> {
+        memberWriter = log.replica.members((command, _) -> {
             sent.add(command);
             return log.append(command.toBuilder());
         });
@@ -158,13 +158,13 @@ class MemberRegistryTest {
                 .forEach(number -> memberWriter.join(new Member("d" + number, "d", "d" + number, 1, 2), 1, WAIT));
         drain(member("c1"));
         seat(InitialVoters.of(log.federation).stream().map(Member::name).toArray(String[]::new));
-        memberWriter.settle(WAIT);
+        memberWriter.adoptSeatPlan(WAIT);
         assertThat(log.view.seatPlan().seatsAt("c")).isEqualTo(5);
 
         seat(InitialVoters.of(log.federation).stream()
                 .map(node -> node.name().replace('c', 'd'))
                 .toArray(String[]::new));
-        memberWriter.settle(WAIT);
+        memberWriter.adoptSeatPlan(WAIT);
         assertThat(log.view.seatPlan().seatsBySite()).isEqualTo(Map.of("a", 5, "b", 5, "d", 5));
     }
 
@@ -176,7 +176,7 @@ class MemberRegistryTest {
     }
 
     private List<IngestRegistry.HintedCopy> hintedCopiesOfA6() {
-        return log.replica.custody((_, _) -> 0).hintedCopiesTo(A6, Optional.empty(), 100);
+        return log.replica.ingests((_, _) -> 0).hintedCopiesOn(A6, Optional.empty(), 100);
     }
 
     private ProofSet proofs(String... silent) {

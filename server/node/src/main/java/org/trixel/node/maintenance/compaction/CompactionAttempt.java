@@ -61,13 +61,13 @@ final class CompactionAttempt {
             catalog.compactions().commit(id, ingestHalo, sources, build(sources, shares), CATALOG_WAIT);
         } catch (TrixelException e) {
             // Harmless if the commit went through after all. If this fails too, the lease runs out.
-            catalog.custody().abandon(id, CATALOG_WAIT);
+            catalog.ingests().abort(id, CATALOG_WAIT);
             throw e;
         }
     }
 
     private void renew() {
-        catalog.custody().renew(id, CATALOG_WAIT);
+        catalog.ingests().renew(id, CATALOG_WAIT);
     }
 
     private MergeSource sourceOf(StoredBatch batch) {

@@ -80,7 +80,7 @@ public final class Compactor implements AutoCloseable {
     private void rewriteWasteful() {
         if (isActive()) {
             catalog.compactions()
-                    .wasteful(REWRITES_A_ROUND)
+                    .batchesWithDeadSpace(REWRITES_A_ROUND)
                     .forEach(batch -> attempt(List.of(batch), Optional.empty()));
         }
     }

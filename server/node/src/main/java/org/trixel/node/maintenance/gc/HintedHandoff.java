@@ -46,9 +46,9 @@ final class HintedHandoff {
 
     void run() {
         for (List<IngestRegistry.HintedCopy> hintedCopies =
-                        ingestRegistry.hintedCopiesTo(network.self(), Optional.empty(), TILES_AN_ENTRY);
+                        ingestRegistry.hintedCopiesOn(network.self(), Optional.empty(), TILES_AN_ENTRY);
                 !hintedCopies.isEmpty();
-                hintedCopies = ingestRegistry.hintedCopiesTo(
+                hintedCopies = ingestRegistry.hintedCopiesOn(
                         network.self(), Optional.of(hintedCopies.getLast()), TILES_AN_ENTRY)) {
             handoffInParts(hintedCopies);
         }

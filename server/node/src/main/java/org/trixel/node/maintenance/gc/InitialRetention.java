@@ -16,8 +16,8 @@ public final class InitialRetention implements AutoCloseable {
         periodicTask = new PeriodicTask("first-retention", PAUSE, () -> {
             if (!configured.equals(RetentionPolicy.DEFAULT)
                     && catalog.leads()
-                    && catalog.keeping().state().changes() == 0) {
-                catalog.keeping().retain(configured, 0, MaintenanceController.CATALOG_WAIT);
+                    && catalog.retention().state().changes() == 0) {
+                catalog.retention().setPolicy(configured, 0, MaintenanceController.CATALOG_WAIT);
             }
         });
     }

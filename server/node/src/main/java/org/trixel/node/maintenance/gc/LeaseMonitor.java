@@ -67,7 +67,7 @@ final class LeaseMonitor {
             if (catalogWasDown || watches.values().stream().anyMatch(watch -> watch.looks() >= 0)) {
                 catchUp.accept(SweepService.CATALOG_WAIT);
                 catalogWasDown = false;
-                List.copyOf(watches.keySet()).forEach(ingest -> note(ingest, ingestRegistry.fateOf(ingest)));
+                List.copyOf(watches.keySet()).forEach(ingest -> note(ingest, ingestRegistry.stateOf(ingest)));
             }
             watches.replaceAll((_, watch) -> new Watch(watch.seen(), watch.looks() + 1));
             watches.forEach((ingest, watch) -> {

@@ -113,7 +113,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     }
 
     @Override
-    public void leapt() {
+    public void stateReplaced() {
         allAreDue.set(true);
     }
 
@@ -200,7 +200,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     private Stream<PieceKey> releasedOf(UUID ingest) {
         // First, so that a piece which arrives from now on makes it due again.
         due.remove(ingest);
-        IngestRegistry.Fate fate = ingestRegistry.fateOf(ingest);
+        IngestRegistry.Fate fate = ingestRegistry.stateOf(ingest);
         leaseMonitor.note(ingest, fate);
         // The store may be ahead of the view, whose tile map may then be older than the commit.
         if (fate instanceof IngestRegistry.Open
@@ -248,7 +248,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     }
 
     private List<Tile> lentTiles(IngestRegistry.Committed ingest, BatchId batch) {
-        return ingestRegistry.lentTo(self, ingest, batch.number());
+        return ingestRegistry.hintedTiles(self, ingest, batch.number());
     }
 
     private void remove(List<PieceKey> keys) {

@@ -40,12 +40,12 @@ public final class SweepService implements AutoCloseable {
             Duration patience,
             MaintenanceDelay hold) {
         this.patience = patience;
-        LeaseMonitor leaseMonitor = new LeaseMonitor(catalog.custody(), catalog::sync, patience);
+        LeaseMonitor leaseMonitor = new LeaseMonitor(catalog.ingests(), catalog::sync, patience);
         PieceSweeper sweeper = new PieceSweeper(
-                network.self(), catalog.view(), catalog::isReady, catalog.custody(), store, removals, leaseMonitor);
+                network.self(), catalog.view(), catalog::isReady, catalog.ingests(), store, removals, leaseMonitor);
         store.listen(sweeper);
-        catalog.custody().listen(sweeper);
-        HintedHandoff hintedHandoff = new HintedHandoff(network, catalog.view(), catalog.custody());
+        catalog.ingests().listen(sweeper);
+        HintedHandoff hintedHandoff = new HintedHandoff(network, catalog.view(), catalog.ingests());
         HandoffSchedule pace = new HandoffSchedule(
                 () -> isDrained(network.self(), catalog.view().tileMap()), patience.dividedBy(HANDOFFS));
         catalog.onChange(pace::noteCatalogChange);

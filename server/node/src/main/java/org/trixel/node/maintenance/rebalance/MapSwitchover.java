@@ -72,7 +72,7 @@ public final class MapSwitchover implements MaintenancePlanner {
             return false;
         }
         LOG.info("Switching {} moves and {} splits", slots.size(), splits.size());
-        catalog.reshaping().switchOver(slots, splits, findings.set(), MaintenanceController.CATALOG_WAIT);
+        catalog.tileMapWriter().switchOver(slots, splits, findings.set(), MaintenanceController.CATALOG_WAIT);
         return true;
     }
 
@@ -98,7 +98,7 @@ public final class MapSwitchover implements MaintenancePlanner {
                     slots.size(),
                     splits.size(),
                     absences.keySet());
-            catalog.reshaping().cancel(slots, splits, MaintenanceController.CATALOG_WAIT);
+            catalog.tileMapWriter().cancel(slots, splits, MaintenanceController.CATALOG_WAIT);
         }
     }
 

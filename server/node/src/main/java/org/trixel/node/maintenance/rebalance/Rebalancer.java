@@ -51,13 +51,13 @@ public final class Rebalancer implements MaintenancePlanner {
         SeatPlan next = seats.next(map.federation());
         List<Integer> misguided = movesToDrainingNodes(map);
         if (!misguided.isEmpty()) {
-            catalog.reshaping().cancel(misguided, List.of(), MaintenanceController.CATALOG_WAIT);
+            catalog.tileMapWriter().cancel(misguided, List.of(), MaintenanceController.CATALOG_WAIT);
         } else if (!next.equals(seats) && next.isMetBy(catalog.view().voters(), map)) {
             LOG.info(
                     "The seats are now {}, and data survives {}",
                     next.seatsBySite(),
                     next.copyRule().description());
-            catalog.enrolment().settle(MaintenanceController.CATALOG_WAIT);
+            catalog.members().adoptSeatPlan(MaintenanceController.CATALOG_WAIT);
         } else if (!map.equals(restingMap) && pause.isOver()) {
             beginRound(map, seats);
         }
@@ -66,7 +66,7 @@ public final class Rebalancer implements MaintenancePlanner {
     private void beginRound(TileMap map, SeatPlan seats) {
         int mostArriving = mostArriving();
         Map<Integer, List<Member>> moves =
-                RebalancePlanner.nextRound(map, new RebalancePlanner.Terms(seats, _ -> true, mostArriving));
+                RebalancePlanner.nextRound(map, new RebalancePlanner.Constraints(seats, _ -> true, mostArriving));
         if (moves.isEmpty()) {
             restingMap = map;
             return;
@@ -74,12 +74,13 @@ public final class Rebalancer implements MaintenancePlanner {
         List<Member> active = map.federation().active();
         Set<Member> able = completenessCollector.ask(active).able();
         if (!able.containsAll(active)) {
-            moves = RebalancePlanner.nextRound(map, new RebalancePlanner.Terms(seats, able::contains, mostArriving));
+            moves = RebalancePlanner.nextRound(
+                    map, new RebalancePlanner.Constraints(seats, able::contains, mostArriving));
         }
         if (moves.isEmpty()) {
             pause = new IdleTimeout(PAUSE_IF_BLOCKED);
         } else {
-            catalog.reshaping().begin(map, moves, List.of(), MaintenanceController.CATALOG_WAIT);
+            catalog.tileMapWriter().begin(map, moves, List.of(), MaintenanceController.CATALOG_WAIT);
             LOG.info("Began to move {} slots", moves.size());
         }
     }

@@ -28,7 +28,7 @@ public record SplitCanceller(Catalog catalog) {
                     pending.getFirst().tile(),
                     child);
             try {
-                catalog.reshaping().cancel(List.of(), pending, CATALOG_WAIT);
+                catalog.tileMapWriter().cancel(List.of(), pending, CATALOG_WAIT);
             } catch (TrixelException e) {
                 LOG.info("The split will be cancelled when that piece is next asked for: {}", e.getMessage());
             }

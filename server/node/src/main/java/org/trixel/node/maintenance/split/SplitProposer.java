@@ -80,7 +80,7 @@ final class SplitProposer {
             Federation nodes = map.federation();
             List<TileSplit> splits =
                     ChildPlacement.place(open, map, survey, node -> nodes.isActive(node) ? nodes.weight(node) : 0);
-            catalog.reshaping().begin(map, Map.of(), splits, CATALOG_WAIT);
+            catalog.tileMapWriter().begin(map, Map.of(), splits, CATALOG_WAIT);
             splits.forEach(split -> LOG.info(
                     "Splitting {} by {} levels and into {} parts", split.tile(), split.levels(), split.parts()));
         }

@@ -99,7 +99,7 @@ public final class JobAdmission {
 
     /** For a record that is not in the log yet, and may never be. */
     JobPlan guessed(JobPlanner.Checked guess) {
-        catalog.keeping().check(guess.record());
+        catalog.retention().check(guess.record());
         JobPlan plan = plans.of(guess);
         checkLimits(plan);
         return plan;
@@ -135,7 +135,7 @@ public final class JobAdmission {
         long snapshot =
                 request.hasSnapshot() ? request.getSnapshot() : catalog.view().version();
         JobPlanner.Checked checked = plans.check(record(request), timeout).at(snapshot);
-        catalog.keeping().check(checked.record());
+        catalog.retention().check(checked.record());
         try (var _ = plans.hold(checked)) {
             JobPlan plan = plans.draft(checked);
             CostEstimate estimate = plan.estimate();

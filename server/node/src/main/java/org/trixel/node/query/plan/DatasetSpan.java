@@ -19,7 +19,7 @@ sealed interface DatasetSpan {
      */
     static Iterable<DatasetSpan> over(CatalogView catalog, Dataset dataset, TimeRange times, long snapshot) {
         List<BucketStatistics> first =
-                catalog.outlines(dataset.id(), times, snapshot, DatasetSpanCursor.OUTLINES_A_PAGE);
+                catalog.bucketStatistics(dataset.id(), times, snapshot, DatasetSpanCursor.OUTLINES_A_PAGE);
         return () -> new DatasetSpanCursor(catalog, dataset, times, snapshot, first);
     }
 }

@@ -45,7 +45,7 @@ final class DatasetSpanCursor extends AbstractIterator<DatasetSpan> {
         }
         if (ahead.isEmpty() && mayHaveMoreOutlines) {
             YieldPoint.offer();
-            add(catalog.outlines(dataset.id(), new TimeRange(time, end), snapshot, OUTLINES_A_PAGE));
+            add(catalog.bucketStatistics(dataset.id(), new TimeRange(time, end), snapshot, OUTLINES_A_PAGE));
         }
         long nextOutline = ahead.isEmpty() ? end : ahead.peek().bucket().start();
         if (time >= nextOutline) {

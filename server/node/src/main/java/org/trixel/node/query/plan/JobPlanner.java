@@ -278,6 +278,6 @@ public final class JobPlanner {
                 ErrorCode.UNKNOWN_JOB,
                 "There is no job '%s'. Jobs are kept for %s; check the id, or submit the job again.",
                 id,
-                Durations.format(catalog.keeping().state().policy().jobs().toMillis()));
+                Durations.format(catalog.retention().state().policy().jobs().toMillis()));
     }
 }

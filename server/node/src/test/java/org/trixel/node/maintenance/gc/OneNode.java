@@ -70,7 +70,7 @@ final class OneNode implements AutoCloseable {
     OneNode(Path folder) {
         store = DiskPieceStore.open(folder.resolve("pieces"));
         replica = new CatalogReplica(folder.resolve("catalog"), federation, 100, () -> {});
-        ingestRegistry = replica.custody((command, _) -> write(command.toBuilder()));
+        ingestRegistry = replica.ingests((command, _) -> write(command.toBuilder()));
         holders = replica.view().tileMap().holders(TILE);
         outsider = replica.view().tileMap().candidates(TILE, "a").get(2);
         federation.members().forEach(member -> register(member, "first disk of " + member));

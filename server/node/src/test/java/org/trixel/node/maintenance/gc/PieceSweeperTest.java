@@ -46,7 +46,7 @@ class PieceSweeperTest {
         assertThat(node.store.has(key)).isTrue();
 
         look(1);
-        assertThat(node.ingestRegistry.fateOf(ingest)).isEqualTo(new IngestRegistry.Aborted());
+        assertThat(node.ingestRegistry.stateOf(ingest)).isEqualTo(new IngestRegistry.Aborted());
         assertThat(node.store.has(key)).isFalse();
     }
 
@@ -91,7 +91,7 @@ class PieceSweeperTest {
 
     @Test
     void aPieceThatArrivesAfterTheAbortIsSweptToo() {
-        node.ingestRegistry.abandon(ingest, SOON);
+        node.ingestRegistry.abort(ingest, SOON);
         sweeper.sweep();
         node.store.put(Map.of(key, OneNode.PIECE));
         sweeper.sweep();
@@ -115,7 +115,7 @@ class PieceSweeperTest {
     @Test
     void aRestartedNodeJudgesNoCopySpareUntilItHasCaughtUp() {
         PieceKey aborted = node.receive();
-        node.ingestRegistry.abandon(aborted.batch().ingest(), SOON);
+        node.ingestRegistry.abort(aborted.batch().ingest(), SOON);
         node.commit(key, node.holders);
         node.isReady = false;
         PieceSweeper outsiders = node.newSweeper(node.outsider, node.newSilence());

@@ -94,7 +94,7 @@ class AheadLimitsTest {
     @Test
     void jobsThatNeverEndLeaveMostOfThePlansMemoryToOthers() throws InterruptedException {
         network.routes.stream(PeersGrpc.getMergeMethod(), (_, _, _) -> getStuck());
-        try (JobLeaseRenewer running = new JobLeaseRenewer(catalog.keeping())) {
+        try (JobLeaseRenewer running = new JobLeaseRenewer(catalog.retention())) {
             JobCoordinator coordinator = new JobCoordinator(
                     network,
                     catalog.view(),

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.placement.VoterSeat;
 
-class BacktrackTest {
+class FastLogBacktrackingTest {
     @TempDir
     Path root;
 

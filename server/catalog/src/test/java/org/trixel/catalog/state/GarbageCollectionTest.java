@@ -35,7 +35,7 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.JobRecord;
 
-class CollectionTest {
+class GarbageCollectionTest {
     private static final Duration WAIT = Duration.ZERO;
     private static final Duration HOUR_LONG = Duration.ofHours(1);
 
@@ -50,8 +50,8 @@ class CollectionTest {
     void start() {
         log = new TestLog(folder.resolve("log"));
         IngestRegistry.Log writer = (command, _) -> log.append(command.toBuilder());
-        retentionRegistry = log.replica.keeping(writer);
-        ingestRegistry = log.replica.custody(writer);
+        retentionRegistry = log.replica.retention(writer);
+        ingestRegistry = log.replica.ingests(writer);
     }
 
     @AfterEach
@@ -122,7 +122,11 @@ class CollectionTest {
 
         pass(HOUR_LONG);
         assertThat(log.view.job("long")).isEmpty();
-        assertThat(rowsOf(CatalogTable.JOBS, CatalogTable.JOB_AGES, CatalogTable.JOB_RENEWALS, CatalogTable.PINS))
+        assertThat(rowsOf(
+                        CatalogTable.JOBS,
+                        CatalogTable.JOB_AGES,
+                        CatalogTable.JOB_RENEWALS,
+                        CatalogTable.SNAPSHOT_PINS))
                 .isZero();
     }
 
@@ -178,7 +182,7 @@ class CollectionTest {
         IngestManifest.Builder manifest = steps(log.view, 0, 1);
         long version = log.commit(manifest);
         UUID ingest = UUID.fromString(manifest.getIngest());
-        IngestRegistry.Committed committed = (IngestRegistry.Committed) ingestRegistry.fateOf(ingest);
+        IngestRegistry.Committed committed = (IngestRegistry.Committed) ingestRegistry.stateOf(ingest);
 
         log.delete(deleteHours(0, 1));
         pass(Duration.ofHours(2));
@@ -191,7 +195,7 @@ class CollectionTest {
         assertThat(log.commit(manifest)).isEqualTo(version);
         assertThat(rowsOf(
                         CatalogTable.BATCHES,
-                        CatalogTable.TIMES,
+                        CatalogTable.TIME_INDEX,
                         CatalogTable.UNITS,
                         CatalogTable.HIDDEN_BATCHES,
                         CatalogTable.VERSION_AGES))
@@ -226,11 +230,11 @@ class CollectionTest {
     @Test
     void aLateRepeatOfAChangeOfRetentionDoesNotUndoALaterOne() {
         RetentionPolicy brief = new RetentionPolicy(HOUR_LONG, HOUR_LONG);
-        retentionRegistry.retain(brief, 0, WAIT);
-        retentionRegistry.retain(brief, 0, WAIT);
-        retentionRegistry.retain(RetentionPolicy.DEFAULT, 1, WAIT);
+        retentionRegistry.setPolicy(brief, 0, WAIT);
+        retentionRegistry.setPolicy(brief, 0, WAIT);
+        retentionRegistry.setPolicy(RetentionPolicy.DEFAULT, 1, WAIT);
 
-        assertRefused(ErrorCode.BAD_ARGUMENT, () -> retentionRegistry.retain(brief, 0, WAIT));
+        assertRefused(ErrorCode.BAD_ARGUMENT, () -> retentionRegistry.setPolicy(brief, 0, WAIT));
         assertThat(retentionRegistry.state().policy()).isEqualTo(RetentionPolicy.DEFAULT);
     }
 
@@ -268,9 +272,9 @@ class CollectionTest {
         assertThat(log.view.datasetById("rain")).isEmpty();
         assertThat(rowsOf(
                         CatalogTable.BATCHES,
-                        CatalogTable.TIMES,
+                        CatalogTable.TIME_INDEX,
                         CatalogTable.UNITS,
-                        CatalogTable.OUTLINES,
+                        CatalogTable.BUCKET_STATISTICS,
                         CatalogTable.TOTALS))
                 .isZero();
     }
@@ -340,7 +344,7 @@ class CollectionTest {
     }
 
     private void keep(Duration versions, Duration jobs) {
-        retentionRegistry.retain(
+        retentionRegistry.setPolicy(
                 new RetentionPolicy(versions, jobs), retentionRegistry.state().changes(), WAIT);
     }
 
@@ -398,7 +402,7 @@ class CollectionTest {
             }
 
             @Override
-            public void leapt() {}
+            public void stateReplaced() {}
         });
         return released;
     }

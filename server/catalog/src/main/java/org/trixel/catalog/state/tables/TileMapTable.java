@@ -17,8 +17,8 @@ import org.trixel.model.tile.Tile;
 import org.trixel.protocol.ModelWire;
 
 /** The tile map's rows: all in which it differs from the bootstrap's. */
-public final class StoredMap {
-    private StoredMap() {}
+public final class TileMapTable {
+    private TileMapTable() {}
 
     public static TileMap load(KeyValueStore store, TileMap first, Head head) {
         List<TileSplit> splits = new ArrayList<>();

@@ -17,12 +17,12 @@ import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
 
 /** Gathers the record of a merged batch from those of its sources. Each unit remembers what its own ingest said of it. */
-final class MergedRecord {
+final class CompactedRecord {
     private final BatchRecord.Builder merged;
     private final SortedSet<Tile> footprint = new TreeSet<>();
     private final Map<TimeRange, TimeRange> ownedTimes = new TreeMap<>(Comparator.comparingLong(TimeRange::start));
 
-    MergedRecord(BatchRecord like) {
+    CompactedRecord(BatchRecord like) {
         merged = BatchRecord.newBuilder().setDataset(like.getDataset()).setHalo(like.getHalo());
     }
 
