@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.trixel.client.TrixelClient;
-import org.trixel.cluster.process.Logging;
+import org.trixel.node.process.Logging;
 import org.trixel.formats.write.ResultFile;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultBlock;

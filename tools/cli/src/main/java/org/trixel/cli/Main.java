@@ -5,7 +5,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import org.trixel.client.TrixelClient;
-import org.trixel.cluster.process.Logging;
+import org.trixel.node.process.Logging;
 
 /** The {@code trixel} command's process. */
 public final class Main {

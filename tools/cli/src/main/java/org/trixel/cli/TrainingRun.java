@@ -19,7 +19,7 @@ import org.trixel.cluster.ClusterSpec;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.cluster.LocalNode;
 import org.trixel.cluster.process.Concurrently;
-import org.trixel.cluster.process.Logging;
+import org.trixel.node.process.Logging;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.Node;
 

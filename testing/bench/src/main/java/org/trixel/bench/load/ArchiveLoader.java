@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.trixel.bench.setup.CpuClock;
 import org.trixel.bench.setup.DriverPart;
-import org.trixel.bench.synthetic.SyntheticProduct;
+import org.trixel.synthetic.SyntheticProduct;
 import org.trixel.client.DatasetInfo;
 import org.trixel.client.IngestReport;
 import org.trixel.client.ProgressListener;

@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
-import org.trixel.bench.synthetic.ArchiveSpec;
-import org.trixel.bench.synthetic.GridProduct;
-import org.trixel.bench.synthetic.SyntheticArchive;
+import org.trixel.synthetic.ArchiveSpec;
+import org.trixel.synthetic.GridProduct;
+import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.model.time.Calendar;
 
 /**

@@ -14,7 +14,7 @@ import java.util.OptionalLong;
 import org.trixel.client.JobText;
 import org.trixel.client.ProgressListener;
 import org.trixel.client.TrixelClient;
-import org.trixel.cluster.process.Logging;
+import org.trixel.node.process.Logging;
 import org.trixel.formats.read.FileReaders;
 
 /**

@@ -2,10 +2,10 @@ package org.trixel.bench.query;
 
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import org.trixel.bench.synthetic.GridProduct;
-import org.trixel.bench.synthetic.SwathProduct;
-import org.trixel.bench.synthetic.SyntheticArchive;
-import org.trixel.bench.synthetic.SyntheticProduct;
+import org.trixel.synthetic.GridProduct;
+import org.trixel.synthetic.SwathProduct;
+import org.trixel.synthetic.SyntheticArchive;
+import org.trixel.synthetic.SyntheticProduct;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.model.time.Calendar;

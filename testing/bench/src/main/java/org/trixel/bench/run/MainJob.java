@@ -8,7 +8,7 @@ import java.util.SplittableRandom;
 import org.trixel.bench.check.JobAnswer;
 import org.trixel.bench.check.ResultSample;
 import org.trixel.bench.query.BenchQuery;
-import org.trixel.bench.synthetic.SyntheticArchive;
+import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.client.JobReport;
 import org.trixel.client.JobText;
 import org.trixel.client.ProgressListener;

@@ -18,7 +18,7 @@ import org.trixel.bench.query.BenchQuery;
 import org.trixel.bench.query.QueryGenerator;
 import org.trixel.bench.setup.ClientPool;
 import org.trixel.bench.setup.CpuClock;
-import org.trixel.bench.synthetic.SyntheticArchive;
+import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.client.JobReport;
 import org.trixel.client.JobText;
 import org.trixel.client.ProgressListener;

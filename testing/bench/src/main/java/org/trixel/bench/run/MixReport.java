@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.trixel.bench.query.BenchQuery;
-import org.trixel.bench.synthetic.SyntheticArchive;
+import org.trixel.synthetic.SyntheticArchive;
 
 /**
  * What one driver measured in the mix's timed part.

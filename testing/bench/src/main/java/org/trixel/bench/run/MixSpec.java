@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import org.trixel.bench.query.JobSizes;
 import org.trixel.bench.setup.DriverPart;
-import org.trixel.bench.synthetic.SyntheticArchive;
+import org.trixel.synthetic.SyntheticArchive;
 
 /**
  * The mix, scaled from its full size on 180 cores.

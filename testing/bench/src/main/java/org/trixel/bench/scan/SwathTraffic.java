@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 import org.trixel.bench.query.BenchQuery;
 import org.trixel.bench.query.QueryGenerator;
 import org.trixel.bench.query.QueryKind;
-import org.trixel.bench.synthetic.ArchiveSpec;
-import org.trixel.bench.synthetic.SyntheticArchive;
+import org.trixel.synthetic.ArchiveSpec;
+import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.compute.match.swath.JoinMaps;
 
 /**

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.trixel.bench.query.BenchQuery;
 import org.trixel.bench.query.QueryKind;
-import org.trixel.bench.synthetic.SkewedArchive;
-import org.trixel.bench.synthetic.SyntheticProduct;
+import org.trixel.synthetic.SkewedArchive;
+import org.trixel.synthetic.SyntheticProduct;
 import org.trixel.mesh.Box;
 import org.trixel.model.time.TimeRange;
 

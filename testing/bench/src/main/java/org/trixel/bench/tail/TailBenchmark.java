@@ -12,7 +12,7 @@ import org.trixel.bench.run.MixSpec;
 import org.trixel.bench.run.TimedRequest;
 import org.trixel.bench.setup.ClientPool;
 import org.trixel.bench.setup.DriverPart;
-import org.trixel.bench.synthetic.SyntheticArchive;
+import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.NodeStatus;

@@ -10,9 +10,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.trixel.bench.synthetic.ArchiveSpec;
-import org.trixel.bench.synthetic.GridProduct;
-import org.trixel.bench.synthetic.SyntheticArchive;
+import org.trixel.synthetic.ArchiveSpec;
+import org.trixel.synthetic.GridProduct;
+import org.trixel.synthetic.SyntheticArchive;
 
 class QueryGeneratorTest {
     private final SplittableRandom random = new SplittableRandom(1);

@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.trixel.bench.query.JobSizes;
 import org.trixel.bench.query.QueryKind;
 import org.trixel.bench.setup.DriverPart;
-import org.trixel.bench.synthetic.ArchiveSpec;
-import org.trixel.bench.synthetic.SyntheticArchive;
+import org.trixel.synthetic.ArchiveSpec;
+import org.trixel.synthetic.SyntheticArchive;
 
 class MixReportTest {
     private static final SyntheticArchive ARCHIVE = new SyntheticArchive(new ArchiveSpec(1, 1, 1, 1, 100, 0), "");

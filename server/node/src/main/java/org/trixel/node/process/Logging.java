@@ -1,0 +1,79 @@
+package org.trixel.node.process;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.bridge.SLF4JBridgeHandler;
+
+/**
+ * Sends all logging, the libraries' too, to standard error. Call one of these before anything makes a logger.
+ * {@code TRIXEL_LOG} (error, warn, info, debug) changes the level. A server's goes to {@code TRIXEL_LOG_FILE} instead, if
+ * that is set, and is rotated there.
+ */
+public final class Logging {
+    static final String FILE_VARIABLE = "TRIXEL_LOG_FILE";
+
+    private static final long MAX_FILE_BYTES = 32 << 20;
+
+    private Logging() {}
+
+    public static void forServer() {
+        Optional.ofNullable(System.getenv(FILE_VARIABLE)).map(Path::of).ifPresent(Logging::sendTo);
+        configure("info");
+        // It logs a stack trace for each call that is cancelled while we write to it.
+        setDefault("log.io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler", level("error"));
+        setDefault("log.org.apache.ratis", level("warn"));
+        // These warn of every failed call, several times a second for each voter that is down. See 'status' instead.
+        for (String caller : List.of("GrpcLogAppender", "GrpcServerProtocolService", "GrpcServerProtocolClient")) {
+            setDefault("log.org.apache.ratis.grpc.server." + caller, level("error"));
+        }
+    }
+
+    /** A client says what a user needs to know in its own words. */
+    public static void forClient() {
+        configure("off");
+    }
+
+    /** Drops all that is logged from now on, unless {@code TRIXEL_LOG} is set. */
+    public static void end() {
+        if (System.getenv("TRIXEL_LOG") == null) {
+            // The logger holds on to this stream, so replacing it would not do.
+            System.err.close();
+        }
+    }
+
+    private static void sendTo(Path file) {
+        try {
+            System.setErr(new PrintStream(new RotatingLog(file, MAX_FILE_BYTES), true, StandardCharsets.UTF_8));
+        } catch (IOException e) {
+            System.err.println("The log stays here, since " + FILE_VARIABLE + " cannot be written: " + e);
+        }
+    }
+
+    private static void configure(String defaultLevel) {
+        setDefault("defaultLogLevel", level(defaultLevel));
+        // The settings in jHDF's jar would choose standard output, which belongs to the command.
+        setDefault("logFile", "System.err");
+        setDefault("showDateTime", "true");
+        if (!level(defaultLevel).equals("off")) {
+            // It loads the locale's calendar data, which is 3% of a short command.
+            setDefault("dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
+        }
+        setDefault("showThreadName", "false");
+        setDefault("showShortLogName", "true");
+        // gRPC logs through java.util.logging.
+        SLF4JBridgeHandler.removeHandlersForRootLogger();
+        SLF4JBridgeHandler.install();
+    }
+
+    private static String level(String otherwise) {
+        return System.getenv().getOrDefault("TRIXEL_LOG", otherwise);
+    }
+
+    private static void setDefault(String key, String value) {
+        System.getProperties().putIfAbsent("org.slf4j.simpleLogger." + key, value);
+    }
+}

@@ -1,0 +1,46 @@
+package org.trixel.node.process;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.node.Node;
+
+/** One node in the foreground: what {@code trixel node} runs, and what each process of a local cluster is. */
+public final class NodeProcess {
+    private NodeProcess() {}
+
+    /** Returns when the node stops. A signal that ends the JVM closes it in good order. */
+    public static void run(Path config) {
+        try {
+            Node node = Node.start(config);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
+            node.awaitStop();
+        } catch (IOException e) {
+            throw new TrixelException(ErrorCode.IO_FAILURE, "The node cannot start: %s", e).causedBy(e);
+        }
+    }
+
+    /** All work under way now fails, in the libraries too. That is no news, and would bury the lines before it. */
+    private static void stop(Node node) {
+        LoggerFactory.getLogger(NodeProcess.class).info("The node is stopping.");
+        Logging.end();
+        node.close();
+    }
+
+    static void main(String[] arguments) {
+        Logging.forServer();
+        try {
+            run(Path.of(arguments[0]));
+        } catch (RuntimeException | Error e) {
+            if (e instanceof TrixelException refusal && refusal.code().isRefusal()) {
+                System.err.println(refusal.getMessage());
+            } else {
+                e.printStackTrace();
+            }
+            // Threads that a failed start left behind would keep the process alive, and seemingly well.
+            System.exit(1);
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package org.trixel.bench.command;
+
+import java.util.Optional;
+import org.trixel.synthetic.ArchiveSpec;
+import org.trixel.synthetic.SyntheticArchive;
+import picocli.CommandLine.Option;
+
+/** The synthetic data. Every step on one federation must be given the same. */
+final class ArchiveOptions {
+    @Option(names = "--days", paramLabel = "N", description = "Of hourly grids (default: 8).")
+    int days = 8;
+
+    @Option(names = "--resolution", paramLabel = "DEGREES", description = "The rain's (default: 0.1).")
+    double degrees = 0.1;
+
+    @Option(names = "--swath-days", paramLabel = "N", description = "How many of the days have swaths (default: 2).")
+    Optional<Integer> swathDays = Optional.empty();
+
+    @Option(names = "--swath-km", paramLabel = "KM", description = "The size of a swath's pixels (default: 10).")
+    double swathKilometres = 10;
+
+    @Option(names = "--halo-km", paramLabel = "KM", description = "For all datasets (default: what the jobs need).")
+    double haloKilometres;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Of data and jobs (default: 1).")
+    int seed = 1;
+
+    /** The names keep it apart from real datasets, and from other seeds'. */
+    SyntheticArchive archive() {
+        int withSwaths = swathDays.orElse(Math.min(2, days));
+        return new SyntheticArchive(
+                new ArchiveSpec(seed, degrees, days, withSwaths, swathKilometres, haloKilometres),
+                "bench" + seed + "_");
+    }
+}

@@ -1,0 +1,217 @@
+package org.trixel.bench.command;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.bench.check.AnswerChecker;
+import org.trixel.bench.check.CheckVerdict;
+import org.trixel.bench.check.JobAnswer;
+import org.trixel.bench.load.ArchiveLoader;
+import org.trixel.bench.run.MainJob;
+import org.trixel.bench.run.MixDriver;
+import org.trixel.bench.run.MixReport;
+import org.trixel.bench.run.MixSpec;
+import org.trixel.bench.run.TimedRequest;
+import org.trixel.bench.setup.ClientPool;
+import org.trixel.bench.setup.DriverPart;
+import org.trixel.bench.setup.ScratchCluster;
+import org.trixel.synthetic.ArchiveSpec;
+import org.trixel.synthetic.SyntheticArchive;
+import org.trixel.synthetic.SyntheticProduct;
+import org.trixel.cli.federation.ClusterOptions;
+import org.trixel.cli.terminal.HumanFormat;
+import org.trixel.client.TrixelClient;
+import org.trixel.cluster.ClusterSpec;
+import org.trixel.cluster.link.WanSpec;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "bench",
+        sortOptions = false,
+        subcommands = {
+            TailCommand.class,
+            SkewCommand.class,
+            CompactionBench.class,
+            CatalogCommand.class,
+            GrowthBenchCommand.class
+        },
+        description = {
+            "Loads synthetic data, times the main job and the mix, and checks the answers.",
+            "It uses the federation in TRIXEL_URL, or else starts and stops a local one.",
+            "`bench peers` compares Trixel with xarray, Dask, DuckDB and Spark; it has its own --help."
+        })
+public final class BenchCommand extends StagedCommand {
+    private static final List<String> STEPS = List.of("load", "main", "mix");
+    private static final WanSpec THREE_SITES = new WanSpec(List.of(40.0, 80.0, 120.0), 1000);
+    private static final WanSpec OTHER_SITES = new WanSpec(List.of(80.0), 1000);
+
+    @Parameters(paramLabel = "STEP", description = "Any of load, main and mix (default: all).")
+    List<String> steps = STEPS;
+
+    @Option(names = "--cores", paramLabel = "N", description = "The federation's (default: this machine's).")
+    int cores = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--part", paramLabel = "I/N", description = "Does the I-th of N drivers' share of load and mix.")
+    String part = "1/1";
+
+    @Option(names = "--repeats", paramLabel = "N", description = "Timed runs of the main job (default: 5).")
+    int repeats = 5;
+
+    @Option(names = "--warm-up", paramLabel = "T", description = "Of the mix, untimed (default: 30s).")
+    Duration warmUp = Duration.ofSeconds(30);
+
+    @Option(names = "--duration", paramLabel = "T", description = "Of the mix, timed (default: 120s).")
+    Duration duration = Duration.ofSeconds(120);
+
+    @Option(names = "--large-jobs", paramLabel = "N", description = "In flight in the mix (default: 150).")
+    int largeJobs = 150;
+
+    @Option(names = "--no-ingests", description = "Leaves the mix's writes to another client, such as chaos's.")
+    boolean noIngests;
+
+    @Option(names = "--checks", paramLabel = "N", description = "Jobs to compare with the reference (default: 35).")
+    int checks = 35;
+
+    @Option(names = "--timeout", paramLabel = "T", description = "How long to wait without progress (default: 60s).")
+    Duration timeout = Duration.ofSeconds(60);
+
+    @Option(names = "--output", paramLabel = "DIR", description = "For the log of jobs (default: bench-output).")
+    Path output = Path.of("bench-output");
+
+    @Mixin
+    ArchiveOptions data;
+
+    @Mixin
+    ClusterOptions shape;
+
+    /** What was not run is null. */
+    record Figures(
+            int cores,
+            ArchiveSpec archive,
+            List<ArchiveLoader.Report> load,
+            MainJob.@Nullable Report main,
+            @Nullable MixReport mix,
+            @Nullable CheckVerdict check) {
+        boolean wentWell() {
+            return (mix == null || mix.failures().isEmpty())
+                    && (check == null || check.wrong().isEmpty());
+        }
+
+        String describe() {
+            return Stream.of(
+                            Stream.of("On %s, with %s of data:"
+                                    .formatted(
+                                            HumanFormat.count(cores, "core"),
+                                            HumanFormat.count(archive.days(), "day"))),
+                            load.stream().map(BenchReportText::of),
+                            Stream.ofNullable(main).map(BenchReportText::of),
+                            Stream.ofNullable(mix).map(BenchReportText::of),
+                            Stream.ofNullable(check).map(BenchReportText::of))
+                    .flatMap(Function.identity())
+                    .collect(Collectors.joining("\n"));
+        }
+    }
+
+    @Override
+    boolean perform() throws IOException {
+        checkOptions();
+        SyntheticArchive archive = data.archive();
+        DriverPart share = DriverPart.parse(part);
+        Files.createDirectories(output);
+        if (!System.getenv().getOrDefault("TRIXEL_URL", "").isBlank()) {
+            terminal().note("Using the federation in TRIXEL_URL, taken to have %d cores (--cores).".formatted(cores));
+            return measure(System.getenv(), archive, share, steps);
+        }
+        ClusterSpec spec = steps.contains("mix") ? withOwnCores(withLinks(shape), cores) : withLinks(shape);
+        try (ScratchCluster scratch = stage("Starting a local federation", () -> new ScratchCluster(output, spec))) {
+            List<String> withLoad =
+                    Stream.concat(Stream.of("load"), steps.stream()).toList();
+            return measure(scratch.cluster().environment(scratch.cluster().nodes()), archive, share, withLoad);
+        }
+    }
+
+    static ClusterSpec withLinks(ClusterOptions shape) {
+        WanSpec links = shape.applyTo(ClusterSpec.DEFAULT).sites() == 3 ? THREE_SITES : OTHER_SITES;
+        return shape.applyTo(ClusterSpec.DEFAULT.withWan(links));
+    }
+
+    /** The mix keeps every site busy. Nodes that shared cores would leave it to the system to say which job runs. */
+    static ClusterSpec withOwnCores(ClusterSpec spec, int cores) {
+        return spec.processors() > 0
+                ? spec
+                : spec.withProcessors(Math.max(1, Math.round((float) cores / spec.sites() / spec.nodesPerSite())));
+    }
+
+    private void checkOptions() {
+        if (!STEPS.containsAll(steps)) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "The steps are %s, not %s.", STEPS, steps);
+        }
+        if (cores < 1 || repeats < 1 || checks < 1 || largeJobs < 0 || duration.isZero() || timeout.isZero()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "--cores, --repeats, --checks, --duration and --timeout must be above 0, and --large-jobs 0 or more.");
+        }
+    }
+
+    private boolean measure(
+            Map<String, String> environment, SyntheticArchive archive, DriverPart share, List<String> wanted)
+            throws IOException {
+        try (ClientPool clients = new ClientPool(environment, timeout)) {
+            List<JobAnswer> answers = new ArrayList<>();
+            List<ArchiveLoader.Report> load = wanted.contains("load") ? load(archive, share, clients) : List.of();
+            MainJob.Report main = wanted.contains("main") ? main(archive, clients, answers) : null;
+            MixReport mix = wanted.contains("mix") ? mix(archive, share, clients, answers) : null;
+            CheckVerdict verdict = answers.isEmpty()
+                    ? null
+                    : stage("Checking", () -> new AnswerChecker(output).check(answers, checks));
+            Figures figures = new Figures(cores, archive.spec(), load, main, mix, verdict);
+            terminal().answer(figures, figures::describe);
+            return figures.wentWell();
+        }
+    }
+
+    private List<ArchiveLoader.Report> load(SyntheticArchive archive, DriverPart share, ClientPool clients)
+            throws IOException {
+        ArchiveLoader loader = new ArchiveLoader(share);
+        List<ArchiveLoader.Report> reports = new ArrayList<>();
+        for (SyntheticProduct product : archive.products()) {
+            TrixelClient client = clients.of(share.number() + reports.size());
+            reports.add(stage("Loading " + product.name(), () -> loader.load(product, client)));
+        }
+        return reports;
+    }
+
+    private MainJob.Report main(SyntheticArchive archive, ClientPool clients, List<JobAnswer> answers)
+            throws IOException {
+        List.of(archive.rain(), archive.cloud()).forEach(product -> ArchiveLoader.checkLoaded(product, clients.of(0)));
+        MainJob job = new MainJob(archive);
+        MainJob.Report report = stage("Running the main job", () -> job.run(clients.of(0), repeats, cores));
+        answers.addAll(job.answers());
+        return report;
+    }
+
+    private MixReport mix(SyntheticArchive archive, DriverPart share, ClientPool clients, List<JobAnswer> answers)
+            throws IOException {
+        archive.products().forEach(product -> ArchiveLoader.checkLoaded(product, clients.of(0)));
+        MixDriver mix =
+                new MixDriver(archive, new MixSpec(cores, largeJobs, 1, warmUp, duration, share, !noIngests), clients);
+        MixReport report =
+                stage("Running the mix for %d s".formatted(warmUp.plus(duration).toSeconds()), mix::run);
+        TimedRequest.writeLog(mix.attempts(), output.resolve("jobs-" + share.number() + ".csv"));
+        mix.attempts().forEach(timedRequest -> timedRequest.answer().ifPresent(answers::add));
+        return report;
+    }
+}

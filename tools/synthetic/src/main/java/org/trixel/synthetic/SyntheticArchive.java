@@ -1,0 +1,115 @@
+package org.trixel.synthetic;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.trixel.mesh.Distance;
+import org.trixel.mesh.Microdegrees;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.time.Calendar;
+import org.trixel.model.time.TimeRange;
+
+/** The synthetic datasets: three hourly grids, and two scanners that fly the same track three minutes apart. */
+public final class SyntheticArchive {
+    static final long START = Calendar.STANDARD.startOf(2015, 1, 1);
+
+    private static final Duration SOUNDER_LAG = Duration.ofMinutes(3);
+    private static final double COARSER = 2.5;
+
+    private final ArchiveSpec spec;
+    private final String prefix;
+    private final TimeRange times;
+    private final GridProduct rain;
+    private final GridProduct cloud;
+    private final GridProduct temperature;
+    private final GridProduct dense;
+    private final SwathProduct imager;
+    private final SwathProduct sounder;
+
+    /** @param prefix starts each dataset's name */
+    public SyntheticArchive(ArchiveSpec spec, String prefix) {
+        this.spec = spec;
+        this.prefix = prefix;
+        times = new TimeRange(START, START + spec.days() * Calendar.DAY_MILLIS);
+        GlobalGrid fine = GlobalGrid.ofCells(Microdegrees.round(spec.degrees()));
+        GlobalGrid coarse = GlobalGrid.ofPoints(Microdegrees.round(COARSER * spec.degrees()));
+        rain = grid("rain", "rate", "mm/h", fine, SyntheticField.Rain::new);
+        cloud = grid("cloud", "mask", "", coarse, SyntheticField.Cloud::new);
+        temperature = grid("temperature", "air", "K", coarse, SyntheticField.Temperature::new);
+        dense = grid("dense", "air", "K", fine, SyntheticField.Temperature::new);
+        imager = swath("imager", spec.swathKilometres(), Duration.ZERO, 0);
+        sounder = swath("sounder", sounderKilometres(), SOUNDER_LAG, sounderKilometres());
+    }
+
+    public ArchiveSpec spec() {
+        return spec;
+    }
+
+    public TimeRange times() {
+        return times;
+    }
+
+    public GridProduct rain() {
+        return rain;
+    }
+
+    public GridProduct cloud() {
+        return cloud;
+    }
+
+    public GridProduct temperature() {
+        return temperature;
+    }
+
+    /** Temperature on the rain's grid, to compare a dense scan with a sparse one. The mix does not load it. */
+    public GridProduct dense() {
+        return dense;
+    }
+
+    public SwathProduct imager() {
+        return imager;
+    }
+
+    public SwathProduct sounder() {
+        return sounder;
+    }
+
+    public List<SyntheticProduct> products() {
+        return List.of(rain, cloud, temperature, imager, sounder);
+    }
+
+    /** The size of the sounder's pixels, and so how far to look for the nearest one. */
+    public double sounderKilometres() {
+        return COARSER * spec.swathKilometres();
+    }
+
+    private GridProduct grid(
+            String name,
+            String variable,
+            String units,
+            GlobalGrid grid,
+            Function<SyntheticField.Weather, SyntheticField> field) {
+        return new GridProduct(
+                prefix + name,
+                new Variable(variable, units, List.of()),
+                halo(0),
+                grid,
+                times,
+                () -> field.apply(new SyntheticField.Weather(grid, seedOf(name))));
+    }
+
+    private SwathProduct swath(String name, double pixelKilometres, Duration lag, double reachKilometres) {
+        TimeRange last = new TimeRange(times.end() - spec.swathDays() * Calendar.DAY_MILLIS, times.end());
+        return new SwathProduct(
+                prefix + name, halo(reachKilometres), last, () -> new Orbit(pixelKilometres), lag, seedOf(name));
+    }
+
+    private Halo halo(double leastKilometres) {
+        return new Halo(Distance.ofKilometres(Math.max(leastKilometres, spec.haloKilometres())), Calendar.HOUR_MILLIS);
+    }
+
+    private int seedOf(String name) {
+        return Noise.hash(name.hashCode(), spec.seed());
+    }
+}

@@ -1,0 +1,100 @@
+package org.trixel.synthetic;
+
+import java.util.Arrays;
+import org.trixel.mesh.Microdegrees;
+
+/** One quantity on a global grid, for every hour. The same on every machine; thread-safe. */
+sealed interface SyntheticField {
+    /** Sets the stretch's values. */
+    void fill(RowRange rowRange, int hour, int row);
+
+    /** Weather systems that last for days, and the cells within them that last for hours. */
+    record Weather(GlobalGrid grid, int seed, MovingTexture systems, MovingTexture cells) {
+        Weather(GlobalGrid grid, int seed) {
+            this(
+                    grid,
+                    seed,
+                    new MovingTexture(new Texture(grid, Noise.hash(seed, 1), 10, 4), Noise.hash(seed, 2), 72),
+                    new MovingTexture(new Texture(grid, Noise.hash(seed, 3), 1.6, 3), Noise.hash(seed, 4), 12));
+        }
+
+        double latitude(int row) {
+            return Microdegrees.toDegrees(grid.latitude(row));
+        }
+
+        float speckle(int grain, int column) {
+            return Noise.white(grain, column < grid.columns() ? column : column - grid.columns());
+        }
+
+        /** The seed of one row's speckle. */
+        int grain(int hour, int row) {
+            return Noise.hash(Noise.hash(seed, hour), row);
+        }
+    }
+
+    /** In mm/h: about 87% zeros and 1% missing, and every bit of a wet cell's mantissa in use. */
+    record Rain(Weather weather) implements SyntheticField {
+        private static final float DRYNESS = 1.24f;
+        private static final float GAP = 2.3f;
+        private static final int GAPS_AHEAD_HOURS = 1001;
+
+        @Override
+        public void fill(RowRange rowRange, int hour, int row) {
+            float[] out = rowRange.values();
+            Arrays.fill(out, climate(weather.latitude(row)) - DRYNESS);
+            weather.systems().addTo(out, 0.85f, hour, row, rowRange);
+            weather.cells().addTo(out, 0.52f, hour, row, rowRange);
+            float[] gaps = rowRange.spare();
+            Arrays.fill(gaps, 0);
+            weather.cells().addTo(gaps, 1, hour + GAPS_AHEAD_HOURS, row, rowRange);
+            int grain = weather.grain(hour, row);
+            for (int i = 0; i < out.length; i++) {
+                out[i] = gaps[i] > GAP ? Float.NaN : out[i] <= 0 ? 0 : rate(out[i], grain, rowRange.firstColumn() + i);
+            }
+        }
+
+        private float rate(float excess, int grain, int column) {
+            float jitter = 1 + 0.3f * weather.speckle(grain, column);
+            return (0.002f + excess * (0.8f + excess * (1.5f + excess * excess))) * jitter;
+        }
+
+        /** Wet along the equator and the storm tracks, dry in the subtropics and at the poles. */
+        private static float climate(double latitude) {
+            return (float) (1.35 * bump(latitude, 4, 9) + 1.1 * bump(Math.abs(latitude), 48, 15) - 0.45);
+        }
+
+        private static double bump(double x, double centre, double width) {
+            return StrictMath.exp(-(x - centre) * (x - centre) / (width * width));
+        }
+    }
+
+    /** 0 is clear, which a third of the cells are; 1 and 2 are doubtful, and 3 is cloudy. It does not follow the rain. */
+    record Cloud(Weather weather) implements SyntheticField {
+        @Override
+        public void fill(RowRange rowRange, int hour, int row) {
+            float[] out = rowRange.values();
+            Arrays.fill(out, 0);
+            weather.systems().addTo(out, 0.6f, hour, row, rowRange);
+            weather.cells().addTo(out, 0.8f, hour, row, rowRange);
+            for (int i = 0; i < out.length; i++) {
+                out[i] = (out[i] > -0.43f ? 1 : 0) + (out[i] > -0.15f ? 1 : 0) + (out[i] > 0.15f ? 1 : 0);
+            }
+        }
+    }
+
+    /** In K: dense, never missing, and with noise in its low bits. */
+    record Temperature(Weather weather) implements SyntheticField {
+        @Override
+        public void fill(RowRange rowRange, int hour, int row) {
+            float[] out = rowRange.values();
+            double latitude = weather.latitude(row);
+            Arrays.fill(out, (float) (300 - latitude * latitude / 150));
+            weather.systems().addTo(out, (float) (1.5 + Math.abs(latitude) / 15), hour, row, rowRange);
+            weather.cells().addTo(out, 0.6f, hour, row, rowRange);
+            int grain = weather.grain(hour, row);
+            for (int i = 0; i < out.length; i++) {
+                out[i] += 0.05f * weather.speckle(grain, rowRange.firstColumn() + i);
+            }
+        }
+    }
+}
