@@ -30,6 +30,7 @@
     <module>server/node</module>
     <module>clients/java</module>
     <module>clients/formats</module>
+    <module>tools/synthetic</module>
     <module>tools/cluster</module>
     <module>tools/cli</module>
     <module>testing/simulation</module>
@@ -114,7 +115,12 @@
       </dependency>
       <dependency>
         <groupId>org.trixel</groupId>
-        <artifactId>trixel-bench</artifactId>
+        <artifactId>trixel-synthetic</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.trixel</groupId>
+        <artifactId>trixel-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,8 +19,8 @@ maven() {
     mvn ${maven_offline:+--offline} --batch-mode --no-transfer-progress -Dstyle.color=never "$@"
 }
 
-# Sets `build` to the folder of jars, `jvm_options` to a file of options for every JVM that runs them, and
-# `client_cache` to the start-up cache for clients, which may be missing.
+# Sets `build` to the folder of jars, `jvm_options` to a file of options for every JVM that runs them,
+# `client_cache` to the start-up cache for clients, which may be missing, and `bench_class_path`.
 ensure_build() {
     until
         build=$root/.build/$(digest_sources "$root")
@@ -28,6 +28,8 @@ ensure_build() {
     do
         with_lock build compile
     done
+    # The product comes first, since a start-up cache serves only class paths that begin with the one it was made on.
+    bench_class_path=$build/trixel.jar:$build/trixel-bench.jar
     # A start-up cache is good for one JDK and for jars with the same path and time.
     local fit
     fit=$({ cat "$JAVA_HOME/release" && date -r "$build/trixel.jar" +%s && echo "$build"; } | digest)
@@ -56,6 +58,7 @@ compile() {
         fail "The build failed. Its log is $log."
     fi
     prepare_libraries "$work/tools/cli/target/launcher/lib" >&2
+    mv "$work/testing/bench/target/trixel-bench.jar" "$work/tools/cli/target/launcher"
     [[ -d $build ]] || mv "$work/tools/cli/target/launcher" "$build"
     rm -rf "$work"
     remove_old_builds

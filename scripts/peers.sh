@@ -7,7 +7,7 @@ run_peers() {
     local environment
     environment=$TRIXEL_PEERS_CACHE/python-$(digest <"$requirements")
     [[ -f $environment/installed ]] || root=$TRIXEL_PEERS_CACHE with_lock python install_peers
-    export JAVA_HOME TRIXEL_JAR=$build/trixel.jar TRIXEL_JVM_OPTIONS=$jvm_options
+    export JAVA_HOME TRIXEL_CLASS_PATH=$bench_class_path TRIXEL_JVM_OPTIONS=$jvm_options
     PYTHONPATH=$root/testing/bench/peers:$root/testing/reference exec "$environment/bin/python" -m trixel_peers "$@"
 }
 

@@ -10,12 +10,12 @@
   </parent>
 
   <artifactId>trixel-bench</artifactId>
-  <description>Synthetic data, the demo and the load driver.</description>
+  <description>The demo, the benchmarks and the load driver.</description>
 
   <dependencies>
     <dependency>
       <groupId>org.trixel</groupId>
-      <artifactId>trixel-cluster</artifactId>
+      <artifactId>trixel-cli</artifactId>
     </dependency>
     <dependency>
       <groupId>org.trixel</groupId>
@@ -23,11 +23,16 @@
     </dependency>
     <dependency>
       <groupId>org.trixel</groupId>
-      <artifactId>trixel-formats</artifactId>
+      <artifactId>trixel-synthetic</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <!-- ./trixel puts this jar after trixel.jar, which names every library that it needs. -->
+    <finalName>trixel-bench</finalName>
+  </build>
 </project>

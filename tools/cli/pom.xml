@@ -15,7 +15,15 @@
   <dependencies>
     <dependency>
       <groupId>org.trixel</groupId>
-      <artifactId>trixel-bench</artifactId>
+      <artifactId>trixel-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-formats</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-synthetic</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

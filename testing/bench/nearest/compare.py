@@ -79,7 +79,7 @@ def build():
     script = """
         root=$1
         for part in common jdk build; do source "$root/scripts/$part.sh"; done
-        find_jdk && ensure_build && printf '%s\\n' "$JAVA_HOME/bin/java" -cp "$build/trixel.jar"
+        find_jdk && ensure_build && printf '%s\\n' "$JAVA_HOME/bin/java" -cp "$bench_class_path"
     """
     done = subprocess.run(["bash", "-c", script, "bash", ROOT], check=True, stdout=subprocess.PIPE, text=True)
     return done.stdout.splitlines()

@@ -66,7 +66,7 @@ def java(main, *arguments):
     return [
         Path(os.environ["JAVA_HOME"], "bin", "java"),
         "@" + os.environ["TRIXEL_JVM_OPTIONS"],
-        *("-Xmx1g", "-XX:+UseParallelGC", "-cp", os.environ["TRIXEL_JAR"]),
+        *("-Xmx1g", "-XX:+UseParallelGC", "-cp", os.environ["TRIXEL_CLASS_PATH"]),
         "org.trixel.bench.peers." + main,
         *map(str, arguments),
     ]

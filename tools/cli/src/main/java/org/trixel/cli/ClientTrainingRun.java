@@ -12,12 +12,12 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.trixel.client.TrixelClient;
-import org.trixel.node.process.Logging;
 import org.trixel.formats.write.ResultFile;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.time.Calendar;
+import org.trixel.node.process.Logging;
 
 /** The commands of a {@link TrainingRun}. In a JVM of their own, they load a client's classes and none of a node's. */
 final class ClientTrainingRun {

@@ -3,6 +3,7 @@ package org.trixel.cli;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.trixel.client.TrixelClient;
 import org.trixel.node.process.Logging;
@@ -14,6 +15,15 @@ public final class Main {
     private Main() {}
 
     static void main(String[] arguments) {
+        runAndExit(arguments, List.of());
+    }
+
+    /**
+     * Runs one command line, and ends the JVM with its exit status.
+     *
+     * @param externalCommands picocli classes from another jar, each of which replaces an {@link ExternalCommand}
+     */
+    public static void runAndExit(String[] arguments, List<Class<?>> externalCommands) {
         CountDownLatch finished = new CountDownLatch(1);
         if (arguments.length > 0 && arguments[0].equals("node")) {
             Logging.forServer();
@@ -23,7 +33,7 @@ public final class Main {
         }
         var out = new PrintWriter(System.out, true);
         var err = new PrintWriter(System.err, true);
-        int status = new TrixelCommand(out, err, TrixelClient::fromEnvironment).execute(arguments);
+        int status = new TrixelCommand(out, err, TrixelClient::fromEnvironment, externalCommands).execute(arguments);
         finished.countDown();
         System.exit(status);
     }

@@ -5,19 +5,21 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import org.trixel.bench.load.ArchiveLoader;
-import org.trixel.synthetic.ArchiveSpec;
-import org.trixel.synthetic.SyntheticArchive;
-import org.trixel.synthetic.SyntheticProduct;
+import java.util.function.Function;
 import org.trixel.client.JobText;
 import org.trixel.client.ProgressListener;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.formats.write.ResultFile;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.dataset.Dataset;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.security.ClientTokens;
+import org.trixel.synthetic.ArchiveSpec;
+import org.trixel.synthetic.SyntheticArchive;
+import org.trixel.synthetic.SyntheticProduct;
 
 /**
  * Takes the nodes of a {@link TrainingRun} through the rest of their work: both kinds of ingest, each kind of join,
@@ -54,9 +56,9 @@ final class NodeTrainingRun {
             commands.trixel("compaction", "--quiet", "0s");
             TaskGroup.forEach(List.of(archive.cloud(), archive.temperature(), archive.imager()), product -> {
                 loader.createDataset(product.dataset());
-                ArchiveLoader.ingest(product, product.files(hour(product, 0)), loader);
-                ArchiveLoader.ingest(product, product.files(hour(product, 1)), streamer);
-                ArchiveLoader.ingest(product, product.files(hour(product, 0)), streamer);
+                ingestHour(product, 0, loader);
+                ingestHour(product, 1, streamer);
+                ingestHour(product, 0, streamer);
             });
             runJobs(loader);
             loader.deleteSteps(archive.cloud().name(), hour(archive.cloud(), 1));
@@ -66,6 +68,13 @@ final class NodeTrainingRun {
             commands.trixel("dataset", "alter", archive.cloud().name(), "--halo-km", "100");
             commands.trixel("status");
         }
+    }
+
+    private static void ingestHour(SyntheticProduct product, int index, TrixelClient client) {
+        List<Function<Dataset, CellSource>> openers = product.files(hour(product, index)).stream()
+                .<Function<Dataset, CellSource>>map(file -> _ -> file)
+                .toList();
+        client.ingest(product.name(), openers, ProgressListener.NONE);
     }
 
     private TrixelClient streamingClient() {

@@ -19,9 +19,9 @@ import org.trixel.cluster.ClusterSpec;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.cluster.LocalNode;
 import org.trixel.cluster.process.Concurrently;
-import org.trixel.node.process.Logging;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.Node;
+import org.trixel.node.process.Logging;
 
 /**
  * Goes through the common commands against six nodes in this JVM. The launcher runs it after each build and has the

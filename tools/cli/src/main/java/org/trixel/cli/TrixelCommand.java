@@ -6,9 +6,8 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
-import org.trixel.bench.command.BenchCommand;
-import org.trixel.bench.command.DemoCommand;
 import org.trixel.cli.command.CommandContext;
 import org.trixel.cli.dataset.DatasetCommand;
 import org.trixel.cli.dataset.DeleteCommand;
@@ -64,7 +63,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 final class TrixelCommand implements CommandContext {
     /** In the order of the help. */
     private static final List<Class<?>> COMMANDS = List.of(
-            DemoCommand.class,
+            ExternalCommand.Demo.class,
             ClusterCommand.class,
             ConfigureCommand.class,
             NodeCommand.class,
@@ -83,7 +82,7 @@ final class TrixelCommand implements CommandContext {
             RunCommand.class,
             SubmitCommand.class,
             ResultCommand.class,
-            BenchCommand.class);
+            ExternalCommand.Bench.class);
 
     @Option(
             names = {"-h", "--help"},
@@ -93,10 +92,21 @@ final class TrixelCommand implements CommandContext {
     boolean help;
 
     private final Function<Duration, TrixelClient> connector;
+    private final List<Class<?>> externalCommands;
     private Terminal terminal;
 
     TrixelCommand(PrintWriter out, PrintWriter err, Function<Duration, TrixelClient> connector) {
+        this(out, err, connector, List.of());
+    }
+
+    /** @param externalCommands each takes the place of the {@link ExternalCommand} that has its name */
+    TrixelCommand(
+            PrintWriter out,
+            PrintWriter err,
+            Function<Duration, TrixelClient> connector,
+            List<Class<?>> externalCommands) {
         this.connector = connector;
+        this.externalCommands = externalCommands;
         this.terminal = new Terminal(out, err, false);
     }
 
@@ -128,9 +138,10 @@ final class TrixelCommand implements CommandContext {
     private CommandLine commandLine(String[] arguments) {
         var line = new CommandLine(this);
         // Reading every command's options takes longer than most commands do.
-        List<Class<?>> named = COMMANDS.stream()
+        List<Class<?>> named = Stream.concat(externalCommands.stream(), COMMANDS.stream())
                 .filter(type -> arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .limit(1)
                 .toList();
         (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
         return line.setOut(terminal.out())

@@ -20,17 +20,18 @@ class ModuleDirectionTest {
             Map.entry("mesh", List.of()),
             Map.entry("model", List.of("mesh")),
             Map.entry("job", List.of("model")),
-            Map.entry("storage", List.of("model")),
-            Map.entry("compute", List.of("job", "storage")),
+            Map.entry("piece", List.of("model")),
+            Map.entry("disk", List.of("piece")),
+            Map.entry("synthetic", List.of("model")),
+            Map.entry("compute", List.of("job", "piece")),
             Map.entry("protocol", List.of("model")),
             Map.entry("catalog", List.of("protocol")),
-            Map.entry("ingest", List.of("protocol", "storage")),
-            Map.entry("node", List.of("catalog", "compute", "ingest")),
+            Map.entry("ingest", List.of("protocol", "piece")),
+            Map.entry("node", List.of("catalog", "disk", "compute", "ingest")),
             Map.entry("client", List.of("ingest")),
             Map.entry("formats", List.of("model")),
             Map.entry("cluster", List.of("node", "client")),
-            Map.entry("bench", List.of("cluster", "formats")),
-            Map.entry("cli", List.of("bench")));
+            Map.entry("cli", List.of("cluster", "formats", "synthetic")));
 
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())

@@ -14,6 +14,8 @@ import org.trixel.cluster.process.Concurrently;
 import org.trixel.cluster.process.PortAllocator;
 import org.trixel.model.federation.Member;
 import org.trixel.node.Node;
+import org.trixel.node.process.CrashReportProcess;
+import org.trixel.node.process.NodeProcess;
 
 /** Starts and stops a cluster's processes, and keeps the roster in step with them. */
 final class ClusterProcesses {

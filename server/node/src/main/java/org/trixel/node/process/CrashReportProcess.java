@@ -16,7 +16,7 @@ public final class CrashReportProcess {
     private CrashReportProcess() {}
 
     /** @param networkOptions those that the node needs in order to reach its peers */
-    static String hookOption(Path config, List<String> networkOptions) {
+    public static String hookOption(Path config, List<String> networkOptions) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         Optional.ofNullable(System.getProperty("trixel.jvmOptions")).ifPresent(file -> command.add("@" + file));

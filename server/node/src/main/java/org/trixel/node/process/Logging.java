@@ -14,7 +14,7 @@ import org.slf4j.bridge.SLF4JBridgeHandler;
  * that is set, and is rotated there.
  */
 public final class Logging {
-    static final String FILE_VARIABLE = "TRIXEL_LOG_FILE";
+    public static final String FILE_VARIABLE = "TRIXEL_LOG_FILE";
 
     private static final long MAX_FILE_BYTES = 32 << 20;
 

@@ -18,11 +18,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.trixel.bench.query.BenchQuery;
 import org.trixel.bench.query.QueryKind;
-import org.trixel.synthetic.Cutout;
-import org.trixel.synthetic.SyntheticProduct;
 import org.trixel.mesh.TrixelCover;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.time.Calendar;
+import org.trixel.synthetic.Cutout;
+import org.trixel.synthetic.SyntheticProduct;
 
 /**
  * Checks answers once the timing is over: every job's count of cells, and some jobs' sampled groups, bit for bit. For

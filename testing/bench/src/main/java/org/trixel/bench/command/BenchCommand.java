@@ -23,9 +23,7 @@ import org.trixel.bench.run.TimedRequest;
 import org.trixel.bench.setup.ClientPool;
 import org.trixel.bench.setup.DriverPart;
 import org.trixel.bench.setup.ScratchCluster;
-import org.trixel.synthetic.ArchiveSpec;
-import org.trixel.synthetic.SyntheticArchive;
-import org.trixel.synthetic.SyntheticProduct;
+import org.trixel.cli.ExternalCommand;
 import org.trixel.cli.federation.ClusterOptions;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.TrixelClient;
@@ -33,6 +31,9 @@ import org.trixel.cluster.ClusterSpec;
 import org.trixel.cluster.link.WanSpec;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.synthetic.ArchiveSpec;
+import org.trixel.synthetic.SyntheticArchive;
+import org.trixel.synthetic.SyntheticProduct;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,7 +50,7 @@ import picocli.CommandLine.Parameters;
             GrowthBenchCommand.class
         },
         description = {
-            "Loads synthetic data, times the main job and the mix, and checks the answers.",
+            ExternalCommand.BENCH_SUMMARY,
             "It uses the federation in TRIXEL_URL, or else starts and stops a local one.",
             "`bench peers` compares Trixel with xarray, Dask, DuckDB and Spark; it has its own --help."
         })

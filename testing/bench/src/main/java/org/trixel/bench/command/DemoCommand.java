@@ -18,9 +18,7 @@ import org.trixel.bench.load.ArchiveLoader;
 import org.trixel.bench.query.BenchQuery;
 import org.trixel.bench.setup.DriverPart;
 import org.trixel.bench.setup.ScratchCluster;
-import org.trixel.synthetic.ArchiveSpec;
-import org.trixel.synthetic.GridProduct;
-import org.trixel.synthetic.SyntheticArchive;
+import org.trixel.cli.ExternalCommand;
 import org.trixel.cli.job.JobSummary;
 import org.trixel.client.JobReport;
 import org.trixel.client.JobText;
@@ -30,12 +28,13 @@ import org.trixel.cluster.ClusterSpec;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.formats.write.ResultFile;
 import org.trixel.mesh.Microdegrees;
+import org.trixel.synthetic.ArchiveSpec;
+import org.trixel.synthetic.GridProduct;
+import org.trixel.synthetic.SyntheticArchive;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(
-        name = "demo",
-        description = "Starts a federation, loads rain and cloud, runs the main job, checks it and draws a map.")
+@Command(name = "demo", description = ExternalCommand.DEMO_SUMMARY)
 public final class DemoCommand extends StagedCommand {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final int CHECKED_WINDOWS = 12;

@@ -6,10 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.trixel.bench.check.CheckVerdict;
-import org.trixel.synthetic.ArchiveSpec;
 import org.trixel.bench.tail.NodeWatch;
 import org.trixel.bench.tail.PhaseReport;
 import org.trixel.cli.terminal.HumanFormat;
+import org.trixel.synthetic.ArchiveSpec;
 
 /** What {@code bench tail} found. */
 record TailFigures(

@@ -6,9 +6,6 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.trixel.bench.load.ArchiveLoader;
-import org.trixel.synthetic.ArchiveSpec;
-import org.trixel.synthetic.GridProduct;
-import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.client.TrixelClient;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.time.Calendar;
@@ -19,6 +16,9 @@ import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.CompactionState;
 import org.trixel.protocol.v1.NodeStatus;
+import org.trixel.synthetic.ArchiveSpec;
+import org.trixel.synthetic.GridProduct;
+import org.trixel.synthetic.SyntheticArchive;
 
 /** Loads the same rain twice, in one ingest and hour by hour, and compares scans of the two before and after compaction. */
 public final class HourlyYear {

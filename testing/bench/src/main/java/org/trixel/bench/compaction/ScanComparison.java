@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.trixel.synthetic.GridProduct;
 import org.trixel.client.JobText;
 import org.trixel.client.ProgressListener;
 import org.trixel.client.TrixelClient;
@@ -19,6 +18,7 @@ import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultSink;
 import org.trixel.model.time.Calendar;
 import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.synthetic.GridProduct;
 
 /**
  * Times a job on two datasets that hold the same cells. They take turns, so that a busy machine slows both alike,

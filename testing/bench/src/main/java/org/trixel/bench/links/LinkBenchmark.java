@@ -9,9 +9,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.trixel.bench.load.ArchiveLoader;
-import org.trixel.synthetic.ArchiveSpec;
-import org.trixel.synthetic.SyntheticArchive;
-import org.trixel.synthetic.SyntheticProduct;
 import org.trixel.client.JobText;
 import org.trixel.client.ProgressListener;
 import org.trixel.client.TrixelClient;
@@ -25,6 +22,9 @@ import org.trixel.model.result.ResultSink;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.synthetic.ArchiveSpec;
+import org.trixel.synthetic.SyntheticArchive;
+import org.trixel.synthetic.SyntheticProduct;
 
 /** Times snapshots, jobs and small ingests on links that a bulk ingest at the first site, or a refill, saturates. */
 public final class LinkBenchmark {

@@ -7,7 +7,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.trixel.bench.setup.CpuClock;
 import org.trixel.bench.setup.DriverPart;
-import org.trixel.synthetic.SyntheticProduct;
 import org.trixel.client.DatasetInfo;
 import org.trixel.client.IngestReport;
 import org.trixel.client.ProgressListener;
@@ -19,6 +18,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.synthetic.SyntheticProduct;
 
 /** Puts products into a federation by the ordinary ingest path, a day an ingest. */
 public final class ArchiveLoader {

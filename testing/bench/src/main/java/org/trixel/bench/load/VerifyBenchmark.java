@@ -5,9 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
-import org.trixel.synthetic.ArchiveSpec;
-import org.trixel.synthetic.SyntheticArchive;
-import org.trixel.synthetic.SyntheticProduct;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
@@ -16,6 +13,9 @@ import org.trixel.piece.PieceBytes;
 import org.trixel.piece.cut.CellOwners;
 import org.trixel.piece.cut.PieceCutter;
 import org.trixel.piece.verify.PieceVerifier;
+import org.trixel.synthetic.ArchiveSpec;
+import org.trixel.synthetic.SyntheticArchive;
+import org.trixel.synthetic.SyntheticProduct;
 
 /** What verifying a loader's pieces costs a coordinator, beside checking their checksums and bounds alone. One day of each field. */
 public final class VerifyBenchmark {

@@ -6,10 +6,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
+import org.trixel.model.time.Calendar;
 import org.trixel.synthetic.ArchiveSpec;
 import org.trixel.synthetic.GridProduct;
 import org.trixel.synthetic.SyntheticArchive;
-import org.trixel.model.time.Calendar;
 
 /**
  * Hands the synthetic grids to {@code testing/bench/peers}: {@code Export SEED DEGREES DATASET DAY} writes that day to standard

@@ -14,8 +14,8 @@ import java.util.OptionalLong;
 import org.trixel.client.JobText;
 import org.trixel.client.ProgressListener;
 import org.trixel.client.TrixelClient;
-import org.trixel.node.process.Logging;
 import org.trixel.formats.read.FileReaders;
+import org.trixel.node.process.Logging;
 
 /**
  * A client that stays up between requests, as the peers' processes do. It reads a JSON request a line, and answers

@@ -1,13 +1,13 @@
 package org.trixel.bench.query;
 
-import org.trixel.synthetic.GridProduct;
-import org.trixel.synthetic.SwathProduct;
-import org.trixel.synthetic.SyntheticArchive;
-import org.trixel.synthetic.SyntheticProduct;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
+import org.trixel.synthetic.GridProduct;
+import org.trixel.synthetic.SwathProduct;
+import org.trixel.synthetic.SyntheticArchive;
+import org.trixel.synthetic.SyntheticProduct;
 
 /**
  * A masked aggregate: the one shape that all of the benchmark's jobs have.

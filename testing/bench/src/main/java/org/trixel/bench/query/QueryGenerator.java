@@ -2,14 +2,14 @@ package org.trixel.bench.query;
 
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import org.trixel.synthetic.GridProduct;
-import org.trixel.synthetic.SwathProduct;
-import org.trixel.synthetic.SyntheticArchive;
-import org.trixel.synthetic.SyntheticProduct;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
+import org.trixel.synthetic.GridProduct;
+import org.trixel.synthetic.SwathProduct;
+import org.trixel.synthetic.SyntheticArchive;
+import org.trixel.synthetic.SyntheticProduct;
 
 /** Draws the jobs of the mix. Popular places and recent dates come most often, and no threshold comes twice. */
 public final class QueryGenerator {

@@ -16,7 +16,6 @@ import org.trixel.bench.check.ResultSample;
 import org.trixel.bench.query.BenchQuery;
 import org.trixel.bench.query.QueryGenerator;
 import org.trixel.bench.setup.ClientPool;
-import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.client.JobReport;
 import org.trixel.client.JobText;
 import org.trixel.client.ProgressListener;
@@ -27,6 +26,7 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.protocol.v1.NodeStatus;
+import org.trixel.synthetic.SyntheticArchive;
 
 /** Grows a local federation by a tenth under a steady stream of small jobs. One use only. */
 public final class GrowthBenchmark {

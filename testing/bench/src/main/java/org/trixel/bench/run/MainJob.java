@@ -8,11 +8,11 @@ import java.util.SplittableRandom;
 import org.trixel.bench.check.JobAnswer;
 import org.trixel.bench.check.ResultSample;
 import org.trixel.bench.query.BenchQuery;
-import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.client.JobReport;
 import org.trixel.client.JobText;
 import org.trixel.client.ProgressListener;
 import org.trixel.client.TrixelClient;
+import org.trixel.synthetic.SyntheticArchive;
 
 /** Times the main job alone, from its submission to the last byte of its result. */
 public final class MainJob {

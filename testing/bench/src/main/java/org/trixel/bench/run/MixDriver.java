@@ -18,7 +18,6 @@ import org.trixel.bench.query.BenchQuery;
 import org.trixel.bench.query.QueryGenerator;
 import org.trixel.bench.setup.ClientPool;
 import org.trixel.bench.setup.CpuClock;
-import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.client.JobReport;
 import org.trixel.client.JobText;
 import org.trixel.client.ProgressListener;
@@ -27,6 +26,7 @@ import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.synthetic.SyntheticArchive;
 
 /**
  * Drives the mix: a closed loop of large jobs, small jobs that arrive at random whether or not the last have finished,

@@ -17,9 +17,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.trixel.synthetic.ArchiveSpec;
-import org.trixel.synthetic.SyntheticArchive;
-import org.trixel.synthetic.SyntheticProduct;
 import org.trixel.compute.ChunkMerge;
 import org.trixel.compute.ChunkScan;
 import org.trixel.compute.task.Partial;
@@ -38,6 +35,9 @@ import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.cut.Batch;
 import org.trixel.piece.cut.PieceCutter;
+import org.trixel.synthetic.ArchiveSpec;
+import org.trixel.synthetic.SyntheticArchive;
+import org.trixel.synthetic.SyntheticProduct;
 
 /**
  * Times the main job and its variations on one thread, from pieces in memory to finished blocks: opening, checksums,

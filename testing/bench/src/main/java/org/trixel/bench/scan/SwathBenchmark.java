@@ -8,11 +8,11 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.trixel.bench.query.BenchQuery;
 import org.trixel.bench.query.QueryKind;
-import org.trixel.synthetic.ArchiveSpec;
-import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.mesh.Box;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
+import org.trixel.synthetic.ArchiveSpec;
+import org.trixel.synthetic.SyntheticArchive;
 
 /**
  * Times the mix's swath jobs over the globe, as {@link ScanBenchmark} does those on grids. The argument, if any, is a

@@ -8,9 +8,9 @@ import java.util.stream.Stream;
 import org.trixel.bench.query.BenchQuery;
 import org.trixel.bench.query.QueryGenerator;
 import org.trixel.bench.query.QueryKind;
+import org.trixel.compute.match.swath.JoinMaps;
 import org.trixel.synthetic.ArchiveSpec;
 import org.trixel.synthetic.SyntheticArchive;
-import org.trixel.compute.match.swath.JoinMaps;
 
 /**
  * Times the mix's own swath jobs on one thread, one after the other, so that join maps are found as often as its popular

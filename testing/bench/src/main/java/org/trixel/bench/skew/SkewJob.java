@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.trixel.bench.query.BenchQuery;
 import org.trixel.bench.query.QueryKind;
-import org.trixel.synthetic.SkewedArchive;
-import org.trixel.synthetic.SyntheticProduct;
 import org.trixel.mesh.Box;
 import org.trixel.model.time.TimeRange;
+import org.trixel.synthetic.SkewedArchive;
+import org.trixel.synthetic.SyntheticProduct;
 
 /** A daily map of one scanner's pixels, wherever the nearest of another's is warm. */
 record SkewJob(String name, BenchQuery query) {

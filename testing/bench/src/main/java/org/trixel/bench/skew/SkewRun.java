@@ -18,8 +18,6 @@ import org.trixel.bench.check.AnswerChecker;
 import org.trixel.bench.load.ArchiveLoader;
 import org.trixel.bench.setup.ClientPool;
 import org.trixel.bench.setup.DriverPart;
-import org.trixel.synthetic.SkewedArchive;
-import org.trixel.synthetic.SyntheticProduct;
 import org.trixel.client.TileMapClient;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -31,6 +29,8 @@ import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.MapReply;
 import org.trixel.protocol.v1.SelectionProto;
 import org.trixel.protocol.v1.SplittingProto;
+import org.trixel.synthetic.SkewedArchive;
+import org.trixel.synthetic.SyntheticProduct;
 
 /** Loads a skewed archive with splitting off and measures; turns it on while jobs run; and measures again. */
 public final class SkewRun {

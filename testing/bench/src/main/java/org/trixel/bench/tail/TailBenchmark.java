@@ -12,10 +12,10 @@ import org.trixel.bench.run.MixSpec;
 import org.trixel.bench.run.TimedRequest;
 import org.trixel.bench.setup.ClientPool;
 import org.trixel.bench.setup.DriverPart;
-import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.NodeStatus;
+import org.trixel.synthetic.SyntheticArchive;
 
 /** Runs the mix in one {@link TailPhase} after another, on an archive that is loaded. */
 public final class TailBenchmark {

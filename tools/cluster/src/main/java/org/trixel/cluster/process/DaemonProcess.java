@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.node.process.Logging;
 
 /**
  * A JVM that outlives the command that starts it. Its command line carries its identity, which tells it from a stranger
