@@ -2,6 +2,7 @@ package org.trixel.client;
 
 import java.util.concurrent.Future;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.DatasetWire;
@@ -30,7 +31,7 @@ record IngestAttempts(Describer describer, Attempt attempt) {
 
     IngestReport run() {
         DatasetList guess = describer.describe(/* mayBeStale= */ true);
-        String target;
+        DatasetId target;
         try (TaskGroup taskGroup = new TaskGroup(1)) {
             Future<Dataset> current = taskGroup.compute(() -> datasetOf(describer.describe(/* mayBeStale= */ false)));
             try {
@@ -59,14 +60,12 @@ record IngestAttempts(Describer describer, Attempt attempt) {
         }
     }
 
-    private IngestReport repeat(String target) {
+    private IngestReport repeat(DatasetId target) {
         for (int attempts = 2; ; attempts++) {
             DatasetList description = describer.describe(/* mayBeStale= */ false);
             if (!datasetOf(description).id().equals(target)) {
                 throw new TrixelException(
-                        ErrorCode.UNKNOWN_DATASET,
-                        "Dataset '%s' was dropped during the ingest.",
-                        Dataset.nameOf(target));
+                        ErrorCode.UNKNOWN_DATASET, "Dataset '%s' was dropped during the ingest.", target.name());
             }
             try {
                 return attempt.run(description, () -> {});

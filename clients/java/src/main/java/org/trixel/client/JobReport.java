@@ -1,7 +1,8 @@
 package org.trixel.client;
 
 import java.util.Map;
+import org.trixel.model.result.JobId;
 import org.trixel.protocol.v1.Usage;
 
 /** What a finished job read and cost. */
-public record JobReport(String job, long snapshot, long cellsScanned, Map<String, Long> unmatched, Usage usage) {}
+public record JobReport(JobId job, long snapshot, long cellsScanned, Map<String, Long> unmatched, Usage usage) {}

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultSink;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.UsageCounters;
@@ -21,7 +22,7 @@ import org.trixel.protocol.v1.Usage;
 
 /** Collects one result. After a failover it asks only for the chunks that it does not yet have whole. */
 final class ResultDownload {
-    private final String job;
+    private final JobId job;
     private final ResultSink sink;
     private final ProgressListener progress;
     private final Duration timeout;
@@ -35,7 +36,7 @@ final class ResultDownload {
     private double farthest;
     private Optional<SubmitRequest> unconfirmed = Optional.empty();
 
-    ResultDownload(String job, ResultSink sink, ProgressListener progress, Duration timeout) {
+    ResultDownload(JobId job, ResultSink sink, ProgressListener progress, Duration timeout) {
         this.job = job;
         this.sink = sink;
         this.progress = progress;
@@ -60,7 +61,7 @@ final class ResultDownload {
 
     private FetchRequest request(long millis) {
         FetchRequest.Builder request = FetchRequest.newBuilder()
-                .setJob(job)
+                .setJob(job.toString())
                 .addAllDoneChunks(doneChunks)
                 .setTimeoutMillis(timeout.toMillis())
                 .setCatalogTimeoutMillis(millis);

@@ -15,6 +15,7 @@ import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultSink;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.model.time.TimeRange;
@@ -300,20 +301,20 @@ public final class TrixelClient implements AutoCloseable {
                 timeout);
     }
 
-    public JobReport result(String job, ResultSink sink, ProgressListener progress) {
+    public JobReport result(JobId job, ResultSink sink, ProgressListener progress) {
         return new ResultDownload(job, sink, progress, timeout).from(nodes);
     }
 
     public JobReport run(JobText job, OptionalLong snapshot, ResultSink sink, ProgressListener progress) {
         SubmitRequest submission = submission(job, snapshot).build();
-        return new ResultDownload(submission.getId(), sink, progress, timeout)
+        return new ResultDownload(new JobId(submission.getId()), sink, progress, timeout)
                 .submitting(submission)
                 .from(nodes);
     }
 
     private SubmitRequest.Builder submission(JobText job, OptionalLong snapshot) {
         SubmitRequest.Builder request = SubmitRequest.newBuilder()
-                .setId(newId())
+                .setId(JobId.random().toString())
                 .setText(job.text())
                 .setRegions(job.regions())
                 .setUser(user);

@@ -69,7 +69,9 @@ class IngestAttemptsTest {
     void aDatasetThatWasMadeAnewElsewhereIsUsed() {
         current = atCommit = madeAnew();
         ingest();
-        assertThat(committed).extracting(IngestManifest::getDataset).containsExactly(current.id());
+        assertThat(committed)
+                .extracting(IngestManifest::getDataset)
+                .containsExactly(current.id().toString());
     }
 
     @Test
@@ -140,7 +142,7 @@ class IngestAttemptsTest {
     }
 
     private Committed commit(IngestManifest manifest) {
-        if (!manifest.getDataset().equals(atCommit.id())) {
+        if (!manifest.getDataset().equals(atCommit.id().toString())) {
             throw new TrixelException(ErrorCode.UNKNOWN_DATASET, "It was dropped.");
         }
         if (!ModelWire.decode(manifest.getHalo()).covers(atCommit.ingestHalo())) {

@@ -220,7 +220,9 @@ public final class IngestPipeline implements AutoCloseable {
     private Receipts replicate(Parcel parcel) {
         return calls.replicate(ReplicateRequest.newBuilder()
                 .setParcel(parcel)
-                .setCut(CutProto.newBuilder().setDataset(dataset.id()).setHalo(ModelWire.encode(dataset.ingestHalo())))
+                .setCut(CutProto.newBuilder()
+                        .setDataset(dataset.id().toString())
+                        .setHalo(ModelWire.encode(dataset.ingestHalo())))
                 .setTimeoutMillis(timeout.toMillis())
                 .build());
     }
@@ -234,7 +236,7 @@ public final class IngestPipeline implements AutoCloseable {
     private IngestManifest manifest(List<IngestUnit> units) {
         IngestManifest.Builder manifest = IngestManifest.newBuilder()
                 .setIngest(id.toString())
-                .setDataset(dataset.id())
+                .setDataset(dataset.id().toString())
                 .setHalo(ModelWire.encode(dataset.ingestHalo()));
         for (IngestUnit unit : units) {
             switch (unit) {

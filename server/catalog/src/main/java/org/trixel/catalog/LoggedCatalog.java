@@ -18,6 +18,7 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.JobId;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.DeleteRequest;
@@ -74,7 +75,7 @@ public abstract class LoggedCatalog implements Catalog {
                 .build();
         replica().checkRoom(entry.getRecord());
         jobWriteBatcher.write(Optional.of(entry), timeout);
-        return view().job(job.getId()).orElseThrow(() -> {
+        return view().job(new JobId(job.getId())).orElseThrow(() -> {
             JobRecord refused = job.toBuilder()
                     .setSnapshot(snapshot.orElseGet(view()::version))
                     .build();
@@ -141,7 +142,7 @@ public abstract class LoggedCatalog implements Catalog {
     /** The command that begins or finishes a widening of a dataset as it was seen. */
     public static Command.Widen.Builder widen(Dataset seen, Halo halo) {
         return Command.Widen.newBuilder()
-                .setDataset(seen.id())
+                .setDataset(seen.id().toString())
                 .setHalo(ModelWire.encode(halo))
                 .setCancelledWidenings(seen.cancelledWidenings())
                 .setIngestHalo(ModelWire.encode(seen.ingestHalo()));

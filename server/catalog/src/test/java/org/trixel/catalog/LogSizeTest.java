@@ -53,7 +53,7 @@ class LogSizeTest {
             nodes.awaitSeated("c1");
             nodes.stop("b1");
             assertThat(nodes.ingest("c1", 0)).isEqualTo(1);
-            assertThat(nodes.catalog("c1").view().job("job0")).isPresent();
+            assertThat(nodes.catalog("c1").view().job(Samples.jobId("job0"))).isPresent();
         }
     }
 

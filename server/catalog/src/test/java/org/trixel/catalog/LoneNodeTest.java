@@ -55,7 +55,7 @@ class LoneNodeTest {
             TestNode node = nodes.start("a1");
             await("it is ready or has stopped", () -> node.catalog.isReady() || node.fatal.isDone());
             assertThat(node.fatal).isNotDone();
-            assertThat(node.catalog.view().batches("rain", TimeRange.ALWAYS, INGESTS))
+            assertThat(node.catalog.view().batches(Samples.RAIN.id(), TimeRange.ALWAYS, INGESTS))
                     .hasSize(INGESTS);
             assertThat(nodes.ingest("a1", INGESTS)).isEqualTo(INGESTS + 1);
         }

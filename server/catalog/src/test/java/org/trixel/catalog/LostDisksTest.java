@@ -83,7 +83,7 @@ class LostDisksTest {
             // Now every one of the new seats is needed.
             each(byFate.subList(8, 15), nodes::stop);
             assertThat(nodes.ingest(lost.getFirst(), 2)).isEqualTo(3);
-            assertThat(nodes.catalog(lost.getFirst()).view().batches("rain", TimeRange.ALWAYS, 3))
+            assertThat(nodes.catalog(lost.getFirst()).view().batches(Samples.RAIN.id(), TimeRange.ALWAYS, 3))
                     .hasSize(3);
         }
     }
@@ -248,8 +248,10 @@ class LostDisksTest {
             for (String name : nodes.allBut("a1")) {
                 nodes.catalog(name).awaitVersion(102, PATIENCE);
                 CatalogView view = nodes.catalog(name).view();
-                assertThat(view.batches("rain", TimeRange.ALWAYS, 102)).hasSize(52);
-                assertThat(view.job("job7").orElseThrow().getSnapshot()).isEqualTo(8);
+                assertThat(view.batches(Samples.RAIN.id(), TimeRange.ALWAYS, 102))
+                        .hasSize(52);
+                assertThat(view.job(Samples.jobId("job7")).orElseThrow().getSnapshot())
+                        .isEqualTo(8);
             }
         }
     }

@@ -50,7 +50,7 @@ class RatisCatalogTest {
                                 .getSnapshot())
                         .isEqualTo(version);
                 assertThat(nodes.ingest(name, version)).isEqualTo(++version);
-                assertThat(catalog.view().batches("rain", TimeRange.ALWAYS, version))
+                assertThat(catalog.view().batches(Samples.RAIN.id(), TimeRange.ALWAYS, version))
                         .hasSize((int) version);
                 assertThat(catalog.votersHealthy()).isTrue();
             }
@@ -90,7 +90,12 @@ class RatisCatalogTest {
             JobRecord large = catalog.confirm(withNoise(7 << 20), OptionalLong.of(1), PATIENCE);
             assertThat(large.getSnapshot()).isEqualTo(1);
             assertThat(nodes.catalog("b1")
-                            .confirm(job(large.getId()), OptionalLong.empty(), PATIENCE)
+                            .confirm(
+                                    job("another text").toBuilder()
+                                            .setId(large.getId())
+                                            .build(),
+                                    OptionalLong.empty(),
+                                    PATIENCE)
                             .equals(large))
                     .isTrue();
         }

@@ -3,6 +3,7 @@ package org.trixel.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -23,6 +24,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.result.JobId;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
@@ -74,7 +76,7 @@ public final class Samples {
     public static IngestManifest.Builder manifest(Dataset dataset) {
         return IngestManifest.newBuilder()
                 .setIngest(UUID.randomUUID().toString())
-                .setDataset(dataset.id())
+                .setDataset(dataset.id().toString())
                 .setHalo(ModelWire.encode(dataset.halo()));
     }
 
@@ -114,9 +116,15 @@ public final class Samples {
                 .build();
     }
 
-    public static JobRecord job(String id) {
+    /** The same id for the same label. */
+    public static JobId jobId(String label) {
+        return new JobId(
+                UUID.nameUUIDFromBytes(label.getBytes(StandardCharsets.UTF_8)).toString());
+    }
+
+    public static JobRecord job(String label) {
         return JobRecord.newBuilder()
-                .setId(id)
+                .setId(jobId(label).toString())
                 .setText("from: rain")
                 .addDatasets("rain")
                 .build();

@@ -9,6 +9,7 @@ import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.tables.DatasetCheck;
 import org.trixel.disk.PieceStore;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.node.admin.MembersService;
 import org.trixel.node.admin.RetentionService;
 import org.trixel.node.admin.StatusService;
@@ -226,7 +227,7 @@ public final class NodeServices implements AutoCloseable {
         ParcelVerifier verifier = new ParcelVerifier(catalog.view().federation().tiling(), cpu, heap);
         VerifierWarmUp warmUp = new VerifierWarmUp(
                 sample -> catalog.view()
-                        .datasetById(sample.getVerifiedCut().getDataset())
+                        .datasetById(DatasetId.parse(sample.getVerifiedCut().getDataset()))
                         .ifPresent(dataset -> verifier.rehearse(sample, dataset)),
                 Thread::startVirtualThread);
         LoaderService loaders = new LoaderService(catalog, datasets, verifier, replicator, cpu, heap, sealKey);

@@ -23,10 +23,8 @@ public record Dataset(
         Map<String, String> readerOptions,
         int generation,
         int cancelledWidenings) {
-    private static final java.util.regex.Pattern NAME = java.util.regex.Pattern.compile("[A-Za-z_]\\w{0,127}");
-
     public Dataset {
-        if (!NAME.matcher(name).matches()) {
+        if (!DatasetId.isName(name)) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "'%s' cannot name a dataset. Use up to 128 letters, digits and _, and do not start with a digit.",
@@ -53,16 +51,7 @@ public record Dataset(
                 halo);
     }
 
-    /** Tells it from every other dataset that had or will have its name. Cells are filed under this, never the name. */
-    public String id() {
-        return id(name, generation);
-    }
-
-    public static String id(String name, int generation) {
-        return generation == 0 ? name : name + '#' + generation;
-    }
-
-    public static String nameOf(String id) {
-        return id.contains("#") ? id.substring(0, id.indexOf('#')) : id;
+    public DatasetId id() {
+        return new DatasetId(name, generation);
     }
 }

@@ -15,6 +15,7 @@ import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.CompactionSettings;
@@ -59,10 +60,10 @@ public final class CompactionRegistry {
     public List<StoredBatch> batchesWithDeadSpace(int limit) {
         long completeThrough = view.version();
         long mapIndex = view.tileMap().index();
-        Set<String> current = view.datasets().stream().map(Dataset::id).collect(Collectors.toSet());
+        Set<DatasetId> current = view.datasets().stream().map(Dataset::id).collect(Collectors.toSet());
         List<StoredBatch> batches = new ArrayList<>();
         DeadSpaceIndex.visit(store, view.horizon(), record -> {
-            if (current.contains(record.getDataset())) {
+            if (current.contains(DatasetId.parse(record.getDataset()))) {
                 batches.add(new LoadedBatch(view, completeThrough, mapIndex, record));
             }
             return batches.size() < limit

@@ -18,6 +18,7 @@ import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.IngestRecord;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.Tile;
@@ -82,9 +83,9 @@ public final class IngestRegistry {
     }
 
     /** Whether this node knows that the id has committed, and not as an ingest into the dataset with that id. */
-    public boolean isCommittedElsewhere(UUID ingest, String dataset) {
+    public boolean isCommittedElsewhere(UUID ingest, DatasetId dataset) {
         return store.get(CatalogTable.INGEST_IDS.key.and(ingest.toString()), IngestRecord.parser())
-                .filter(record -> !record.getDataset().equals(dataset))
+                .filter(record -> !record.getDataset().equals(dataset.toString()))
                 .isPresent();
     }
 
@@ -93,8 +94,8 @@ public final class IngestRegistry {
     }
 
     /** The id of the batch's dataset. Empty if the batch has been released, for good: nobody needs its pieces. */
-    public Optional<String> datasetOf(Committed ingest, int batch) {
-        return record(ingest.serial(), batch).map(BatchRecord::getDataset);
+    public Optional<DatasetId> datasetOf(Committed ingest, int batch) {
+        return record(ingest.serial(), batch).map(record -> DatasetId.parse(record.getDataset()));
     }
 
     /** The tiles of a committed batch for which a node stands in. Timeless ones are left out. */

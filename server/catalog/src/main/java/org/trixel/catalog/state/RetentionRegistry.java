@@ -9,6 +9,7 @@ import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
+import org.trixel.model.result.JobId;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.protocol.v1.JobRecord;
 
@@ -77,8 +78,9 @@ public final class RetentionRegistry {
     }
 
     /** Keeps jobs as long as if they had been confirmed now. One that has been forgotten stays so. */
-    public void renew(Collection<String> jobs, Duration timeout) {
-        Command.Confirm.Builder confirm = Command.Confirm.newBuilder().addAllRenewed(jobs);
+    public void renew(Collection<JobId> jobs, Duration timeout) {
+        Command.Confirm.Builder confirm = Command.Confirm.newBuilder()
+                .addAllRenewed(jobs.stream().map(JobId::toString).toList());
         log.write(Command.newBuilder().setConfirm(confirm).build(), timeout);
     }
 

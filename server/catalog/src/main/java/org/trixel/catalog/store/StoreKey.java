@@ -8,6 +8,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.trixel.model.dataset.DatasetId;
+import org.trixel.model.result.JobId;
 
 /** A key made of parts, whose bytes sort as the parts do. Immutable. */
 public final class StoreKey {
@@ -28,6 +30,14 @@ public final class StoreKey {
     /** Ends with a zero byte, so that no text is a prefix of another. Only a key's last text may hold one itself. */
     public StoreKey and(String text) {
         return new StoreKey(Bytes.concat(bytes, text.getBytes(UTF_8), new byte[1]));
+    }
+
+    public StoreKey and(DatasetId dataset) {
+        return and(dataset.toString());
+    }
+
+    public StoreKey and(JobId job) {
+        return and(job.toString());
     }
 
     /** The first key past all that begin with this one. */

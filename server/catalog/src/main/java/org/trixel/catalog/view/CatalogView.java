@@ -9,8 +9,10 @@ import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.SplitSettings;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.result.JobId;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.JobRecord;
@@ -33,12 +35,12 @@ public interface CatalogView {
     Optional<Dataset> dataset(String name);
 
     /** A dropped dataset too, for as long as a job may read it. */
-    Optional<Dataset> datasetById(String id);
+    Optional<Dataset> datasetById(DatasetId id);
 
     /** No job reads an older version, now or later. A unit that was hidden at or before it may be left out for good. */
     long horizon();
 
-    Optional<JobRecord> job(String id);
+    Optional<JobRecord> job(JobId id);
 
     /** The disk incarnation that a node registered last. */
     Optional<String> diskOf(Member member);
@@ -72,29 +74,28 @@ public interface CatalogView {
      * oldest commit first. A batch may also have halo pieces in tiles whose period its times do not overlap. They are
      * charged to the current {@code MemoryAccount} as they are loaded.
      *
-     * @param dataset its id
      * @throws TrixelException {@code UNKNOWN_SNAPSHOT} if this view has not reached the snapshot; {@code
      *     EXPIRED_SNAPSHOT} or {@code UNKNOWN_DATASET} if some of them may have been collected
      */
-    List<StoredBatch> batches(String dataset, TimeRange times, long snapshot);
+    List<StoredBatch> batches(DatasetId dataset, TimeRange times, long snapshot);
 
     /**
      * The newest version's {@link #batches}, for maintenance: one in memory at a time, in no useful order, until the visitor
      * returns false. Those that are merged or collected meanwhile may be missed. The visitor must not wait.
      */
-    void visitBatches(String dataset, TimeRange times, Predicate<StoredBatch> visitor);
+    void visitBatches(DatasetId dataset, TimeRange times, Predicate<StoredBatch> visitor);
 
     /**
      * The first part of a range, for asking for its {@link #batches} a page at a time. It ends with the range or with a
      * bucket, and only about a thousand batches of each length start in it, unless more start in its first bucket.
      */
-    TimeRange firstPage(String dataset, TimeRange times);
+    TimeRange firstPage(DatasetId dataset, TimeRange times);
 
     /**
      * Of the first buckets that lie wholly within a range, in order. There is none for a swath, or for a bucket that is empty
      * or has changed since the snapshot: ask for its {@link #batches}. Fails as that does.
      */
-    List<BucketStatistics> bucketStatistics(String dataset, TimeRange times, long snapshot, int limit);
+    List<BucketStatistics> bucketStatistics(DatasetId dataset, TimeRange times, long snapshot, int limit);
 
     /**
      * The ingests that follow a serial, in order, whether or not they have been replaced since. Deletes, and ingests of no
@@ -111,19 +112,17 @@ public interface CatalogView {
     /**
      * The ingests of one dataset up to a serial, in order, whether or not they have been replaced since. Each is loaded
      * when its turn comes, and left out if it is gone by then.
-     *
-     * @param dataset its id
      */
-    Stream<Ingest> ingestsOf(String dataset, long lastSerial);
+    Stream<Ingest> ingestsOf(DatasetId dataset, long lastSerial);
 
     /** An estimate of what the catalog needs and cannot wait for: datasets, splits, and the entry being applied. */
     long heapBytes();
 
     /** What a dataset holds at the newest version. */
-    Summary summary(String dataset);
+    Summary summary(String name);
 
     /** @param batches at least one. Those of a large ingest are read as they are reached, unless they have gone by then. */
-    record Ingest(long serial, String dataset, Iterable<StoredBatch> batches) {}
+    record Ingest(long serial, DatasetId dataset, Iterable<StoredBatch> batches) {}
 
     /**
      * @param times from the first live step to just past the last; for a swath, the times of the batches with a live

@@ -205,7 +205,10 @@ final class ValidCommands {
 
     private void confirm(Command.Builder command) {
         String id = newId();
-        command.getConfirmBuilder().addRenewed(id).addJobsBuilder().setRecord(Samples.job(id));
+        command.getConfirmBuilder()
+                .addRenewed(Samples.jobId(id).toString())
+                .addJobsBuilder()
+                .setRecord(Samples.job(id));
     }
 
     private void retain(Command.Builder command) {

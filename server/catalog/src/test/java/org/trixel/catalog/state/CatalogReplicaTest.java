@@ -72,8 +72,9 @@ class CatalogReplicaTest {
                 CatalogReplica behind = open("behind", log)) {
             log.commit(Samples.steps(log.view, 0, 1, 2));
             log.entries.forEach(behind::apply);
-            StoredBatch held =
-                    behind.view().batches("rain", TimeRange.ALWAYS, 1).getFirst();
+            StoredBatch held = behind.view()
+                    .batches(Samples.RAIN.id(), TimeRange.ALWAYS, 1)
+                    .getFirst();
 
             log.delete(Samples.deleteHours(1, 2));
             log.beginWidening(new Halo(5, Samples.HOUR));

@@ -163,7 +163,8 @@ class EntryLimitsTest {
             Command.Builder confirm = Command.newBuilder();
             confirm.getConfirmBuilder()
                     .addJobsBuilder()
-                    .setRecord(large.toBuilder().setId("job" + job));
+                    .setRecord(
+                            large.toBuilder().setId(Samples.jobId("job" + job).toString()));
             log.append(confirm);
         }
         Head full = log.replica.head().toBuilder()

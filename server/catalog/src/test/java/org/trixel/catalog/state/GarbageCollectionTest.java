@@ -30,6 +30,7 @@ import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.model.result.JobId;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.IngestManifest;
@@ -88,7 +89,7 @@ class GarbageCollectionTest {
         assertThat(confirm(pinned("new", first))).isFalse();
 
         pass(Duration.ofHours(3));
-        assertThat(log.view.job("old")).isEmpty();
+        assertThat(log.view.job(Samples.jobId("old"))).isEmpty();
         assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> rainAt(first));
     }
 
@@ -114,14 +115,14 @@ class GarbageCollectionTest {
         log.commit(steps(log.view, 0));
         for (int hour = 0; hour < 5; hour++) {
             pass(HOUR_LONG);
-            retentionRegistry.renew(List.of("long", "unknown"), WAIT);
+            retentionRegistry.renew(List.of(Samples.jobId("long"), Samples.jobId("unknown")), WAIT);
         }
 
         pass(HOUR_LONG);
         assertThat(rainAt(first)).hasSize(1);
 
         pass(HOUR_LONG);
-        assertThat(log.view.job("long")).isEmpty();
+        assertThat(log.view.job(Samples.jobId("long"))).isEmpty();
         assertThat(rowsOf(
                         CatalogTable.JOBS,
                         CatalogTable.JOB_AGES,
@@ -153,12 +154,12 @@ class GarbageCollectionTest {
         keep(HOUR_LONG, Duration.ofSeconds(1));
         log.leaderMillis += 4000;
         collectAll();
-        retentionRegistry.renew(List.of("running"), WAIT);
+        retentionRegistry.renew(List.of(Samples.jobId("running")), WAIT);
         log.leaderMillis += 2000;
         collectAll();
 
-        assertThat(log.view.job("running")).isPresent();
-        assertThat(log.view.job("idle")).isEmpty();
+        assertThat(log.view.job(Samples.jobId("running"))).isPresent();
+        assertThat(log.view.job(Samples.jobId("idle"))).isEmpty();
     }
 
     @Test
@@ -186,7 +187,7 @@ class GarbageCollectionTest {
 
         log.delete(deleteHours(0, 1));
         pass(Duration.ofHours(2));
-        assertThat(ingestRegistry.datasetOf(committed, 0)).hasValue("rain");
+        assertThat(ingestRegistry.datasetOf(committed, 0)).hasValue(RAIN.id());
 
         log.delete(deleteHours(1, 2));
         pass(Duration.ofHours(2));
@@ -262,14 +263,14 @@ class GarbageCollectionTest {
 
         assertThat(log.view.dataset("rain")).isEmpty();
         log.confirm("after");
-        assertThat(log.view.job("after")).isEmpty();
+        assertThat(log.view.job(Samples.jobId("after"))).isEmpty();
         pass(Duration.ofDays(1));
         assertThat(rainAt(version)).hasSize(2500);
-        assertThat(log.view.datasetById("rain")).isPresent();
+        assertThat(log.view.datasetById(RAIN.id())).isPresent();
 
         pass(Duration.ofHours(3));
         assertRefused(ErrorCode.UNKNOWN_DATASET, () -> rainAt(version));
-        assertThat(log.view.datasetById("rain")).isEmpty();
+        assertThat(log.view.datasetById(RAIN.id())).isEmpty();
         assertThat(rowsOf(
                         CatalogTable.BATCHES,
                         CatalogTable.TIME_INDEX,
@@ -298,10 +299,11 @@ class GarbageCollectionTest {
         assertThat(retentionRegistry.drop(request, "rain", log.view.version(), WAIT))
                 .isEqualTo(dropped);
         assertThat(log.view.summary("rain").units()).isZero();
-        JobRecord.Builder ofNew = pinned("job", before).toBuilder().setDatasets(0, again.id());
+        JobRecord.Builder ofNew =
+                pinned("job", before).toBuilder().setDatasets(0, again.id().toString());
         assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> retentionRegistry.check(ofNew.build()));
 
-        long after = log.commit(steps(log.view, 0).setDataset(again.id()));
+        long after = log.commit(steps(log.view, 0).setDataset(again.id().toString()));
         assertThat(rainAt(before)).hasSize(1);
         pass(Duration.ofDays(2));
         assertThat(log.view.batches(again.id(), TimeRange.ALWAYS, after))
@@ -325,7 +327,7 @@ class GarbageCollectionTest {
             log.entries.forEach(replica::apply);
 
             assertThat(behind.horizon()).isZero();
-            assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> behind.batches("rain", TimeRange.ALWAYS, first));
+            assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> behind.batches(RAIN.id(), TimeRange.ALWAYS, first));
         }
     }
 
@@ -369,7 +371,7 @@ class GarbageCollectionTest {
         Command.Confirm.Builder confirm = Command.Confirm.newBuilder();
         confirm.addJobsBuilder().setRecord(job).setPinned(true);
         log.append(Command.newBuilder().setConfirm(confirm));
-        return log.view.job(job.getId()).equals(Optional.of(job));
+        return log.view.job(new JobId(job.getId())).equals(Optional.of(job));
     }
 
     private IngestManifest.Builder manyBatches(int hours) {
@@ -384,7 +386,7 @@ class GarbageCollectionTest {
     }
 
     private List<StoredBatch> rainAt(long snapshot) {
-        return log.view.batches("rain", TimeRange.ALWAYS, snapshot);
+        return log.view.batches(RAIN.id(), TimeRange.ALWAYS, snapshot);
     }
 
     private List<StoredBatch> allBatches() {

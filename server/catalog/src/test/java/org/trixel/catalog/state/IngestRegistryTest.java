@@ -131,7 +131,8 @@ class IngestRegistryTest {
         long version = log.delete(Samples.deleteHours(0, 1));
         ingestRegistry.handoff(handoffNode, log.view.tileMap(), Map.of(hintedCopy, receipts(holders)), SOON);
 
-        StoredBatch batch = log.view.batches("rain", TILE.period(), version).getFirst();
+        StoredBatch batch =
+                log.view.batches(Samples.RAIN.id(), TILE.period(), version).getFirst();
         assertThat(List.of(batch.isVisible(0, version), batch.isVisible(1, version)))
                 .containsExactly(false, true);
     }

@@ -22,6 +22,7 @@ import org.trixel.catalog.Samples;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.Tile;
@@ -138,9 +139,10 @@ class VisibilityTest {
             log.delete(Samples.delete(Samples.SWATH).setGranule("orbit").build());
 
             assertThat(LongStream.rangeClosed(0, 4)
-                            .mapToObj(snapshot -> log.view.batches("swath", TimeRange.ALWAYS, snapshot).stream()
-                                    .map(StoredBatch::version)
-                                    .toList()))
+                            .mapToObj(snapshot ->
+                                    log.view.batches(DatasetId.parse("swath"), TimeRange.ALWAYS, snapshot).stream()
+                                            .map(StoredBatch::version)
+                                            .toList()))
                     .containsExactly(List.of(), List.of(1L), List.of(2L), List.of(2L), List.of());
             assertThat(log.view.summary("swath")).isEqualTo(new CatalogView.Summary(0, Optional.empty(), 0, 0));
             assertThat(log.view.ingestsAfter(0, 10))
@@ -148,12 +150,13 @@ class VisibilityTest {
                     .containsExactly(1L, 2L);
             assertThat(log.view.ingestsAfter(0, 1))
                     .map(CatalogView.Ingest::dataset)
-                    .containsExactly("swath");
-            assertThat(log.view.ingestsOf("swath", log.view.index()))
+                    .containsExactly(DatasetId.parse("swath"));
+            assertThat(log.view.ingestsOf(DatasetId.parse("swath"), log.view.index()))
                     .map(ingest -> ingest.batches().iterator().next().version())
                     .containsExactly(1L, 2L);
-            assertThat(log.view.ingestsOf("rain", log.view.index())).isEmpty();
-            assertRefused(ErrorCode.UNKNOWN_SNAPSHOT, () -> log.view.batches("swath", TimeRange.ALWAYS, 5));
+            assertThat(log.view.ingestsOf(Samples.RAIN.id(), log.view.index())).isEmpty();
+            assertRefused(
+                    ErrorCode.UNKNOWN_SNAPSHOT, () -> log.view.batches(DatasetId.parse("swath"), TimeRange.ALWAYS, 5));
         }
     }
 
@@ -166,7 +169,7 @@ class VisibilityTest {
                         .addSteps(0)
                         .addBatches(Samples.batch(log.view, TimeRange.ALWAYS, tiles, IntStream.of(0))));
             }
-            List<StoredBatch> found = log.view.batches("land", new TimeRange(-HOUR, 0), 2);
+            List<StoredBatch> found = log.view.batches(DatasetId.parse("land"), new TimeRange(-HOUR, 0), 2);
             assertThat(found).map(StoredBatch::version).containsExactly(2L);
             assertThat(found.getFirst().footprint()).isEqualTo(tiles);
             assertRefused(
@@ -188,7 +191,8 @@ class VisibilityTest {
             log.commit(Samples.manifest(Samples.RAIN)
                     .addSteps(0)
                     .addBatches(Samples.batch(log.view, new TimeRange(0, 1), some, IntStream.of(0))));
-            StoredBatch batch = log.view.batches("rain", TimeRange.ALWAYS, 1).getFirst();
+            StoredBatch batch =
+                    log.view.batches(Samples.RAIN.id(), TimeRange.ALWAYS, 1).getFirst();
             assertThat(all.stream().filter(batch::has)).containsExactlyElementsOf(some);
         }
     }
@@ -234,7 +238,9 @@ class VisibilityTest {
                         .anyMatch(unit -> batch.isVisible(unit, snapshot)))
                 .map(StoredBatch::id)
                 .toList();
-        assertThat(view.batches("rain", times, snapshot)).map(StoredBatch::id).isEqualTo(expected);
+        assertThat(view.batches(Samples.RAIN.id(), times, snapshot))
+                .map(StoredBatch::id)
+                .isEqualTo(expected);
     }
 
     private static void assertSummary(CatalogView.Summary summary, TreeMap<Long, Long> live) {

@@ -10,6 +10,7 @@ import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.tables.DatasetCheck;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.DatasetWire;
@@ -51,15 +52,15 @@ public final class DatasetLookup {
     }
 
     /** A dropped dataset too, for as long as a job may read it. */
-    public Dataset requireById(String id, Duration timeout) {
+    public Dataset requireById(DatasetId id, Duration timeout) {
         return catalog.view()
                 .datasetById(id)
                 .or(() -> {
                     catalog.sync(timeout);
                     return catalog.view().datasetById(id);
                 })
-                .orElseThrow(() -> new TrixelException(
-                        ErrorCode.UNKNOWN_DATASET, "Dataset '%s' has been dropped.", Dataset.nameOf(id)));
+                .orElseThrow(() ->
+                        new TrixelException(ErrorCode.UNKNOWN_DATASET, "Dataset '%s' has been dropped.", id.name()));
     }
 
     public Dataset require(String name, Duration timeout) {

@@ -16,6 +16,7 @@ import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
@@ -190,7 +191,7 @@ public final class HaloExchange {
 
     private static ExtractRequest request(Dataset dataset, Halo halo, List<Source> sources) {
         ExtractRequest.Builder request =
-                ExtractRequest.newBuilder().setDataset(dataset.id()).setHalo(ModelWire.encode(halo));
+                ExtractRequest.newBuilder().setDataset(dataset.id().toString()).setHalo(ModelWire.encode(halo));
         Tile previous = null;
         for (Source source : sources) {
             if (!source.target().equals(previous)) {
@@ -206,7 +207,7 @@ public final class HaloExchange {
     /** Answers for each source piece that this node can read; with no content if none of its cells are in reach. */
     public void extract(Member caller, ExtractRequest request, Consumer<JobFrame> replies) {
         Consumer<JobFrame.Builder> out = new JobTrafficCounter(network).replyingTo(caller, replies);
-        Dataset dataset = datasets.requireById(request.getDataset(), CATALOG_WAIT);
+        Dataset dataset = datasets.requireById(DatasetId.parse(request.getDataset()), CATALOG_WAIT);
         Halo halo = ModelWire.decode(request.getHalo());
         Tiling tiling = catalog.tileMap().tiling();
         List<Extraction> items = request.getTargetsList().stream()

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -87,7 +88,8 @@ public final class LoaderService {
     /** Gives the {@link IngestCommitter} a loader's manifest. Seals swell tenfold when parsed, and are charged meanwhile. */
     public void withManifest(CommitRequest request, Consumer<IngestManifest> commit) {
         IngestManifest given = request.getManifest();
-        Dataset dataset = datasets.requireById(given.getDataset(), Duration.ofMillis(request.getTimeoutMillis()));
+        Dataset dataset = datasets.requireById(
+                DatasetId.parse(given.getDataset()), Duration.ofMillis(request.getTimeoutMillis()));
         try (ParentBudget.Lease lease = memory.newLease()) {
             lease.grow(request.getSealsList().stream()
                     .mapToLong(seals::heapBytesOf)
@@ -99,10 +101,10 @@ public final class LoaderService {
     /** A batch that claimed a wider halo than it has would be given no halo supplements when the dataset's is widened. */
     private Dataset datasetOf(CutProto cut, Duration timeout) {
         Halo halo = ModelWire.decode(cut.getHalo());
-        Dataset dataset = datasets.requireById(cut.getDataset(), timeout);
+        Dataset dataset = datasets.requireById(DatasetId.parse(cut.getDataset()), timeout);
         if (!dataset.ingestHalo().covers(halo)) {
             catalog.sync(timeout);
-            dataset = datasets.requireById(cut.getDataset(), timeout);
+            dataset = datasets.requireById(DatasetId.parse(cut.getDataset()), timeout);
         }
         if (!dataset.ingestHalo().covers(halo)) {
             throw new TrixelException(

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -72,7 +73,8 @@ public final class ParcelReplicator {
         ParcelReceipts parcelReceipts = new ParcelReceipts(catalog);
         new LeafParcels(catalog.tileMap(), work, request)
                 .forEach(
-                        () -> datasets.requireById(request.getCut().getDataset(), timeout),
+                        () -> datasets.requireById(
+                                DatasetId.parse(request.getCut().getDataset()), timeout),
                         parcel -> replicate(parcel, parcelReceipts, new IdleTimeout(timeout)));
         return parcelReceipts.receipts();
     }

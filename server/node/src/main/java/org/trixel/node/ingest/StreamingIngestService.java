@@ -8,6 +8,7 @@ import org.trixel.catalog.Catalog;
 import org.trixel.ingest.IngestPipeline;
 import org.trixel.ingest.slab.SlabSource;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.node.data.DatasetLookup;
@@ -109,8 +110,8 @@ public final class StreamingIngestService {
         }
     }
 
-    private static String datasetId(IngestRequest.Start start) {
-        return Dataset.id(start.getDataset(), start.getGeneration());
+    private static DatasetId datasetId(IngestRequest.Start start) {
+        return new DatasetId(start.getDataset(), start.getGeneration());
     }
 
     private IngestPipeline newUpload(Dataset dataset, IngestMemoryPlan size, NodeIngestCalls calls) {

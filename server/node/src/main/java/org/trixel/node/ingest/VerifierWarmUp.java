@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.v1.Parcel;
 
@@ -25,7 +26,7 @@ public final class VerifierWarmUp {
 
     private final Consumer<Parcel> rehearsal;
     private final Executor background;
-    private final Set<String> sampledDatasets = new HashSet<>();
+    private final Set<DatasetId> sampledDatasets = new HashSet<>();
     private boolean isBusy;
 
     public VerifierWarmUp(Consumer<Parcel> rehearsal, Executor background) {
@@ -37,7 +38,7 @@ public final class VerifierWarmUp {
     public void offer(Parcel parcel) {
         if (parcel.hasVerifiedCut()
                 && parcel.getSerializedSize() >= MIN_SAMPLE_BYTES
-                && tryBegin(parcel.getVerifiedCut().getDataset())) {
+                && tryBegin(DatasetId.parse(parcel.getVerifiedCut().getDataset()))) {
             background.execute(() -> rehearse(parcel));
         }
     }
@@ -53,7 +54,7 @@ public final class VerifierWarmUp {
         }
     }
 
-    private synchronized boolean tryBegin(String dataset) {
+    private synchronized boolean tryBegin(DatasetId dataset) {
         if (isBusy || sampledDatasets.size() == MAX_DATASETS || !sampledDatasets.add(dataset)) {
             return false;
         }

@@ -55,7 +55,7 @@ public final class SwathCatalog {
     public static void ingest(LoneCatalog catalog, Tile tile, int batches) {
         IngestManifest.Builder manifest = IngestManifest.newBuilder()
                 .setIngest(UUID.randomUUID().toString())
-                .setDataset(SWATH.id())
+                .setDataset(SWATH.id().toString())
                 .setHalo(ModelWire.encode(SWATH.halo()))
                 .setSeenVersion(catalog.view().version());
         TileSetProto footprint = TileSetWire.encode(List.of(tile));

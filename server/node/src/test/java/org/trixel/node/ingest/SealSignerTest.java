@@ -60,7 +60,7 @@ class SealSignerTest {
             Map.of());
     private static final IngestManifest GIVEN = IngestManifest.newBuilder()
             .setIngest(INGEST.toString())
-            .setDataset(DATASET.id())
+            .setDataset(DATASET.id().toString())
             .addAllSteps(STEPS)
             .build();
 
@@ -167,7 +167,10 @@ class SealSignerTest {
             }
         }
         return new SealStatementBuilder(
-                        CutProto.newBuilder().setDataset(DATASET.id()).build(), contents)
+                        CutProto.newBuilder()
+                                .setDataset(DATASET.id().toString())
+                                .build(),
+                        contents)
                 .addReceipts(receipts)
                 .build();
     }

@@ -179,7 +179,7 @@ final class CatalogHistory implements AutoCloseable {
         TileSetProto footprint = TileSetWire.encode(feed.footprintOf(ingest.time()));
         IngestManifest.Builder manifest = IngestManifest.newBuilder()
                 .setIngest(UUID.randomUUID().toString())
-                .setDataset(feed.dataset().id())
+                .setDataset(feed.dataset().id().toString())
                 .setHalo(ModelWire.encode(feed.dataset().halo()));
         if (feed.isSwath()) {
             manifest.addGranules(

@@ -73,7 +73,7 @@ public record TimedRequest(
                 cells,
                 crossSiteBytes(),
                 answer.map(done -> done.report().usage().getRetriedTasks()).orElse(0L),
-                answer.map(done -> done.report().job()).orElse(""),
+                answer.map(done -> done.report().job().toString()).orElse(""),
                 error.replaceAll("[,\"\\s]+", " "));
     }
 }

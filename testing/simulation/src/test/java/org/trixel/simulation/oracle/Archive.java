@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.trixel.mesh.Htm;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -40,8 +41,8 @@ public enum Archive {
     /** Reaches the diagonal neighbours. */
     public static final long WIDE_HALO_MILLIMETRES = 4_800_000_000L;
 
-    static Archive ofId(String id) {
-        return valueOf(Dataset.nameOf(id).toUpperCase(Locale.ROOT));
+    static Archive ofId(DatasetId id) {
+        return valueOf(id.name().toUpperCase(Locale.ROOT));
     }
 
     /** The base tiles that own the grid's cells. */

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.result.JobId;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.protocol.v1.JobRecord;
 import org.trixel.simulation.clock.Clock;
@@ -39,7 +40,7 @@ public final class Promises {
             supersededAt.add(Clock.nanos);
         }
         for (Command.Job job : entry.getConfirm().getJobsList()) {
-            catalog.job(job.getRecord().getId())
+            catalog.job(new JobId(job.getRecord().getId()))
                     .ifPresent(record -> jobs.putIfAbsent(record.getId(), new Job(record, Clock.nanos)));
         }
         for (String id : entry.getConfirm().getRenewedList()) {

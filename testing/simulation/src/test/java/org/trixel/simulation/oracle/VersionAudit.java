@@ -14,6 +14,8 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
+import org.trixel.model.result.JobId;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
@@ -54,7 +56,7 @@ public final class VersionAudit {
 
     public void check(Command entry) {
         for (JobRecord job : promises.keptJobs()) {
-            world.check(catalog.job(job.getId()).isPresent(), "Job %s was forgotten too soon", job.getId());
+            world.check(catalog.job(new JobId(job.getId())).isPresent(), "Job %s was forgotten too soon", job.getId());
         }
         if (entry.hasConfirm() || entry.hasRenew() || entry.hasRegister()) {
             return;
@@ -95,7 +97,8 @@ public final class VersionAudit {
     }
 
     private void checkJob(JobRecord job) {
-        for (String dataset : job.getDatasetsList()) {
+        for (String text : job.getDatasetsList()) {
+            DatasetId dataset = DatasetId.parse(text);
             checkVersion(dataset, job.getSnapshot());
             if (history.lastDropOf(Archive.ofId(dataset)) > job.getSnapshot()) {
                 world.count("dropped dataset kept for a job");
@@ -106,7 +109,7 @@ public final class VersionAudit {
         }
     }
 
-    private void checkVersion(String dataset, long version) {
+    private void checkVersion(DatasetId dataset, long version) {
         world.check(
                 version >= horizon && catalog.datasetById(dataset).isPresent(),
                 "Collected too soon: version %d of %s",

@@ -15,6 +15,7 @@ import org.trixel.client.ProgressListener;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.JobId;
 import org.trixel.model.tile.Tile;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.InterruptibleWaits;
@@ -126,7 +127,7 @@ final class Users {
         requests.make("fetch", job.question(), isForgotten, client -> {
             Received result = new Received(world, history, job.question());
             long snapshot = job.confirmation().getSnapshot();
-            result.checkReport(client.result(id, result, ProgressListener.NONE), snapshot, snapshot);
+            result.checkReport(client.result(new JobId(id), result, ProgressListener.NONE), snapshot, snapshot);
         });
     }
 

@@ -43,7 +43,7 @@ public record JobSummary(
 
     public static JobSummary of(JobReport report, Duration took) {
         return new JobSummary(
-                report.job(),
+                report.job().toString(),
                 report.snapshot(),
                 took.toMillis() / 1000.0,
                 report.cellsScanned(),

@@ -1,5 +1,6 @@
 package org.trixel.cli.job;
 
+import org.trixel.model.result.JobId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -10,6 +11,6 @@ public final class ResultCommand extends FetchingCommand {
 
     @Override
     public void run() {
-        save((sink, client, progress) -> client.result(job, sink, progress));
+        save((sink, client, progress) -> client.result(new JobId(job), sink, progress));
     }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.trixel.cli.terminal.Terminal;
 import org.trixel.client.JobReport;
+import org.trixel.model.result.JobId;
 import org.trixel.protocol.v1.Traffic;
 import org.trixel.protocol.v1.Usage;
 
@@ -24,12 +25,15 @@ class JobSummaryTest {
                 .setWithinSite(Traffic.newBuilder().setRaw(6))
                 .setRetriedTasks(1)
                 .build();
-        var summary =
-                JobSummary.of(new JobReport("j", 17, 900, Map.of("highCloud", 8L), usage), Duration.ofMillis(1500));
+        var summary = JobSummary.of(
+                new JobReport(
+                        new JobId("123e4567-e89b-42d3-a456-426614174000"), 17, 900, Map.of("highCloud", 8L), usage),
+                Duration.ofMillis(1500));
         var out = new StringWriter();
         new Terminal(new PrintWriter(out), new PrintWriter(new StringWriter()), true).answer(summary, () -> "");
         assertThat(out.toString()).isEqualToIgnoringWhitespace("""
-                {"job": "j", "snapshot": 17, "seconds": 1.5, "cells_scanned": 900, "unmatched": {"highCloud": 8},
+                {"job": "123e4567-e89b-42d3-a456-426614174000",
+                 "snapshot": 17, "seconds": 1.5, "cells_scanned": 900, "unmatched": {"highCloud": 8},
                  "retried_tasks": 1, "bytes": {
                    "cross_site": {"raw": 0, "halo": 2, "partial": 3, "result": 4, "control": 5},
                    "within_site": {"raw": 6, "halo": 0, "partial": 0, "result": 0, "control": 0}}}

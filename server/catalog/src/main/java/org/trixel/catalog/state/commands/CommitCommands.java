@@ -32,6 +32,7 @@ import org.trixel.catalog.v1.IngestRecord;
 import org.trixel.catalog.v1.Totals;
 import org.trixel.catalog.v1.UnitRecord;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.error.ErrorCode;
@@ -62,7 +63,7 @@ public final class CommitCommands {
         this.bucketStatisticsTable = new BucketStatisticsTable(transition, dataset.id());
     }
 
-    public static Totals totals(StoreReader store, String dataset) {
+    public static Totals totals(StoreReader store, DatasetId dataset) {
         return store.get(CatalogTable.TOTALS.key.and(dataset), Totals.parser()).orElse(Totals.getDefaultInstance());
     }
 
@@ -73,7 +74,8 @@ public final class CommitCommands {
     static long commit(StateTransition transition, DatasetCommands datasets, IngestManifest manifest) {
         UUID ingest = UUID.fromString(manifest.getIngest());
         return once(transition, idOf(manifest), manifest.getDataset(), RequestFingerprints.of(manifest), () -> {
-            CommitCommands commitCommands = new CommitCommands(transition, datasets.current(manifest.getDataset()));
+            CommitCommands commitCommands =
+                    new CommitCommands(transition, datasets.current(DatasetId.parse(manifest.getDataset())));
             LeaseCommands.end(transition, ingest);
             WriteConflicts conflicts =
                     new WriteConflicts(transition, commitCommands.dataset, manifest.getSeenVersion());

@@ -18,6 +18,7 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.IngestRecord;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.BatchId;
@@ -43,7 +44,7 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
         }
         LeaseCommands.end(transition, id);
         List<BatchRecord> sources = sources(compact.getSourcesList());
-        Dataset dataset = datasets.current(sources.getFirst().getDataset());
+        Dataset dataset = datasets.current(DatasetId.parse(sources.getFirst().getDataset()));
         checkNotWidened(dataset, compact);
         CompactedRecord union = new CompactedRecord(sources.getFirst());
         Streams.forEachPair(

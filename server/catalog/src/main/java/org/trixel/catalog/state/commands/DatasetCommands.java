@@ -20,6 +20,7 @@ import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -96,18 +97,18 @@ public final class DatasetCommands {
     }
 
     /** The dataset with an id, which must not have been dropped. */
-    static Dataset current(StoreReader store, Map<String, Dataset> datasets, String id) {
+    static Dataset current(StoreReader store, Map<String, Dataset> datasets, DatasetId id) {
         if (DropTable.of(store, id).isPresent()) {
             throw DropTable.dropped(id);
         }
-        Dataset dataset = named(datasets, Dataset.nameOf(id));
+        Dataset dataset = named(datasets, id.name());
         if (!dataset.id().equals(id)) {
             throw DropTable.dropped(id);
         }
         return dataset;
     }
 
-    Dataset current(String id) {
+    Dataset current(DatasetId id) {
         return current(transition.store(), known, id);
     }
 
@@ -156,7 +157,7 @@ public final class DatasetCommands {
 
     /** Returns the number of cancelled widenings. */
     long beginWidening(Command.Widen widen) {
-        Dataset dataset = current(widen.getDataset());
+        Dataset dataset = current(DatasetId.parse(widen.getDataset()));
         checkNotCancelled(dataset, widen);
         if (!dataset.ingestHalo().equals(ModelWire.decode(widen.getIngestHalo()))) {
             throw new TrixelException(
@@ -177,7 +178,7 @@ public final class DatasetCommands {
     }
 
     long finishWidening(Command.Widen widen) {
-        Dataset dataset = current(widen.getDataset());
+        Dataset dataset = current(DatasetId.parse(widen.getDataset()));
         Halo halo = ModelWire.decode(widen.getHalo());
         if (dataset.halo().covers(halo)) {
             return transition.head().getVersion();

@@ -16,6 +16,7 @@ import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.DropRecord;
 import org.trixel.catalog.v1.Expiry;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 
 /**
  * One entry's share of collection: it forgets old jobs, moves the horizon, and removes what nobody can read any more.
@@ -52,8 +53,8 @@ final class GarbageCollection {
 
     /** Returns 1 if another entry would find more to do at once, or else 0. */
     long collect(Collection<Dataset> datasets) {
-        List<String> drops = DropTable.uncleared(store);
-        List<String> readable = Stream.concat(datasets.stream().map(Dataset::id), drops.stream())
+        List<DatasetId> drops = DropTable.uncleared(store);
+        List<DatasetId> readable = Stream.concat(datasets.stream().map(Dataset::id), drops.stream())
                 .toList();
 
         boolean more = JobCommands.forgetOld(transition, JOBS_AT_ONCE);
@@ -73,7 +74,7 @@ final class GarbageCollection {
         expiry.setCollectedFrom(rowsLeft == 0 ? last.orElseThrow().numberFromEnd(2) : expiry.getHorizon() + 1);
     }
 
-    private void clearAway(String id) {
+    private void clearAway(DatasetId id) {
         if (rowsLeft == 0) {
             return;
         }
@@ -96,7 +97,7 @@ final class GarbageCollection {
         transition.pendingWrites().put(DropTable.keyOf(id), after.build());
     }
 
-    private boolean isRead(String dataset) {
+    private boolean isRead(DatasetId dataset) {
         long horizon = transition.head().getExpiry().getHorizon();
         return JobCommands.oldestSnapshot(store, dataset, horizon, Long.MAX_VALUE)
                 .isPresent();

@@ -20,8 +20,10 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.HeadOrBuilder;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.JobId;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.protocol.v1.JobRecord;
 
@@ -38,34 +40,29 @@ public final class JobCommands {
 
     static final int MIN_LARGE_JOB_BYTES = 32 << 10;
 
-    /** These two keep the cost of forgetting any one job small. */
-    private static final int MAX_ID_CHARACTERS = 256;
-
+    /** Keeps the cost of forgetting any one job small. */
     private static final int MAX_DATASETS = 1024;
 
     private JobCommands() {}
 
-    public static Optional<JobRecord> named(StoreReader store, String id) {
+    public static Optional<JobRecord> named(StoreReader store, JobId id) {
         return store.get(CatalogTable.JOBS.key.and(id), JobRecord.parser());
     }
 
     /** Refuses a job that cannot be confirmed at its snapshot in this state. */
     public static void check(StoreReader store, HeadOrBuilder head, Map<String, Dataset> datasets, JobRecord job) {
         checkSize(head, job);
-        SpentJobIds.check(store, job.getId());
+        SpentJobIds.check(store, new JobId(job.getId()));
         VersionHorizon.checkOffered(head, job.getSnapshot());
         for (String id : job.getDatasetsList()) {
-            DropTable.checkExistedAt(store, DatasetCommands.current(store, datasets, id), job.getSnapshot());
+            DropTable.checkExistedAt(
+                    store, DatasetCommands.current(store, datasets, DatasetId.parse(id)), job.getSnapshot());
         }
     }
 
     private static void checkSize(HeadOrBuilder head, JobRecord job) {
-        if (job.getId().length() > MAX_ID_CHARACTERS || job.getDatasetsCount() > MAX_DATASETS) {
-            throw new TrixelException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "A job may have an id of %d characters, and read %d datasets.",
-                    MAX_ID_CHARACTERS,
-                    MAX_DATASETS);
+        if (job.getDatasetsCount() > MAX_DATASETS) {
+            throw new TrixelException(ErrorCode.LIMIT_EXCEEDED, "A job may read %d datasets at most.", MAX_DATASETS);
         }
         if (head.getBytesOfLargeJobs() + bytesIfLarge(job) > MAX_BYTES_OF_LARGE_JOBS) {
             throw new TrixelException(
@@ -88,22 +85,27 @@ public final class JobCommands {
     /** Leaves out a job that is refused, without harm to those that share its write. */
     static long confirm(StateTransition transition, Map<String, Dataset> datasets, Command.Confirm confirm) {
         Head.Builder head = transition.head();
-        Set<String> named = new HashSet<>();
+        Set<JobId> named = new HashSet<>();
         for (Command.Job job : confirm.getJobsList()) {
+            if (!JobId.isValid(job.getRecord().getId())) {
+                continue;
+            }
+            JobId id = new JobId(job.getRecord().getId());
             JobRecord record = job.getPinned()
                     ? job.getRecord()
                     : job.getRecord().toBuilder().setSnapshot(head.getVersion()).build();
-            if (named.add(record.getId())
-                    && named(transition.store(), record.getId()).isEmpty()
-                    && isAllowed(transition, datasets, record)) {
-                transition.pendingWrites().put(CatalogTable.JOBS.key.and(record.getId()), record);
+            if (named.add(id) && named(transition.store(), id).isEmpty() && isAllowed(transition, datasets, record)) {
+                transition.pendingWrites().put(CatalogTable.JOBS.key.and(id), record);
                 head.setBytesOfLargeJobs(head.getBytesOfLargeJobs() + bytesIfLarge(record));
                 ReserveQuotas.chargeJobs(head, ReserveQuotas.bytesOf(record));
                 pins(record).forEach(pin -> transition.pendingWrites().put(pin, new byte[0]));
-                queue(transition, record.getId(), head.getClockMillis(), named.size());
+                queue(transition, id, head.getClockMillis(), named.size());
             }
         }
-        for (String id : confirm.getRenewedList()) {
+        for (JobId id : confirm.getRenewedList().stream()
+                .filter(JobId::isValid)
+                .map(JobId::new)
+                .toList()) {
             if (named.add(id)
                     && transition.store().get(CatalogTable.JOBS.key.and(id)).isPresent()) {
                 transition.pendingWrites().put(CatalogTable.JOB_RENEWALS.key.and(id), head.getClockMillis());
@@ -114,7 +116,7 @@ public final class JobCommands {
     }
 
     /** The oldest snapshot in a range at which a job that is kept reads a dataset. */
-    static Optional<Long> oldestSnapshot(StoreReader store, String dataset, long from, long before) {
+    static Optional<Long> oldestSnapshot(StoreReader store, DatasetId dataset, long from, long before) {
         StoreKey prefix = CatalogTable.SNAPSHOT_PINS.key.and(dataset);
         List<Long> found = new ArrayList<>();
         if (from < before) {
@@ -137,7 +139,7 @@ public final class JobCommands {
         return forgetOld(transition, Set.of(), most);
     }
 
-    private static boolean forgetOld(StateTransition transition, Collection<String> spared, int most) {
+    private static boolean forgetOld(StateTransition transition, Collection<JobId> spared, int most) {
         Head.Builder head = transition.head();
         RetentionPolicy policy = VersionHorizon.policy(head);
         long keptFrom =
@@ -153,7 +155,7 @@ public final class JobCommands {
         // Starting where the last call ended spares a walk over all that was removed before.
         StoreKey from = CatalogTable.JOB_AGES.key.and(head.getForgottenMillis());
         transition.store().scan(from, CatalogTable.JOB_AGES.key.and(keptFrom), (age, value) -> {
-            String id = new String(value, UTF_8);
+            JobId id = new JobId(new String(value, UTF_8));
             if (spared.contains(id)) {
                 return false;
             }
@@ -186,16 +188,16 @@ public final class JobCommands {
     }
 
     /** @param place sets it apart from the others that this entry queues */
-    private static void queue(StateTransition transition, String id, long sinceMillis, int place) {
+    private static void queue(StateTransition transition, JobId id, long sinceMillis, int place) {
         StoreKey age = CatalogTable.JOB_AGES
                 .key
                 .and(sinceMillis)
                 .and(transition.head().getIndex())
                 .and(place);
-        transition.pendingWrites().put(age, id.getBytes(UTF_8));
+        transition.pendingWrites().put(age, id.toString().getBytes(UTF_8));
     }
 
-    private static void forget(StateTransition transition, String id) {
+    private static void forget(StateTransition transition, JobId id) {
         named(transition.store(), id).ifPresent(job -> {
             pins(job).forEach(transition.pendingWrites()::remove);
             ReserveQuotas.chargeJobs(transition.head(), -ReserveQuotas.bytesOf(job));

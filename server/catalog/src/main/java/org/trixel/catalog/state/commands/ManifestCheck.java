@@ -55,7 +55,7 @@ final class ManifestCheck {
             footprint.forEach(tile -> checkTile(tile, dataset));
             records.add(record(batch, unitCount)
                     .setId(ModelWire.encode(new BatchId(ingest, records.size())))
-                    .setDataset(dataset.id())
+                    .setDataset(dataset.id().toString())
                     .setHalo(manifest.getHalo())
                     .setFootprint(tiles.encode(footprint))
                     .addAllHandoffNodes(receipts.check(footprint, batch.getReceiptsList())));

@@ -10,6 +10,7 @@ import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.JobId;
 
 /**
  * The ids of jobs that were forgotten soon after their confirmation. A late repeat of the submission would otherwise
@@ -23,20 +24,20 @@ final class SpentJobIds {
 
     private SpentJobIds() {}
 
-    static void check(StoreReader store, String id) {
+    static void check(StoreReader store, JobId id) {
         if (store.get(CatalogTable.SPENT_JOB_IDS.key.and(id)).isPresent()) {
             throw new TrixelException(ErrorCode.UNKNOWN_JOB, "Job '%s' has expired. Submit it again.", id);
         }
     }
 
-    static void add(StateTransition transition, String id) {
+    static void add(StateTransition transition, JobId id) {
         if (VersionHorizon.policy(transition.head()).jobs().compareTo(KEPT) < 0) {
             StoreKey age = CatalogTable.SPENT_JOB_AGES
                     .key
                     .and(transition.head().getClockMillis())
                     .and(id);
             transition.pendingWrites().put(CatalogTable.SPENT_JOB_IDS.key.and(id), new byte[0]);
-            transition.pendingWrites().put(age, id.getBytes(UTF_8));
+            transition.pendingWrites().put(age, id.toString().getBytes(UTF_8));
             ReserveQuotas.chargeJobs(transition.head(), BYTES_AN_ID);
         }
     }

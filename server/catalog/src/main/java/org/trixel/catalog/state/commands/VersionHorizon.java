@@ -9,6 +9,7 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Expiry;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.HeadOrBuilder;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.Durations;
@@ -51,7 +52,7 @@ public final class VersionHorizon {
     }
 
     /** Returns whether it stopped short. Jobs that this entry forgets still hold the horizon back, until the next. */
-    static boolean advance(StateTransition transition, Collection<String> datasets) {
+    static boolean advance(StateTransition transition, Collection<DatasetId> datasets) {
         Expiry.Builder expiry = transition.head().getExpiryBuilder();
         long madeBy = transition.head().getClockMillis()
                 - policy(transition.head()).versions().toMillis();
@@ -71,7 +72,7 @@ public final class VersionHorizon {
                             return true;
                         });
         long horizon = expiry.getOldestVersion();
-        for (String dataset : datasets) {
+        for (DatasetId dataset : datasets) {
             horizon = JobCommands.oldestSnapshot(transition.store(), dataset, expiry.getHorizon(), horizon)
                     .orElse(horizon);
         }

@@ -9,6 +9,7 @@ import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DropTable;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.v1.DatasetProto;
 
@@ -18,12 +19,12 @@ import org.trixel.protocol.v1.DatasetProto;
  * @param readable those that jobs may still read
  * @param isAnyLeft whether any has yet to be cleared away
  */
-record DroppedDatasets(Map<String, Dataset> readable, boolean isAnyLeft) {
+record DroppedDatasets(Map<DatasetId, Dataset> readable, boolean isAnyLeft) {
     /** @param known gives a dataset as it was when it was dropped, if that is at hand */
-    static DroppedDatasets load(StoreReader store, Function<String, Optional<Dataset>> known) {
-        Map<String, Dataset> readable = new HashMap<>();
-        List<String> uncleared = DropTable.uncleared(store);
-        for (String id : uncleared) {
+    static DroppedDatasets load(StoreReader store, Function<DatasetId, Optional<Dataset>> known) {
+        Map<DatasetId, Dataset> readable = new HashMap<>();
+        List<DatasetId> uncleared = DropTable.uncleared(store);
+        for (DatasetId id : uncleared) {
             if (!DropTable.of(store, id).orElseThrow().getIsCondemned()) {
                 readable.put(
                         id,

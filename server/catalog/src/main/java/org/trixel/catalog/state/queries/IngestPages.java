@@ -18,6 +18,7 @@ import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.view.CatalogView.Ingest;
 import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.DatasetId;
 
 /**
  * Reads ingests for the walks of repair and maintenance, in bounded heap, since no budget charges those. Nothing is cached: a
@@ -33,7 +34,7 @@ public record IngestPages(KeyValueStore store, StateView view) {
     /** @param rest the key of the first batch that the last ingest has beyond these */
     private record Page(List<Part> parts, @Nullable StoreKey rest) {}
 
-    private record Part(long serial, String dataset, List<StoredBatch> batches) {}
+    private record Part(long serial, DatasetId dataset, List<StoredBatch> batches) {}
 
     List<Ingest> after(long serial, int limit) {
         long newest = view.index();
@@ -99,7 +100,7 @@ public record IngestPages(KeyValueStore store, StateView view) {
             }
             BatchRecord record = KeyValueStore.parse(value, BatchRecord.parser());
             if (isNewIngest) {
-                parts.add(new Part(serial, record.getDataset(), new ArrayList<>()));
+                parts.add(new Part(serial, DatasetId.parse(record.getDataset()), new ArrayList<>()));
             }
             LoadedBatch batch = new LoadedBatch(view, completeThrough, mapIndex, record);
             heapBytes.addAndGet(batch.heapBytes());

@@ -51,11 +51,13 @@ import org.trixel.catalog.view.BucketStatistics;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.result.JobId;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
@@ -92,11 +94,11 @@ public final class StateView implements CatalogView {
                 Comparator.comparingLong(Place::serial).thenComparingInt(Place::number);
     }
 
-    private record Search(String dataset, TimeRange times, long snapshot, long lastCompaction) {}
+    private record Search(DatasetId dataset, TimeRange times, long snapshot, long lastCompaction) {}
 
     private record Answer(List<StoredBatch> batches, long heapBytes) {}
 
-    private record Paging(String dataset, TimeRange times, long version) {}
+    private record Paging(DatasetId dataset, TimeRange times, long version) {}
 
     private final KeyValueStore store;
     private final Federation initialMembers;
@@ -266,9 +268,9 @@ public final class StateView implements CatalogView {
     }
 
     @Override
-    public Optional<Dataset> datasetById(String id) {
+    public Optional<Dataset> datasetById(DatasetId id) {
         Published now = published;
-        return Optional.ofNullable(now.datasets().get(Dataset.nameOf(id)))
+        return Optional.ofNullable(now.datasets().get(id.name()))
                 .filter(dataset -> dataset.id().equals(id))
                 .or(() -> Optional.ofNullable(now.dropped().readable().get(id)));
     }
@@ -283,7 +285,7 @@ public final class StateView implements CatalogView {
     }
 
     @Override
-    public Optional<JobRecord> job(String id) {
+    public Optional<JobRecord> job(JobId id) {
         InterruptibleWaits.acquire(jobReads, 1);
         try {
             return JobCommands.named(store, id).filter(job -> job.getSnapshot() <= version());
@@ -336,7 +338,7 @@ public final class StateView implements CatalogView {
     }
 
     @Override
-    public List<StoredBatch> batches(String dataset, TimeRange times, long snapshot) {
+    public List<StoredBatch> batches(DatasetId dataset, TimeRange times, long snapshot) {
         VersionHorizon.checkKept(headAt(snapshot), snapshot);
         if (datasetById(dataset).isEmpty()) {
             DropTable.checkNotCondemned(store, dataset);
@@ -349,7 +351,7 @@ public final class StateView implements CatalogView {
     }
 
     @Override
-    public void visitBatches(String dataset, TimeRange times, Predicate<StoredBatch> visitor) {
+    public void visitBatches(DatasetId dataset, TimeRange times, Predicate<StoredBatch> visitor) {
         long version = version();
         long mapIndex = tileMap().index();
         AtomicBoolean goesOn = new AtomicBoolean(true);
@@ -364,7 +366,7 @@ public final class StateView implements CatalogView {
     }
 
     @Override
-    public TimeRange firstPage(String dataset, TimeRange times) {
+    public TimeRange firstPage(DatasetId dataset, TimeRange times) {
         Tiling tiling = federation().tiling();
         TimeRange kept = times.intersection(TimeRange.ALWAYS);
         if (kept.length() <= tiling.bucketMillis()) {
@@ -386,7 +388,7 @@ public final class StateView implements CatalogView {
     }
 
     @Override
-    public List<BucketStatistics> bucketStatistics(String dataset, TimeRange times, long snapshot, int limit) {
+    public List<BucketStatistics> bucketStatistics(DatasetId dataset, TimeRange times, long snapshot, int limit) {
         VersionHorizon.checkKept(headAt(snapshot), snapshot);
         List<BucketStatistics> outlines = BucketStatisticsTable.search(store, dataset, times, snapshot, limit);
         if (!outlines.isEmpty()) {
@@ -412,7 +414,7 @@ public final class StateView implements CatalogView {
     }
 
     @Override
-    public Stream<Ingest> ingestsOf(String dataset, long lastSerial) {
+    public Stream<Ingest> ingestsOf(DatasetId dataset, long lastSerial) {
         return new IngestPages(store, this)
                 .foundBy(visitor -> TimeIndex.searchAll(store, dataset, visitor), Math.min(lastSerial, index()));
     }
@@ -479,7 +481,7 @@ public final class StateView implements CatalogView {
      * Asked of the store, and only after the search: an entry that removes a batch says so in the same write, so a search
      * that has missed one is refused, and never reads as empty.
      */
-    private void checkNotCollected(String dataset, long snapshot) {
+    private void checkNotCollected(DatasetId dataset, long snapshot) {
         VersionHorizon.checkKept(storedHead(), snapshot);
         DropTable.checkNotCondemned(store, dataset);
     }

@@ -13,6 +13,7 @@ import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.BucketStatisticsRecord;
 import org.trixel.catalog.view.BucketStatistics;
 import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.TileSetProto;
@@ -26,7 +27,7 @@ public final class BucketStatisticsTable {
     private static final int HEAP_BYTES_AN_EDGE = 64;
 
     private final StateTransition transition;
-    private final String dataset;
+    private final DatasetId dataset;
     private final Map<TimeRange, Sums> changed = new LinkedHashMap<>();
 
     private static final class Sums {
@@ -59,13 +60,13 @@ public final class BucketStatisticsTable {
     }
 
     /** For the changes that one entry makes to one grid. */
-    public BucketStatisticsTable(StateTransition transition, String dataset) {
+    public BucketStatisticsTable(StateTransition transition, DatasetId dataset) {
         this.transition = transition;
         this.dataset = dataset;
     }
 
     public static List<BucketStatistics> search(
-            KeyValueStore store, String dataset, TimeRange times, long snapshot, int limit) {
+            KeyValueStore store, DatasetId dataset, TimeRange times, long snapshot, int limit) {
         List<BucketStatistics> outlines = new ArrayList<>();
         store.scan(keyOf(dataset, times.start()), keyOf(dataset, times.end()), (key, value) -> {
             BucketStatisticsRecord row = KeyValueStore.parse(value, BucketStatisticsRecord.parser());
@@ -136,7 +137,7 @@ public final class BucketStatisticsTable {
         return edge < 0 ? 0 : row.getCounts(edge);
     }
 
-    private static StoreKey keyOf(String dataset, long start) {
+    private static StoreKey keyOf(DatasetId dataset, long start) {
         return CatalogTable.BUCKET_STATISTICS.key.and(dataset).and(start);
     }
 }

@@ -11,6 +11,7 @@ import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.DropRecord;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
@@ -22,11 +23,11 @@ import org.trixel.model.error.TrixelException;
 public final class DropTable {
     private DropTable() {}
 
-    public static StoreKey keyOf(String id) {
+    public static StoreKey keyOf(DatasetId id) {
         return CatalogTable.DROPS.key.and(id);
     }
 
-    public static Optional<DropRecord> of(StoreReader store, String id) {
+    public static Optional<DropRecord> of(StoreReader store, DatasetId id) {
         return store.get(keyOf(id), DropRecord.parser());
     }
 
@@ -36,9 +37,13 @@ public final class DropTable {
         PendingWrites pendingWrites = transition.pendingWrites();
         pendingWrites.put(
                 keyOf(dataset.id()),
-                DropRecord.newBuilder().setId(dataset.id()).setVersion(version).build());
+                DropRecord.newBuilder()
+                        .setId(dataset.id().toString())
+                        .setVersion(version)
+                        .build());
         pendingWrites.put(
-                CatalogTable.UNCLEARED_DROPS.key.and(dataset.id()), dataset.id().getBytes(UTF_8));
+                CatalogTable.UNCLEARED_DROPS.key.and(dataset.id()),
+                dataset.id().toString().getBytes(UTF_8));
         pendingWrites.put(CatalogTable.DROPPED_DATASETS.key.and(dataset.id()), created.getDataset());
         pendingWrites.put(CatalogTable.GENERATIONS.key.and(dataset.name()), dataset.generation() + 1L);
         pendingWrites.put(requestKey(dataset.name(), request), version);
@@ -60,16 +65,16 @@ public final class DropTable {
     }
 
     /** The ids of those that still have rows to remove. */
-    public static List<String> uncleared(StoreReader store) {
-        List<String> ids = new ArrayList<>();
+    public static List<DatasetId> uncleared(StoreReader store) {
+        List<DatasetId> ids = new ArrayList<>();
         store.scan(
                 CatalogTable.UNCLEARED_DROPS.key,
                 CatalogTable.UNCLEARED_DROPS.key.end(),
-                (_, id) -> ids.add(new String(id, UTF_8)));
+                (_, id) -> ids.add(DatasetId.parse(new String(id, UTF_8))));
         return ids;
     }
 
-    public static void checkNotCondemned(StoreReader store, String id) {
+    public static void checkNotCondemned(StoreReader store, DatasetId id) {
         if (of(store, id).filter(DropRecord::getIsCondemned).isPresent()) {
             throw dropped(id);
         }
@@ -79,7 +84,7 @@ public final class DropTable {
     public static long firstVersionOf(StoreReader store, Dataset dataset) {
         return dataset.generation() == 0
                 ? 0
-                : of(store, Dataset.id(dataset.name(), dataset.generation() - 1))
+                : of(store, new DatasetId(dataset.name(), dataset.generation() - 1))
                         .orElseThrow()
                         .getVersion();
     }
@@ -97,10 +102,10 @@ public final class DropTable {
         }
     }
 
-    public static TrixelException dropped(String id) {
+    public static TrixelException dropped(DatasetId id) {
         return new TrixelException(
                 ErrorCode.UNKNOWN_DATASET,
                 "Dataset '%s' has been dropped. If it was created again, start again to use the new one.",
-                Dataset.nameOf(id));
+                id.name());
     }
 }

@@ -16,6 +16,7 @@ import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 
@@ -60,12 +61,12 @@ public final class TimeIndex {
     }
 
     /** Visits, in no useful order, the batches that overlap a range and have a unit visible at a snapshot. */
-    public static void search(KeyValueStore store, String dataset, TimeRange range, long snapshot, Visitor visitor) {
+    public static void search(KeyValueStore store, DatasetId dataset, TimeRange range, long snapshot, Visitor visitor) {
         search(store, dataset, range, (version, goneAt) -> version <= snapshot && goneAt > snapshot, visitor);
     }
 
     /** The earliest time by which more than so many batches of one span class have started in a range, or else its end. */
-    public static long startAfter(KeyValueStore store, String dataset, TimeRange range, int batches) {
+    public static long startAfter(KeyValueStore store, DatasetId dataset, TimeRange range, int batches) {
         AtomicLong end = new AtomicLong(range.end());
         for (long classes = CommitCommands.totals(store, dataset).getSpanClasses();
                 classes != 0;
@@ -91,7 +92,7 @@ public final class TimeIndex {
     }
 
     /** Visits all of a dataset's batches, hidden ones too. */
-    public static void searchAll(KeyValueStore store, String dataset, Visitor visitor) {
+    public static void searchAll(KeyValueStore store, DatasetId dataset, Visitor visitor) {
         search(store, dataset, TimeRange.ALWAYS, (_, _) -> true, visitor);
     }
 
@@ -105,7 +106,8 @@ public final class TimeIndex {
                 .orElse(0);
     }
 
-    private static void search(KeyValueStore store, String dataset, TimeRange range, Lifetime wanted, Visitor visitor) {
+    private static void search(
+            KeyValueStore store, DatasetId dataset, TimeRange range, Lifetime wanted, Visitor visitor) {
         TimeRange times = range.intersection(TimeRange.ALWAYS);
         long classes = times.start() < times.end()
                 ? CommitCommands.totals(store, dataset).getSpanClasses()
@@ -133,7 +135,7 @@ public final class TimeIndex {
     }
 
     /** From the first start to the last end of the live units. Reads the two ends of the index only. */
-    public static Optional<TimeRange> span(KeyValueStore store, String dataset) {
+    public static Optional<TimeRange> span(KeyValueStore store, DatasetId dataset) {
         List<TimeRange> ends = new ArrayList<>();
         for (long classes = CommitCommands.totals(store, dataset).getSpanClasses();
                 classes != 0;
@@ -182,7 +184,7 @@ public final class TimeIndex {
 
     private static StoreKey keyOf(BatchRecord batch) {
         TimeRange times = ModelWire.decode(batch.getTimes());
-        return prefix(batch.getDataset(), spanClass(times))
+        return prefix(DatasetId.parse(batch.getDataset()), spanClass(times))
                 .and(times.start())
                 .and(batch.getSerial())
                 .and(batch.getId().getNumber());
@@ -192,7 +194,7 @@ public final class TimeIndex {
         return Long.SIZE - Long.numberOfLeadingZeros(times.end() - times.start());
     }
 
-    private static StoreKey prefix(String dataset, int spanClass) {
+    private static StoreKey prefix(DatasetId dataset, int spanClass) {
         return CatalogTable.TIME_INDEX.key.and(dataset).and(spanClass);
     }
 }

@@ -61,7 +61,7 @@ class CatalogStateMachineTest {
         assertThat(log.delete(delete)).isEqualTo(2);
         log.create("first", Samples.RAIN);
         assertRefused(ErrorCode.DATASET_EXISTS, () -> log.create("second", Samples.RAIN));
-        assertThat(log.view.batches("rain", TimeRange.ALWAYS, log.view.version()))
+        assertThat(log.view.batches(Samples.RAIN.id(), TimeRange.ALWAYS, log.view.version()))
                 .map(StoredBatch::version)
                 .containsExactly(3L);
         assertThat(rain().ingestHalo()).isEqualTo(WIDE);
@@ -106,7 +106,8 @@ class CatalogStateMachineTest {
 
         late.getBatchesBuilder(0).addReceipts(Samples.receipt(log.view, atA.get(2), List.of(tile)));
         assertThat(log.commit(late)).isEqualTo(2);
-        StoredBatch stored = log.view.batches("rain", TimeRange.ALWAYS, 2).getLast();
+        StoredBatch stored =
+                log.view.batches(Samples.RAIN.id(), TimeRange.ALWAYS, 2).getLast();
         assertThat(stored.handoffNodes(tile)).containsExactly(atA.get(2));
         assertThat(stored.handoffNodes(Samples.tile(1000 * HOUR))).isEmpty();
     }
@@ -221,11 +222,13 @@ class CatalogStateMachineTest {
         log.commit(Samples.steps(log.view, 0));
         pass(Duration.ofDays(1));
         log.confirm("early", "late");
-        assertThat(log.view.job("early").orElseThrow().getSnapshot()).isZero();
+        assertThat(log.view.job(Samples.jobId("early")).orElseThrow().getSnapshot())
+                .isZero();
 
         pass(Duration.ofHours(3));
-        assertThat(log.view.job("early")).isEmpty();
-        assertThat(log.view.job("late").orElseThrow().getSnapshot()).isEqualTo(1);
+        assertThat(log.view.job(Samples.jobId("early"))).isEmpty();
+        assertThat(log.view.job(Samples.jobId("late")).orElseThrow().getSnapshot())
+                .isEqualTo(1);
     }
 
     @Test
@@ -238,7 +241,7 @@ class CatalogStateMachineTest {
         }
         log.leaderMillis += Duration.ofDays(365).toMillis();
         log.confirm();
-        assertThat(log.view.job("job")).isPresent();
+        assertThat(log.view.job(Samples.jobId("job"))).isPresent();
     }
 
     @Test
@@ -249,7 +252,7 @@ class CatalogStateMachineTest {
             log.leaderMillis += Duration.ofDays(1).toMillis();
             log.confirm();
         }
-        assertThat(log.view.job("job")).isPresent();
+        assertThat(log.view.job(Samples.jobId("job"))).isPresent();
     }
 
     @Test
@@ -259,7 +262,7 @@ class CatalogStateMachineTest {
             log.leaderMillis = stamp % 2 * Duration.ofDays(3).toMillis();
             log.confirm();
         }
-        assertThat(log.view.job("job")).isPresent();
+        assertThat(log.view.job(Samples.jobId("job"))).isPresent();
     }
 
     @Test
@@ -274,7 +277,8 @@ class CatalogStateMachineTest {
             manifest.addBatches(Samples.batch(log.view, times, tiles, IntStream.range(first, first + 20)));
         }
         log.commit(manifest);
-        assertThat(log.view.batches("rain", new TimeRange(0, 100 * HOUR), 1)).hasSize(5);
+        assertThat(log.view.batches(Samples.RAIN.id(), new TimeRange(0, 100 * HOUR), 1))
+                .hasSize(5);
         assertThat(log.view.summary("rain").cells()).isEqualTo(1_000_000);
     }
 
@@ -314,5 +318,22 @@ class CatalogStateMachineTest {
             log.leaderMillis += Duration.ofMinutes(5).toMillis();
             log.confirm();
         }
+    }
+
+    @Test
+    void anInvalidIdIsRefusedWithoutHarmToTheJobsThatShareItsEntry() {
+        Command.Builder command = Command.newBuilder();
+        Command.Confirm.Builder confirm = command.getConfirmBuilder().addRenewed("no id");
+        confirm.addJobsBuilder().setRecord(Samples.job("bad id").toBuilder().setId("no id"));
+        confirm.addJobsBuilder()
+                .setRecord(Samples.job("bad dataset").toBuilder().setDatasets(0, "rain#"));
+        confirm.addJobsBuilder().setRecord(Samples.job("good"));
+        log.append(command);
+
+        assertThat(log.view.job(Samples.jobId("bad dataset"))).isEmpty();
+        assertThat(log.view.job(Samples.jobId("good"))).isPresent();
+        assertRefused(
+                ErrorCode.UNKNOWN_DATASET,
+                () -> log.commit(Samples.steps(log.view, 0).setDataset("rain#")));
     }
 }

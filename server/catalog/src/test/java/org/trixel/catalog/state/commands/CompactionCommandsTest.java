@@ -109,7 +109,7 @@ class CompactionCommandsTest {
             while (!isOver.get()) {
                 // A range of its own, so that no answer comes from the cache.
                 TimeRange times = new TimeRange(-fresh.incrementAndGet(), hours * HOUR);
-                assertThat(log.view.batches("rain", times, snapshot).stream()
+                assertThat(log.view.batches(Samples.RAIN.id(), times, snapshot).stream()
                                 .flatMap(batch -> pieces.get(batch.id()).values().stream())
                                 .map(Cells::hour)
                                 .sorted()
@@ -301,7 +301,7 @@ class CompactionCommandsTest {
     }
 
     private List<Cells> visibleAt(long snapshot) {
-        return log.view.batches("rain", TimeRange.ALWAYS, snapshot).stream()
+        return log.view.batches(Samples.RAIN.id(), TimeRange.ALWAYS, snapshot).stream()
                 .flatMap(batch -> pieces.get(batch.id()).entrySet().stream()
                         .filter(unit -> batch.isVisible(unit.getKey(), snapshot))
                         .map(Map.Entry::getValue))

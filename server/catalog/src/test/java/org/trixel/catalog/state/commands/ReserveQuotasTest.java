@@ -82,8 +82,8 @@ class ReserveQuotasTest {
 
         log.append(Command.newBuilder().setConfirm(confirm));
 
-        assertThat(log.view.job("large")).isEmpty();
-        assertThat(log.view.job("small")).isPresent();
+        assertThat(log.view.job(Samples.jobId("large"))).isEmpty();
+        assertThat(log.view.job(Samples.jobId("small"))).isPresent();
     }
 
     @Test
@@ -126,7 +126,9 @@ class ReserveQuotasTest {
         String[] ids =
                 IntStream.range(0, MORE_THAN_FIT).mapToObj(n -> prefix + n).toArray(String[]::new);
         log.confirm(ids);
-        return Stream.of(ids).filter(id -> log.view.job(id).isPresent()).count();
+        return Stream.of(ids)
+                .filter(id -> log.view.job(Samples.jobId(id)).isPresent())
+                .count();
     }
 
     private void report(boolean isFull, String... seats) {

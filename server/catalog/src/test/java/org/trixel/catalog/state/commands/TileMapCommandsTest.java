@@ -222,7 +222,9 @@ class TileMapCommandsTest {
     }
 
     private StoredBatch newestBatch() {
-        return log.view.batches("rain", TILE.period(), log.view.version()).getLast();
+        return log.view
+                .batches(Samples.RAIN.id(), TILE.period(), log.view.version())
+                .getLast();
     }
 
     private void beginMove() {

@@ -48,9 +48,11 @@ class BucketStatisticsTableTest {
                 TimeRange times = new TimeRange(random.nextLong(2 * BUCKET_HOURS) * HOUR, 11 * BUCKET_HOURS * HOUR / 2);
                 for (long snapshot = Math.max(0, log.view.version() - 5); snapshot <= log.view.version(); snapshot++) {
                     for (BucketStatistics bucketStatistics :
-                            log.view.bucketStatistics("rain", times, snapshot, Integer.MAX_VALUE)) {
+                            log.view.bucketStatistics(Samples.RAIN.id(), times, snapshot, Integer.MAX_VALUE)) {
                         assertThat(times.contains(bucketStatistics.bucket())).isTrue();
-                        compare(bucketStatistics, log.view.batches("rain", bucketStatistics.bucket(), snapshot));
+                        compare(
+                                bucketStatistics,
+                                log.view.batches(Samples.RAIN.id(), bucketStatistics.bucket(), snapshot));
                         compared++;
                     }
                 }
@@ -88,7 +90,7 @@ class BucketStatisticsTableTest {
     }
 
     private static void merge(TestLog log, TimeRange times) {
-        List<StoredBatch> batches = log.view.batches("rain", times, log.view.version());
+        List<StoredBatch> batches = log.view.batches(Samples.RAIN.id(), times, log.view.version());
         List<MergeSource> sources = batches.stream()
                 .map(batch -> MergeSource.newBuilder()
                         .setSerial(batch.serial())

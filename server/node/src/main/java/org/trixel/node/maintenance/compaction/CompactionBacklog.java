@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
@@ -34,7 +35,7 @@ final class CompactionBacklog {
     private static final int NEWEST_WAITS = 12;
 
     /** Batches that may be merged with each other. One that straddles two buckets goes with the first. */
-    record Group(String dataset, TimeRange bucket, Halo halo) {}
+    record Group(DatasetId dataset, TimeRange bucket, Halo halo) {}
 
     /** @param isPartial whether the group may have more */
     record Candidates(List<StoredBatch> batches, boolean isPartial) {}
@@ -48,7 +49,7 @@ final class CompactionBacklog {
 
     private final CatalogView catalog;
     private final SequencedMap<Group, Arrivals> groups = new LinkedHashMap<>();
-    private final Map<String, Long> newestBuckets = new HashMap<>();
+    private final Map<DatasetId, Long> newestBuckets = new HashMap<>();
     private long serial;
 
     CompactionBacklog(CatalogView catalog) {
@@ -109,7 +110,7 @@ final class CompactionBacklog {
     }
 
     private void forgetDropped() {
-        Set<String> current = catalog.datasets().stream().map(Dataset::id).collect(Collectors.toSet());
+        Set<DatasetId> current = catalog.datasets().stream().map(Dataset::id).collect(Collectors.toSet());
         newestBuckets.keySet().retainAll(current);
         groups.keySet().removeIf(group -> !current.contains(group.dataset()));
     }
@@ -129,7 +130,7 @@ final class CompactionBacklog {
     }
 
     /** A batch that reaches beyond the next bucket has none: it would make every search in between find the others. */
-    private Optional<Group> groupOf(String dataset, StoredBatch batch) {
+    private Optional<Group> groupOf(DatasetId dataset, StoredBatch batch) {
         Tiling tiling = catalog.tileMap().tiling();
         // By its cells, since a step's bounds may begin in the bucket before.
         TimeRange bucket = batch.ownedTimes().isEmpty()

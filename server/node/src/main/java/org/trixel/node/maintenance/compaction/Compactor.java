@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.TrixelException;
 import org.trixel.node.rpc.PeerNetwork;
@@ -102,7 +103,7 @@ public final class Compactor implements AutoCloseable {
     }
 
     /** A merge in a dataset that has been dropped is refused in any case. */
-    private Halo ingestHaloOf(String dataset) {
+    private Halo ingestHaloOf(DatasetId dataset) {
         return catalog.view().datasetById(dataset).map(Dataset::ingestHalo).orElse(Halo.NONE);
     }
 

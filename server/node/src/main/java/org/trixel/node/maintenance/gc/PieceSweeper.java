@@ -23,6 +23,7 @@ import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.disk.PieceStore;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
@@ -55,7 +56,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     private final Set<UUID> due = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean allAreDue = new AtomicBoolean(true);
 
-    private Map<String, Halos> halos = Map.of();
+    private Map<DatasetId, Halos> halos = Map.of();
     private TileMap map;
     private boolean hasCaughtUp;
 
@@ -182,18 +183,18 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     }
 
     private void noteHalos() {
-        Map<String, Halos> now = currentHalos();
+        Map<DatasetId, Halos> now = currentHalos();
         if (differFromNoted(now)) {
             allAreDue.set(true);
         }
         halos = now;
     }
 
-    private Map<String, Halos> currentHalos() {
+    private Map<DatasetId, Halos> currentHalos() {
         return catalog.datasets().stream().collect(Collectors.toMap(Dataset::id, Halos::of));
     }
 
-    private boolean differFromNoted(Map<String, Halos> now) {
+    private boolean differFromNoted(Map<DatasetId, Halos> now) {
         return !Maps.difference(halos, now).entriesDiffering().isEmpty();
     }
 
@@ -213,7 +214,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     }
 
     private Predicate<PieceKey> spareOf(IngestRegistry.Committed ingest) {
-        Map<BatchId, Optional<String>> datasets = new HashMap<>();
+        Map<BatchId, Optional<DatasetId>> datasets = new HashMap<>();
         Map<BatchId, Set<Tile>> lent = new HashMap<>();
         return key -> {
             // Keys come batch by batch, and an ingest may have lent millions of tiles.
@@ -221,7 +222,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
                 datasets.clear();
                 lent.clear();
             }
-            Optional<String> dataset =
+            Optional<DatasetId> dataset =
                     datasets.computeIfAbsent(key.batch(), batch -> ingestRegistry.datasetOf(ingest, batch.number()));
             if (dataset.isEmpty()) {
                 return true;

@@ -16,6 +16,7 @@ import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
@@ -28,7 +29,7 @@ final class AntiEntropyScan {
     private static final Duration POLL = Duration.ofMillis(20);
 
     /** What a survey took for granted. If its losses or halos change, the next one starts from the beginning. */
-    record Basis(long version, long index, long losses, Map<String, Halo> halos) {
+    record Basis(long version, long index, long losses, Map<DatasetId, Halo> halos) {
         private boolean extendsTo(Basis later) {
             return losses == later.losses
                     && Maps.difference(halos, later.halos).entriesDiffering().isEmpty();
@@ -39,7 +40,7 @@ final class AntiEntropyScan {
     private final CatalogView catalog;
     private final ExpectedPieces expectedPieces;
     private final PieceRemovalGuard removals;
-    private final BiConsumer<String, StoredBatch> review;
+    private final BiConsumer<DatasetId, StoredBatch> review;
     private final Semaphore due = new Semaphore(1);
     private final AtomicLong losses = new AtomicLong();
 
@@ -55,7 +56,7 @@ final class AntiEntropyScan {
             CatalogView catalog,
             ExpectedPieces expectedPieces,
             PieceRemovalGuard removals,
-            BiConsumer<String, StoredBatch> review) {
+            BiConsumer<DatasetId, StoredBatch> review) {
         this.self = self;
         this.catalog = catalog;
         this.expectedPieces = expectedPieces;

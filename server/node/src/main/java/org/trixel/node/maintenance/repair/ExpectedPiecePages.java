@@ -7,6 +7,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.DatasetId;
 
 /** Collects duties so that small batches share their calls, and hands them on a page at a time. For one thread. */
 final class ExpectedPiecePages {
@@ -16,18 +17,18 @@ final class ExpectedPiecePages {
     static final long MAX_BATCH_BYTES = 16 << 20;
 
     private final Consumer<List<ExpectedPieces.Duty>> work;
-    private final BiConsumer<String, StoredBatch> afterBatch;
-    private final List<Map.Entry<String, StoredBatch>> batches = new ArrayList<>();
+    private final BiConsumer<DatasetId, StoredBatch> afterBatch;
+    private final List<Map.Entry<DatasetId, StoredBatch>> batches = new ArrayList<>();
     private final List<ExpectedPieces.Duty> duties = new ArrayList<>();
     private long batchBytes;
 
     /** @param afterBatch is told of each batch once, after the work on its last duty: one may fill many pages */
-    ExpectedPiecePages(Consumer<List<ExpectedPieces.Duty>> work, BiConsumer<String, StoredBatch> afterBatch) {
+    ExpectedPiecePages(Consumer<List<ExpectedPieces.Duty>> work, BiConsumer<DatasetId, StoredBatch> afterBatch) {
         this.work = work;
         this.afterBatch = afterBatch;
     }
 
-    void add(String dataset, StoredBatch batch, Stream<ExpectedPieces.Duty> itsDuties) {
+    void add(DatasetId dataset, StoredBatch batch, Stream<ExpectedPieces.Duty> itsDuties) {
         itsDuties.forEach(duty -> {
             duties.add(duty);
             if (duties.size() == MAX_DUTIES) {

@@ -13,6 +13,7 @@ import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -50,12 +51,12 @@ final class ExpectedPieces {
     }
 
     /** Replaced batches are included: older snapshots still read them. */
-    void forEachBatchAfter(long serial, BiConsumer<String, StoredBatch> action) {
+    void forEachBatchAfter(long serial, BiConsumer<DatasetId, StoredBatch> action) {
         forEachBatchBetween(serial + 1, Long.MAX_VALUE, action);
     }
 
     /** Both serials are included. */
-    void forEachBatchBetween(long first, long last, BiConsumer<String, StoredBatch> action) {
+    void forEachBatchBetween(long first, long last, BiConsumer<DatasetId, StoredBatch> action) {
         for (var page = catalog.ingestsAfter(first - 1, INGESTS_AT_ONCE);
                 !page.isEmpty() && page.getFirst().serial() <= last;
                 page = catalog.ingestsAfter(page.getLast().serial(), INGESTS_AT_ONCE)) {
@@ -67,7 +68,7 @@ final class ExpectedPieces {
      * Of one dataset, replaced ones too. Those that are made meanwhile come last, since a merge may have taken the place
      * of some that were still to come.
      */
-    void forEachBatchOf(String dataset, Consumer<StoredBatch> action) {
+    void forEachBatchOf(DatasetId dataset, Consumer<StoredBatch> action) {
         long listedThrough = catalog.index();
         catalog.ingestsOf(dataset, listedThrough)
                 .forEach(ingest -> forEachBatch(ingest, (_, batch) -> action.accept(batch)));
@@ -79,13 +80,13 @@ final class ExpectedPieces {
     }
 
     /** Those that have not been removed since. */
-    void forEachBatchAt(long serial, BiConsumer<String, StoredBatch> action) {
+    void forEachBatchAt(long serial, BiConsumer<DatasetId, StoredBatch> action) {
         catalog.ingestsAfter(serial - 1, 1).stream()
                 .filter(ingest -> ingest.serial() == serial)
                 .forEach(ingest -> forEachBatch(ingest, action));
     }
 
-    private static void forEachBatch(CatalogView.Ingest ingest, BiConsumer<String, StoredBatch> action) {
+    private static void forEachBatch(CatalogView.Ingest ingest, BiConsumer<DatasetId, StoredBatch> action) {
         for (StoredBatch batch : ingest.batches()) {
             // A walk may never block, and so never learn that it was cancelled.
             TrixelException.throwIfInterrupted();
@@ -94,20 +95,20 @@ final class ExpectedPieces {
     }
 
     /** By the dataset's halo as it is now. None if it was dropped, and no job reads it any more. */
-    Stream<Duty> all(String id, StoredBatch batch) {
+    Stream<Duty> all(DatasetId id, StoredBatch batch) {
         return Stream.concat(pieces(id, batch), supplements(id, batch));
     }
 
-    Stream<Duty> pieces(String id, StoredBatch batch) {
+    Stream<Duty> pieces(DatasetId id, StoredBatch batch) {
         return catalog.datasetById(id).stream()
                 .flatMap(dataset -> mine(batch.footprint().stream(), dataset, batch, Halo.NONE));
     }
 
-    Stream<Duty> supplements(String id, StoredBatch batch) {
+    Stream<Duty> supplements(DatasetId id, StoredBatch batch) {
         return catalog.datasetById(id).stream().flatMap(dataset -> supplements(dataset, batch, dataset.halo()));
     }
 
-    boolean hasSupplements(String dataset, StoredBatch batch) {
+    boolean hasSupplements(DatasetId dataset, StoredBatch batch) {
         return catalog.datasetById(dataset)
                 .filter(its -> !batch.halo().covers(its.halo()))
                 .isPresent();

@@ -11,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -66,7 +67,7 @@ public final class HaloWidening {
     public void widen(AlterRequest request, Consumer<Progress> replies) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         catalog.sync(timeout);
-        String id = datasets.require(request.getDataset(), timeout).id();
+        DatasetId id = datasets.require(request.getDataset(), timeout).id();
         int cancelled = withRetries(id, dataset -> begin(request, dataset, timeout));
         withRetries(id, dataset -> {
             Halo halo = wanted(request, dataset, dataset.halo());
@@ -133,7 +134,7 @@ public final class HaloWidening {
                         request.hasHaloMillis() ? request.getHaloMillis() : rest.millis());
     }
 
-    private <T> T withRetries(String id, Function<Dataset, T> step) {
+    private <T> T withRetries(DatasetId id, Function<Dataset, T> step) {
         for (int attempt = 1; ; attempt++) {
             Dataset seen = datasets.requireById(id, CATALOG_WAIT);
             try {

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.tile.PieceKey;
 
 /**
@@ -96,7 +97,7 @@ public final class MissingPieces {
      * Compares a batch with the disk, and tells whether anything is missing. One at a time, so that an older finding
      * never replaces a newer one.
      */
-    synchronized boolean review(String dataset, StoredBatch batch) {
+    synchronized boolean review(DatasetId dataset, StoredBatch batch) {
         Gap gap = gapOf(dataset, batch);
         if (!tryToList(Place.of(batch), gap)) {
             unlisted.merge(batch.serial() - batch.serial() % SERIALS_A_RANGE, gap, Gap::plus);
@@ -105,7 +106,7 @@ public final class MissingPieces {
     }
 
     /** Counts duties without listing them: with its halo supplements and split tiles, one batch can have tens of millions. */
-    private Gap gapOf(String dataset, StoredBatch batch) {
+    private Gap gapOf(DatasetId dataset, StoredBatch batch) {
         Gap gap = new Gap();
         expectedPieces
                 .all(dataset, batch)
@@ -131,7 +132,7 @@ public final class MissingPieces {
     }
 
     /** The listed ones, oldest first, and then all the others in the ranges that lack something. */
-    void forEachBatch(BiConsumer<String, StoredBatch> action) {
+    void forEachBatch(BiConsumer<DatasetId, StoredBatch> action) {
         forEachListed(action);
         for (long first : List.copyOf(unlisted.keySet())) {
             forEachUnlisted(first, action);
@@ -139,7 +140,7 @@ public final class MissingPieces {
         }
     }
 
-    private void forEachUnlisted(long first, BiConsumer<String, StoredBatch> action) {
+    private void forEachUnlisted(long first, BiConsumer<DatasetId, StoredBatch> action) {
         expectedPieces.forEachBatchBetween(first, first + SERIALS_A_RANGE - 1, (dataset, batch) -> {
             if (!gaps.containsKey(Place.of(batch))) {
                 action.accept(dataset, batch);
@@ -159,7 +160,7 @@ public final class MissingPieces {
     }
 
     /** Forgets the gaps of batches that have been removed from the catalog. */
-    private void forEachListed(BiConsumer<String, StoredBatch> action) {
+    private void forEachListed(BiConsumer<DatasetId, StoredBatch> action) {
         // Those that are found meanwhile wait for the next round, so that this one ends.
         long last = Optional.ofNullable(gaps.lastEntry())
                 .map(gap -> gap.getKey().serial())

@@ -18,6 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -189,7 +190,7 @@ public final class PieceFetcher {
     }
 
     /** False once the widening to that halo has been cancelled. */
-    boolean isWanted(String dataset, Halo supplement) {
+    boolean isWanted(DatasetId dataset, Halo supplement) {
         return catalog.datasetById(dataset)
                 .filter(current -> current.ingestHalo().covers(supplement))
                 .isPresent();
@@ -219,7 +220,7 @@ public final class PieceFetcher {
         CopyRequest.Builder request = CopyRequest.newBuilder();
         duties.forEach(duty -> request.addKeys(ModelWire.encode(duty.key()))
                 .addCutsBuilder()
-                .setDataset(duty.dataset().id())
+                .setDataset(duty.dataset().id().toString())
                 .setHalo(ModelWire.encode(duty.batch().halo())));
         Map<PieceKey, byte[]> unsynced = new LinkedHashMap<>();
         AtomicLong bytes = new AtomicLong();
@@ -338,7 +339,7 @@ public final class PieceFetcher {
             return Optional.empty();
         }
         try {
-            return catalog.datasetById(cut.getDataset())
+            return catalog.datasetById(DatasetId.parse(cut.getDataset()))
                     .flatMap(dataset -> map.lineage(key.tile()).stream()
                             .flatMap(larger -> pieces
                                     .read(

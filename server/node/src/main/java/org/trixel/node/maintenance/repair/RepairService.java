@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -124,7 +125,7 @@ public final class RepairService implements AutoCloseable {
         });
     }
 
-    private void review(String dataset, StoredBatch batch) {
+    private void review(DatasetId dataset, StoredBatch batch) {
         if (missingPieces.isEmpty()) {
             forTwins.progressed();
         }

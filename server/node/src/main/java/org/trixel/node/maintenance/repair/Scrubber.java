@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.Stopwatch;
@@ -29,7 +30,7 @@ final class Scrubber {
     private final ExpectedPieces expectedPieces;
     private final LocalPieces pieces;
     private final LogReplayBarrier replay;
-    private final BiConsumer<String, StoredBatch> onAbsent;
+    private final BiConsumer<DatasetId, StoredBatch> onAbsent;
     private Duration rest = FIRST_REST;
     private long bytesSincePause;
 
@@ -37,7 +38,7 @@ final class Scrubber {
             ExpectedPieces expectedPieces,
             LocalPieces pieces,
             LogReplayBarrier replay,
-            BiConsumer<String, StoredBatch> onAbsent) {
+            BiConsumer<DatasetId, StoredBatch> onAbsent) {
         this.expectedPieces = expectedPieces;
         this.pieces = pieces;
         this.replay = replay;
@@ -53,7 +54,7 @@ final class Scrubber {
                 MAX_REST, pass.elapsed().multipliedBy(REST_TO_PASS).plus(MIN_REST));
     }
 
-    private void scrub(String dataset, StoredBatch batch) {
+    private void scrub(DatasetId dataset, StoredBatch batch) {
         if (expectedPieces.all(dataset, batch).filter(duty -> !isIntact(duty)).count() > 0) {
             onAbsent.accept(dataset, batch);
         }

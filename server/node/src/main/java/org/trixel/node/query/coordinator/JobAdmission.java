@@ -14,6 +14,7 @@ import org.trixel.catalog.Catalog;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
+import org.trixel.model.result.JobId;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.query.plan.CostEstimate;
 import org.trixel.node.query.plan.JobPlan;
@@ -61,7 +62,7 @@ public final class JobAdmission {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         OptionalLong snapshot = request.hasSnapshot() ? OptionalLong.of(request.getSnapshot()) : OptionalLong.empty();
         // A repeat stands by the first confirmation, whatever has been dropped or has expired since.
-        while (!plans.isConfirmed(request.getId())) {
+        while (!plans.isConfirmed(new JobId(request.getId()))) {
             JobPlanner.Checked checked = plans.check(record(request), timeout);
             JobRecord record = checked.record();
             try (var _ = plans.hold(checked)) {
@@ -75,7 +76,7 @@ public final class JobAdmission {
                 }
             }
         }
-        JobPlan plan = admitted(request.getId(), timeout);
+        JobPlan plan = admitted(new JobId(request.getId()), timeout);
         checkSameJob(request, plan.record());
         return plan;
     }
@@ -91,7 +92,7 @@ public final class JobAdmission {
     }
 
     /** A job's size is known only at its snapshot, so a confirmed job may yet be refused: at each fetch too. */
-    JobPlan admitted(String id, Duration timeout) {
+    JobPlan admitted(JobId id, Duration timeout) {
         JobPlan plan = plans.ofId(id, timeout);
         checkLimits(plan);
         return plan;

@@ -16,6 +16,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.result.JobId;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
 import org.trixel.node.rpc.JobTrafficCounter;
@@ -115,7 +116,7 @@ public final class JobCoordinator {
             };
             JobPlan plan = request.hasSubmission()
                     ? admission.confirm(request.getSubmission(), begin)
-                    : admission.admitted(request.getJob(), wait);
+                    : admission.admitted(new JobId(request.getJob()), wait);
             try (var _ = admission.hold(plan);
                     var _ = admission.holdFetch(plan, request.getDoneChunksCount())) {
                 replies.accept(ResultFrame.newBuilder()
@@ -163,7 +164,7 @@ public final class JobCoordinator {
             JobTrafficCounter jobTrafficCounter,
             IntFunction<Consumer<JobFrame>> attempts) {
         Duration timeout = template.getKeepOnly() ? AHEAD_TIMEOUT : Duration.ofMillis(template.getTimeoutMillis());
-        try (var _ = running.begin(plan.record().getId())) {
+        try (var _ = running.begin(plan.id())) {
             queue.run(share(plan), timeout, () -> mergeNow(plan, template, skipped, jobTrafficCounter, attempts));
         }
     }

@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.List;
 import org.trixel.catalog.state.RetentionRegistry;
+import org.trixel.model.result.JobId;
 import org.trixel.node.scheduler.PeriodicTask;
 import org.trixel.protocol.rpc.Stopwatch;
 
@@ -14,7 +15,7 @@ public final class JobLeaseRenewer implements AutoCloseable {
     private static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
 
     private final RetentionRegistry retentionRegistry;
-    private final Multiset<String> running = ConcurrentHashMultiset.create();
+    private final Multiset<JobId> running = ConcurrentHashMultiset.create();
     private final Stopwatch sinceRenewal = new Stopwatch();
     private final PeriodicTask periodicTask;
 
@@ -28,14 +29,14 @@ public final class JobLeaseRenewer implements AutoCloseable {
         void close();
     }
 
-    Run begin(String job) {
+    Run begin(JobId job) {
         running.add(job);
         return () -> running.remove(job);
     }
 
     private void renewIfDue() {
         if (sinceRenewal.elapsed().compareTo(retentionRegistry.state().policy().jobRenewal()) >= 0) {
-            List<String> jobs = running.elementSet().stream().sorted().toList();
+            List<JobId> jobs = running.elementSet().stream().sorted().toList();
             if (!jobs.isEmpty()) {
                 retentionRegistry.renew(jobs, CATALOG_WAIT);
             }

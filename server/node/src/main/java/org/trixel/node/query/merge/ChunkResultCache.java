@@ -26,6 +26,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.model.result.JobId;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.JobFrame;
 
@@ -47,7 +48,7 @@ public final class ChunkResultCache {
     /** A chunk goes on being computed when its caller has gone, so callers' limits do not bound these. */
     private static final int MAX_UNFINISHED = 64;
 
-    private record Key(String job, long snapshot, int chunk) {}
+    private record Key(JobId job, long snapshot, int chunk) {}
 
     private record Frame(int length, long checksum) {}
 
@@ -75,7 +76,7 @@ public final class ChunkResultCache {
     }
 
     /** Waits for the chunk, starting the work unless it is kept or under way. Empty if that failed, for any reason. */
-    Optional<Chunk> computeOnce(String job, long snapshot, int index, Consumer<Consumer<JobFrame>> work) {
+    Optional<Chunk> computeOnce(JobId job, long snapshot, int index, Consumer<Consumer<JobFrame>> work) {
         return Optional.ofNullable(
                 InterruptibleWaits.join(chunks.get(new Key(job, snapshot, index), key -> write(key, work))));
     }

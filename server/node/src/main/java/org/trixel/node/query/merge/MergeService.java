@@ -120,8 +120,8 @@ public final class MergeService {
         JobTrafficCounter jobTrafficCounter = new JobTrafficCounter(network);
         Consumer<JobFrame.Builder> out = jobTrafficCounter.replyingTo(caller, replies);
         if (plan.record().getDetached()) {
-            Optional<ChunkResultCache.Chunk> chunk = kept.computeOnce(
-                    plan.record().getId(), plan.snapshot(), index, file -> computeAhead(plan, index, file));
+            Optional<ChunkResultCache.Chunk> chunk =
+                    kept.computeOnce(plan.id(), plan.snapshot(), index, file -> computeAhead(plan, index, file));
             boolean sent = request.getKeepOnly()
                     || (chunk.isPresent()
                             && chunk.get().replay(frame -> {

@@ -19,6 +19,7 @@ import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
+import org.trixel.model.result.JobId;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
@@ -81,6 +82,10 @@ public final class JobPlan {
 
     public Job job() {
         return job;
+    }
+
+    public JobId id() {
+        return new JobId(record.getId());
     }
 
     public long snapshot() {

@@ -20,9 +20,11 @@ import org.trixel.job.Job;
 import org.trixel.job.JobSpec;
 import org.trixel.job.join.Join;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.JobId;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Durations;
 import org.trixel.node.data.DatasetLookup;
@@ -54,12 +56,12 @@ public final class JobPlanner {
     }
 
     /** All of a confirmed job's record that may be kept before there is memory for its text. */
-    private record Synopsis(JobRecord reference, String user, List<String> datasets, int bytes) {
+    private record Synopsis(JobRecord reference, String user, List<DatasetId> datasets, int bytes) {
         static Synopsis of(JobRecord record) {
             return new Synopsis(
                     JobPlan.referenceTo(record),
                     record.getUser(),
-                    List.copyOf(record.getDatasetsList()),
+                    record.getDatasetsList().stream().map(DatasetId::parse).toList(),
                     record.getSerializedSize());
         }
     }
@@ -158,7 +160,11 @@ public final class JobPlanner {
     private Checked checkNow(JobRecord record) {
         Job job =
                 memory.parse(record.getUser(), record.getSerializedSize(), () -> bind(record, catalog.view()::dataset));
-        List<String> ids = datasetsOf(job).map(Dataset::id).distinct().toList();
+        List<String> ids = datasetsOf(job)
+                .map(Dataset::id)
+                .distinct()
+                .map(DatasetId::toString)
+                .toList();
         Checked checked = new Checked(
                 record.toBuilder().clearDatasets().addAllDatasets(ids).build(), job);
         findReaches(checked);
@@ -177,11 +183,11 @@ public final class JobPlanner {
         return JobPlan.isSentWhole(guess.record()) ? smallPlans.get(guess.record(), _ -> draft(guess)) : draft(guess);
     }
 
-    public boolean isConfirmed(String id) {
+    public boolean isConfirmed(JobId id) {
         return synopsisOf(id).isPresent();
     }
 
-    public JobPlan ofId(String id, Duration timeout) {
+    public JobPlan ofId(JobId id, Duration timeout) {
         Synopsis synopsis = synopsisOf(id)
                 .or(() -> {
                     catalog.sync(timeout);
@@ -197,7 +203,7 @@ public final class JobPlanner {
             return small(reference, PEER_WAIT);
         }
         JobPlan known = largePlans.get(reference);
-        JobPlan plan = known != null ? known : ofId(reference.getId(), PEER_WAIT);
+        JobPlan plan = known != null ? known : ofId(new JobId(reference.getId()), PEER_WAIT);
         if (plan.snapshot() != reference.getSnapshot()) {
             throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "This node knows the job at another snapshot.");
         }
@@ -208,7 +214,7 @@ public final class JobPlanner {
         return !reference.getText().isEmpty();
     }
 
-    private Optional<Synopsis> synopsisOf(String id) {
+    private Optional<Synopsis> synopsisOf(JobId id) {
         return catalog.view().job(id).map(Synopsis::of);
     }
 
@@ -217,7 +223,7 @@ public final class JobPlanner {
     }
 
     private JobPlan large(Synopsis synopsis, Duration timeout) {
-        String id = synopsis.reference().getId();
+        JobId id = new JobId(synopsis.reference().getId());
         return loadOnce(synopsis, () -> catalog.view().job(id).orElseThrow(() -> unknown(id)), largePlans, timeout);
     }
 
@@ -233,7 +239,7 @@ public final class JobPlanner {
         catalog.awaitVersion(reference.getSnapshot(), timeout);
         // Beforehand, since this may wait for the catalog, and parsing may hold a core.
         Map<String, Dataset> byName = new HashMap<>();
-        synopsis.datasets().forEach(id -> byName.put(Dataset.nameOf(id), datasets.requireById(id, timeout)));
+        synopsis.datasets().forEach(id -> byName.put(id.name(), datasets.requireById(id, timeout)));
         Semaphore turn = loads.get(reference.getId());
         InterruptibleWaits.acquire(turn, 1);
         try {
@@ -273,7 +279,7 @@ public final class JobPlanner {
         return Job.bind(JobSpec.parse(record.getText()), record.getRegions(), datasets);
     }
 
-    private TrixelException unknown(String id) {
+    private TrixelException unknown(JobId id) {
         return new TrixelException(
                 ErrorCode.UNKNOWN_JOB,
                 "There is no job '%s'. Jobs are kept for %s; check the id, or submit the job again.",

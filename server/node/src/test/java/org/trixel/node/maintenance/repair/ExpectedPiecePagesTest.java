@@ -8,13 +8,14 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.DatasetId;
 
 class ExpectedPiecePagesTest {
     /** The size of each page, and the name of each batch that is done with. */
     private final List<Object> events = new ArrayList<>();
 
     private final ExpectedPiecePages pages =
-            new ExpectedPiecePages(page -> events.add(page.size()), (name, _) -> events.add(name));
+            new ExpectedPiecePages(page -> events.add(page.size()), (id, _) -> events.add(id.name()));
 
     @Test
     void aBatchThatFillsSeveralPagesIsDoneWithAfterTheLast() {
@@ -47,7 +48,7 @@ class ExpectedPiecePagesTest {
     private void add(String name, int duties, int heapBytes) {
         StoredBatch batch = Reflection.newProxy(StoredBatch.class, (_, _, _) -> heapBytes);
         pages.add(
-                name,
+                new DatasetId(name, 0),
                 batch,
                 Stream.generate(() -> new ExpectedPieces.Duty(null, batch, null, 0, false))
                         .limit(duties));

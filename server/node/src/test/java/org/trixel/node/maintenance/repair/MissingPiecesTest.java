@@ -17,6 +17,7 @@ import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.Schema;
@@ -71,7 +72,7 @@ class MissingPiecesTest {
     @Test
     void eachPeriodInReachHasOneSupplement() {
         assertThat(expectedPieces
-                        .supplements("rain", batch)
+                        .supplements(new DatasetId("rain", 0), batch)
                         .map(duty -> duty.key().tile())
                         .filter(tile -> tile.trixel().equals(TRIXEL))
                         .map(tile -> tile.period().start() / BUCKET))
@@ -83,7 +84,7 @@ class MissingPiecesTest {
 
     @Test
     void whatABatchLacksIsCountedWithoutBeingKept() {
-        long count = expectedPieces.all("rain", batch).count();
+        long count = expectedPieces.all(new DatasetId("rain", 0), batch).count();
         List<WeakReference<PieceKey>> lacking = new ArrayList<>();
         MissingPieces missingPieces = new MissingPieces(expectedPieces, key -> {
             if (lacking.add(new WeakReference<>(key)) && lacking.size() == count) {
@@ -93,7 +94,7 @@ class MissingPiecesTest {
             return false;
         });
 
-        assertThat(missingPieces.review("rain", batch)).isTrue();
+        assertThat(missingPieces.review(new DatasetId("rain", 0), batch)).isTrue();
         assertThat(missingPieces.total().pieces()).isEqualTo(count);
     }
 

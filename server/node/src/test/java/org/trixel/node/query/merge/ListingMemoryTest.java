@@ -45,7 +45,7 @@ class ListingMemoryTest {
                     .setText(
                             "{from: swath, time: [1970-01-01, 1970-01-02], region: {south: 80, north: 81, west: 100, east: 101},"
                                     + " compute: {n: count(swath.v)}}")
-                    .addDatasets(SWATH.id())
+                    .addDatasets(SWATH.id().toString())
                     .setSnapshot(1)
                     .build();
 
