@@ -16,7 +16,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.node.rpc.AccessRole;
 import org.trixel.node.rpc.AuthInterceptor;
+import org.trixel.node.rpc.Principal;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.rpc.admission.AdmissionControl;
 import org.trixel.node.rpc.admission.InboundConnections;
@@ -53,6 +55,9 @@ public final class GrpcServer implements AutoCloseable {
             ParentBudget heap,
             BindableService catalog)
             throws IOException {
+        ServerServiceDefinition catalogService = catalog.bindService();
+        catalogService.getServiceDescriptor().getMethods().forEach(method -> routes.external(method, AccessRole.PEER));
+        routes.external(LinksGrpc.getHaulMethod(), AccessRole.PEER);
         long heapBytes = Runtime.getRuntime().maxMemory();
         RequestLimits limits = new RequestLimits(heapBytes, heap);
         connections = new InboundConnections(
@@ -81,12 +86,13 @@ public final class GrpcServer implements AutoCloseable {
                 .addService(ServerServiceDefinition.builder(LinksGrpc.getServiceDescriptor())
                         .addMethod(
                                 LinksGrpc.getHaulMethod(),
-                                (call, _) -> wanScheduler.serve(call, AuthInterceptor.CALLER.get(), routes, limits))
+                                (call, _) -> wanScheduler.serve(
+                                        call, (Principal.Peer) AuthInterceptor.caller(), routes, limits))
                         .build())
-                .addService(catalog)
+                .addService(catalogService)
                 .intercept(new AdmissionControl(limits))
                 // The last is the first to see a call.
-                .intercept(new AuthInterceptor(members, self, tokens))
+                .intercept(new AuthInterceptor(members, self, tokens, routes))
                 .build()
                 .start();
     }
@@ -99,9 +105,11 @@ public final class GrpcServer implements AutoCloseable {
 
     private static <Q, R> void route(
             ServerServiceDefinition.Builder definition, MethodDescriptor<Q, R> method, RpcRoutes routes) {
+        // A method that no part has registered stops the node from starting.
+        var _ = routes.roleOf(method);
         definition.addMethod(method, (call, _) -> {
             call.setOnReadyThreshold(BUFFERED_BYTES);
-            return routes.serve(call, AuthInterceptor.CALLER.get());
+            return routes.serve(call, AuthInterceptor.caller());
         });
     }
 

@@ -30,7 +30,6 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.security.PrivateFolders;
 import org.trixel.protocol.security.SealKey;
 import org.trixel.protocol.security.TlsContexts;
-import org.trixel.protocol.v1.PeersGrpc;
 
 /** One running node: its port, its disk and its part in the catalog. Every node is the same. */
 public final class Node implements AutoCloseable {
@@ -86,7 +85,7 @@ public final class Node implements AutoCloseable {
         CrashGuard guard = new CrashGuard(ActiveJobTable.inFolder(dir));
         CrashGossip gossip =
                 new CrashGossip(network, () -> catalog.view().federation().members(), guard);
-        routes.unary(PeersGrpc.getShareCrashesMethod(), gossip::share);
+        gossip.route(routes);
         ParentBudget heap = ParentBudget.ofThisHeap(catalog.view()::heapBytes);
         own(new NodeServices(
                 network,

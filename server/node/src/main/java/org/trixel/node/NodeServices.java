@@ -1,5 +1,10 @@
 package org.trixel.node;
 
+import static org.trixel.node.rpc.AccessRole.BULK_LOADER;
+import static org.trixel.node.rpc.AccessRole.CLIENT;
+import static org.trixel.node.rpc.AccessRole.PEER;
+import static org.trixel.node.rpc.RpcRoutes.forPeers;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -143,9 +148,10 @@ public final class NodeServices implements AutoCloseable {
         jobLeaseRenewer = new JobLeaseRenewer(catalog.retention());
         new RetentionService(catalog).route(routes);
         compactor = new Compactor(network, catalog, sweepService.renewalPeriod());
-        routes.unary(ClientsGrpc.getCompactionMethod(), compactor::configure);
+        routes.unary(ClientsGrpc.getCompactionMethod(), CLIENT, compactor::configure);
         routes.unary(
                 PeersGrpc.getBuildMethod(),
+                PEER,
                 new CompactedPieceBuilder(network.self(), catalog, pieces, pieceTaskRunner)::build);
         routeMaintenance(pieceFetcher);
         routeDatasets();
@@ -159,6 +165,7 @@ public final class NodeServices implements AutoCloseable {
         StatusService statusService = new StatusService(network, catalog, repairService, pieceFetcher, pieces);
         routes.unary(
                 ClientsGrpc.getPingMethod(),
+                CLIENT,
                 _ -> Pong.newBuilder()
                         .setReady(catalog.isReady())
                         .setSite(network.self().site())
@@ -167,20 +174,22 @@ public final class NodeServices implements AutoCloseable {
                         .setTimeoutStretch((float) network.health().factor())
                         .setLargeJobsWaiting(cpu.largeJobsWaiting())
                         .build());
-        routes.unary(ClientsGrpc.getStatusMethod(), _ -> statusService.status());
+        routes.unary(ClientsGrpc.getStatusMethod(), CLIENT, _ -> statusService.status());
         routes.unary(
                 ClientsGrpc.getChangeMembersMethod(),
+                CLIENT,
                 new MembersService(network, catalog, new CompletenessCollector(network, catalog))::change);
-        routes.unary(PeersGrpc.getHealthMethod(), statusService::health);
-        routes.stream(PeersGrpc.getCopyMethod(), pieceFetcher::serve);
+        routes.unary(PeersGrpc.getHealthMethod(), PEER, statusService::health);
+        routes.stream(PeersGrpc.getCopyMethod(), PEER, forPeers(pieceFetcher::serve));
         routes.unary(
                 PeersGrpc.getProveMethod(),
+                PEER,
                 new CompletenessReporter(network.self(), catalog, repairService, pieces)::prove);
     }
 
     private void routeDatasets() {
         HaloWidening widening = new HaloWidening(network, catalog, datasets, repairService);
-        routes.unary(ClientsGrpc.getCreateDatasetMethod(), request -> {
+        routes.unary(ClientsGrpc.getCreateDatasetMethod(), CLIENT, request -> {
             Dataset dataset = DatasetCheck.decode(request.getDataset());
             Supplier<Dataset> check = () -> {
                 widening.checkHalo(dataset, dataset.ingestHalo(), request.getForce());
@@ -194,27 +203,33 @@ public final class NodeServices implements AutoCloseable {
         });
         routes.unary(
                 ClientsGrpc.getDescribeDatasetsMethod(),
+                CLIENT,
                 request -> datasets.describe(request)
                         .setTileLevel(catalog.view().federation().tiling().level())
                         .setBucketMillis(catalog.view().federation().tiling().bucketMillis())
                         .setRenewalMillis(sweepService.renewalPeriod().toMillis())
                         .setVersion(catalog.view().version())
                         .build());
-        routes.stream(ClientsGrpc.getAlterDatasetMethod(), (_, request, replies) -> widening.widen(request, replies));
-        routes.unary(PeersGrpc.getBackfillMethod(), widening::backfill);
+        routes.stream(
+                ClientsGrpc.getAlterDatasetMethod(), CLIENT, (_, request, replies) -> widening.widen(request, replies));
+        routes.unary(PeersGrpc.getBackfillMethod(), PEER, widening::backfill);
     }
 
     private void routeTiles(PieceStore store) {
         routes.unary(
                 PeersGrpc.getHeatMethod(),
+                PEER,
                 new TileLoadReporter(network.self(), catalog.view(), store, load, cpu)::read);
         routes.unary(
-                PeersGrpc.getWeighMethod(), new SplitEstimator(catalog.view(), store, pieces, pieceTaskRunner)::weigh);
-        routes.unary(ClientsGrpc.getShowMapMethod(), new TileMapService(network, catalog)::show);
+                PeersGrpc.getWeighMethod(),
+                PEER,
+                new SplitEstimator(catalog.view(), store, pieces, pieceTaskRunner)::weigh);
+        routes.unary(ClientsGrpc.getShowMapMethod(), CLIENT, new TileMapService(network, catalog)::show);
         routes.stream(
                 ClientsGrpc.getSplitTilesMethod(),
+                CLIENT,
                 (_, request, replies) -> new ManualSplit(network, catalog, request).run(replies));
-        routes.unary(ClientsGrpc.getSetSplittingMethod(), request -> {
+        routes.unary(ClientsGrpc.getSetSplittingMethod(), CLIENT, request -> {
             catalog.setSplitting(request.getChange(), Duration.ofMillis(request.getTimeoutMillis()));
             return catalog.view().splitting().encode();
         });
@@ -231,16 +246,16 @@ public final class NodeServices implements AutoCloseable {
                         .ifPresent(dataset -> verifier.rehearse(sample, dataset)),
                 Thread::startVirtualThread);
         LoaderService loaders = new LoaderService(catalog, datasets, verifier, replicator, cpu, heap, sealKey);
-        routes.unary(ClientsGrpc.getReplicateMethod(), loaders::replicate);
-        routes.unary(ClientsGrpc.getMergeSealsMethod(), loaders::merge);
-        routes.unary(PeersGrpc.getRelayMethod(), relay::relay);
-        routes.unary(PeersGrpc.getStoreMethod(), parcel -> {
+        routes.unary(ClientsGrpc.getReplicateMethod(), BULK_LOADER, loaders::replicate);
+        routes.unary(ClientsGrpc.getMergeSealsMethod(), BULK_LOADER, loaders::merge);
+        routes.unary(PeersGrpc.getRelayMethod(), PEER, relay::relay);
+        routes.unary(PeersGrpc.getStoreMethod(), PEER, parcel -> {
             Receipt receipt = relay.store(parcel);
             warmUp.offer(parcel);
             return receipt;
         });
         IngestCommitter committer = new IngestCommitter(network, catalog);
-        routes.unary(ClientsGrpc.getCommitMethod(), request -> {
+        routes.unary(ClientsGrpc.getCommitMethod(), BULK_LOADER, request -> {
             loaders.withManifest(
                     request, manifest -> committer.commit(manifest, Duration.ofMillis(request.getTimeoutMillis())));
             return catalog.ingests()
@@ -248,27 +263,21 @@ public final class NodeServices implements AutoCloseable {
                     .orElseThrow();
         });
         IngestMemory memory = new IngestMemory(Runtime.getRuntime().maxMemory() / 8, heap);
-        routes.duplex(
-                ClientsGrpc.getIngestMethod(),
-                new StreamingIngestService(
-                        catalog,
-                        datasets,
-                        replicator,
-                        committer,
-                        cpu,
-                        memory,
-                        network.health(),
-                        sweepService.renewalPeriod())::serve);
+        StreamingIngestService ingests = new StreamingIngestService(
+                catalog, datasets, replicator, committer, cpu, memory, network.health(), sweepService.renewalPeriod());
+        routes.duplex(ClientsGrpc.getIngestMethod(), CLIENT, (_, stream) -> ingests.serve(stream));
         routes.unary(
                 ClientsGrpc.getDeleteMethod(),
+                CLIENT,
                 request -> committed(catalog.delete(request, Duration.ofMillis(request.getTimeoutMillis()))));
     }
 
     private void routeSweeping() {
-        routes.unary(ClientsGrpc.getRenewMethod(), request -> write(request, catalog.ingests()::renew));
-        routes.unary(ClientsGrpc.getAbandonMethod(), request -> write(request, catalog.ingests()::abort));
+        routes.unary(ClientsGrpc.getRenewMethod(), BULK_LOADER, request -> write(request, catalog.ingests()::renew));
+        routes.unary(ClientsGrpc.getAbandonMethod(), BULK_LOADER, request -> write(request, catalog.ingests()::abort));
         routes.unary(
                 PeersGrpc.getVouchMethod(),
+                PEER,
                 new ReceiptService(network.self(), catalog::disk, catalog.view(), pieces, removals, cpu)::vouch);
     }
 
@@ -312,14 +321,17 @@ public final class NodeServices implements AutoCloseable {
         // A job that is only explained has no id.
         routes.stream(
                 ClientsGrpc.getExplainMethod(),
+                CLIENT,
                 guard.guard(
                         SubmitRequest::getText, (_, request, replies) -> replies.accept(admission.explain(request))));
         routes.stream(
                 ClientsGrpc.getSubmitMethod(),
+                CLIENT,
                 guard.guard(
                         SubmitRequest::getId, (_, request, replies) -> replies.accept(coordinator.submit(request))));
         routes.stream(
                 ClientsGrpc.getFetchMethod(),
+                CLIENT,
                 guard.guard(
                         request -> request.hasSubmission()
                                 ? request.getSubmission().getId()
@@ -327,14 +339,17 @@ public final class NodeServices implements AutoCloseable {
                         (_, request, replies) -> coordinator.fetch(request, replies)));
         routes.stream(
                 PeersGrpc.getMergeMethod(),
-                guard.guard(request -> request.getJob().getId(), merger::merge));
+                PEER,
+                guard.guard(request -> request.getJob().getId(), forPeers(merger::merge)));
         routes.stream(
                 PeersGrpc.getScanMethod(),
-                guard.guard(request -> request.getJob().getId(), scanService::scan));
+                PEER,
+                guard.guard(request -> request.getJob().getId(), forPeers(scanService::scan)));
         routes.stream(
                 PeersGrpc.getSummariseMethod(),
-                guard.guard(request -> request.getJob().getId(), trixelSummaryService::summarise));
-        routes.stream(PeersGrpc.getExtractMethod(), supplements::extract);
+                PEER,
+                guard.guard(request -> request.getJob().getId(), forPeers(trixelSummaryService::summarise)));
+        routes.stream(PeersGrpc.getExtractMethod(), PEER, forPeers(supplements::extract));
     }
 
     private static Empty write(LeaseRequest request, BiConsumer<UUID, Duration> write) {

@@ -1,5 +1,7 @@
 package org.trixel.node.admin;
 
+import static org.trixel.node.rpc.AccessRole.CLIENT;
+
 import java.time.Duration;
 import java.util.UUID;
 import org.trixel.catalog.Catalog;
@@ -15,8 +17,8 @@ import org.trixel.protocol.v1.RetentionStatus;
 /** Answers clients that drop a dataset, or look at or change how long things are kept. */
 public record RetentionService(Catalog catalog) {
     public void route(RpcRoutes routes) {
-        routes.unary(ClientsGrpc.getDropDatasetMethod(), this::drop);
-        routes.unary(ClientsGrpc.getRetainMethod(), this::retain);
+        routes.unary(ClientsGrpc.getDropDatasetMethod(), CLIENT, this::drop);
+        routes.unary(ClientsGrpc.getRetainMethod(), CLIENT, this::retain);
     }
 
     private Committed drop(DropRequest request) {

@@ -1,11 +1,14 @@
 package org.trixel.node.crash;
 
+import static org.trixel.node.rpc.AccessRole.PEER;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.Crash;
@@ -27,8 +30,12 @@ public final class CrashGossip {
         this.guard = guard;
     }
 
+    public void route(RpcRoutes routes) {
+        routes.unary(PeersGrpc.getShareCrashesMethod(), PEER, this::share);
+    }
+
     /** Takes a peer's news, and answers with all that this node knows. */
-    public Crashes share(Crashes news) {
+    private Crashes share(Crashes news) {
         guard.learn(news.getCrashesList());
         if (news.getPassOn()) {
             // Not on the call's thread: its caller is about to go away, which would cancel this.

@@ -101,7 +101,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     public <Q, R> void stream(
             Member to, MethodDescriptor<Q, R> method, Q request, int repliesAhead, Consumer<R> replies) {
         if (to.equals(self)) {
-            routes.handlerOf(method).handle(self, request, replies);
+            routes.answerPeer(self, method, request, replies);
             return;
         }
         if (members.get().hasLeft(to)) {

@@ -1,52 +1,110 @@
 package org.trixel.node.rpc;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.trixel.model.federation.Member;
 
-/** Which code answers which call. Filled before the node starts to serve. */
+/**
+ * A node's routing table: for each RPC method, the handler that answers it and the {@link AccessRole} that a caller
+ * needs. Each part of the node registers its own methods before the node starts to serve. A route cannot be registered
+ * without a role, and {@link AuthInterceptor} checks every incoming call against this table. Thread-safe.
+ */
 public final class RpcRoutes {
-    private final Map<MethodDescriptor<?, ?>, Handler<?, ?>> handlers = new ConcurrentHashMap<>();
-    private final Map<MethodDescriptor<?, ?>, Consumer<?>> duplexHandlers = new ConcurrentHashMap<>();
+    /** By the method's full name. */
+    private final Map<String, Route> routes = new ConcurrentHashMap<>();
 
-    /** Runs on its own thread, which is interrupted if the caller goes away. */
+    /** Answers one request. It runs on its own thread, which is interrupted if the caller goes away. */
     public interface Handler<Q, R> {
-        /**
-         * @param caller the node that asks, or this node if a client asks
-         * @param replies blocks while the caller is not keeping up; for one thread at a time
-         */
+        /** @param replies blocks while the caller is not keeping up; for one thread at a time */
+        void handle(Principal caller, Q request, Consumer<R> replies);
+    }
+
+    /** A {@link Handler} that needs to know which node asks. See {@link #forPeers}. */
+    public interface PeerHandler<Q, R> {
         void handle(Member caller, Q request, Consumer<R> replies);
     }
 
-    public <Q, R> void stream(MethodDescriptor<Q, R> method, Handler<Q, R> handler) {
-        handlers.put(method, handler);
+    private sealed interface Route {
+        AccessRole role();
     }
 
-    public <Q, R> void unary(MethodDescriptor<Q, R> method, Function<Q, R> answer) {
-        stream(method, (_, request, replies) -> replies.accept(answer.apply(request)));
+    private record SingleRequest<Q, R>(AccessRole role, Handler<Q, R> handler) implements Route {}
+
+    private record Duplex<Q, R>(AccessRole role, BiConsumer<Principal, DuplexStream<Q, R>> handler) implements Route {}
+
+    private record External(AccessRole role) implements Route {}
+
+    /** Adapts a handler for a route whose role is {@link AccessRole#PEER}. */
+    public static <Q, R> Handler<Q, R> forPeers(PeerHandler<Q, R> handler) {
+        return (caller, request, replies) -> {
+            if (!(caller instanceof Principal.Peer(Member member))) {
+                throw new IllegalStateException("A handler for peers was registered for " + caller);
+            }
+            handler.handle(member, request, replies);
+        };
     }
 
-    /** For a call that streams both ways. Its handler runs as a {@link Handler} does. */
-    public <Q, R> void duplex(MethodDescriptor<Q, R> method, Consumer<DuplexStream<Q, R>> handler) {
-        duplexHandlers.put(method, handler);
+    /** Registers a method with one request and any number of replies. */
+    public <Q, R> void stream(MethodDescriptor<Q, R> method, AccessRole role, Handler<Q, R> handler) {
+        routes.put(method.getFullMethodName(), new SingleRequest<>(role, handler));
     }
 
-    /** Begins to answer an incoming call. */
+    /** Registers a method with one request and one reply, which does not depend on who asks. */
+    public <Q, R> void unary(MethodDescriptor<Q, R> method, AccessRole role, Function<Q, R> answer) {
+        stream(method, role, (_, request, replies) -> replies.accept(answer.apply(request)));
+    }
+
+    /** Registers a method that streams both ways. Its handler runs as a {@link Handler} does. */
+    public <Q, R> void duplex(
+            MethodDescriptor<Q, R> method, AccessRole role, BiConsumer<Principal, DuplexStream<Q, R>> handler) {
+        routes.put(method.getFullMethodName(), new Duplex<>(role, handler));
+    }
+
+    /** Registers only the role of a method that has a gRPC listener of its own, as the catalog's methods do. */
+    public void external(MethodDescriptor<?, ?> method, AccessRole role) {
+        routes.put(method.getFullMethodName(), new External(role));
+    }
+
+    /** @throws IllegalStateException if the method has not been registered */
+    public AccessRole roleOf(MethodDescriptor<?, ?> method) {
+        return routeOf(method).role();
+    }
+
+    /** Begins to answer an incoming call, whose caller the method's role has admitted. */
     @SuppressWarnings("unchecked") // Each handler was put under a method of its own types.
-    public <Q, R> ServerCall.Listener<Q> serve(ServerCall<Q, R> call, Member caller) {
+    public <Q, R> ServerCall.Listener<Q> serve(ServerCall<Q, R> call, Principal caller) {
         MethodDescriptor<Q, R> method = call.getMethodDescriptor();
-        return duplexHandlers.containsKey(method)
-                ? new ServedDuplexCall<>(call, (Consumer<DuplexStream<Q, R>>) duplexHandlers.get(method))
-                : new ServedCall<>(call, caller, handlerOf(method));
+        if (routeOf(method) instanceof Duplex<?, ?> duplex) {
+            return new ServedDuplexCall<>(
+                    call, stream -> ((Duplex<Q, R>) duplex).handler().accept(caller, stream));
+        }
+        return new ServedCall<>(call, caller, handlerOf(method));
+    }
+
+    /** Answers a node's request on this thread. Every role admits a peer, so there is nothing to check. */
+    public <Q, R> void answerPeer(Member caller, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        handlerOf(method).handle(new Principal.Peer(caller), request, replies);
     }
 
     @SuppressWarnings("unchecked") // Each handler was put under a method of its own types.
-    public <Q, R> Handler<Q, R> handlerOf(MethodDescriptor<Q, R> method) {
-        return (Handler<Q, R>) Objects.requireNonNull(handlers.get(method), method.getFullMethodName());
+    private <Q, R> Handler<Q, R> handlerOf(MethodDescriptor<Q, R> method) {
+        Route route = routeOf(method);
+        checkState(route instanceof SingleRequest, "%s has no handler for single requests", method.getFullMethodName());
+        return ((SingleRequest<Q, R>) route).handler();
+    }
+
+    private Route routeOf(MethodDescriptor<?, ?> method) {
+        Route route = routes.get(method.getFullMethodName());
+        if (route == null) {
+            throw new IllegalStateException("No route is registered for " + method.getFullMethodName());
+        }
+        return route;
     }
 }

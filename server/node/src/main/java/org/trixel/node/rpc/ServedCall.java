@@ -9,7 +9,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.RpcFailures;
 
@@ -19,12 +18,12 @@ public final class ServedCall<Q, R> extends ServerCall.Listener<Q> {
 
     private final ServerCall<Q, R> call;
     private final RpcRoutes.Handler<Q, R> handler;
-    private final Member caller;
+    private final Principal caller;
     private final Semaphore becameReady = new Semaphore(0);
     private @Nullable Thread thread;
     private boolean hasReplied;
 
-    public ServedCall(ServerCall<Q, R> call, Member caller, RpcRoutes.Handler<Q, R> handler) {
+    public ServedCall(ServerCall<Q, R> call, Principal caller, RpcRoutes.Handler<Q, R> handler) {
         this.caller = caller;
         this.call = call;
         this.handler = handler;

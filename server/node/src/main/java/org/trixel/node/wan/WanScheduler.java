@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.node.rpc.GrpcNetwork;
+import org.trixel.node.rpc.Principal;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.rpc.ServedCall;
 import org.trixel.node.rpc.admission.RequestLimits;
@@ -83,9 +84,10 @@ public final class WanScheduler implements GrpcNetwork.Lanes, AutoCloseable {
 
     /** Answers a call that came through another site's {@link #channelFor}. */
     public ServerCall.Listener<Slice> serve(
-            ServerCall<Slice, Slice> call, Member caller, RpcRoutes routes, RequestLimits limits) {
+            ServerCall<Slice, Slice> call, Principal.Peer peer, RpcRoutes routes, RequestLimits limits) {
+        Member caller = peer.member();
         return new PacedRequestAssembler(
-                call, caller.name(), limits, new ServedCall<>(call, caller, (_, request, replies) -> {
+                call, caller.name(), limits, new ServedCall<>(call, peer, (_, request, replies) -> {
                     MethodDescriptor<?, ?> method = PeersGrpc.getServiceDescriptor().getMethods().stream()
                             .filter(known -> known.getFullMethodName().equals(request.getMethod()))
                             .findFirst()
@@ -97,11 +99,11 @@ public final class WanScheduler implements GrpcNetwork.Lanes, AutoCloseable {
     private <Q, R> void answer(
             Member caller, MethodDescriptor<Q, R> method, Slice request, RpcRoutes routes, Consumer<Slice> replies) {
         TrafficClassQueue trafficClassQueue = laneTo(caller, method).orElseThrow();
-        routes.handlerOf(method)
-                .handle(
-                        caller,
-                        parseInPlace(method, request.getContent()),
-                        reply -> trafficClassQueue.send(reply, slice -> replies.accept(slice.build())));
+        routes.answerPeer(
+                caller,
+                method,
+                parseInPlace(method, request.getContent()),
+                reply -> trafficClassQueue.send(reply, slice -> replies.accept(slice.build())));
     }
 
     /** A parcel's pieces stay slices of the bytes that arrived, so that it is on the heap once. */

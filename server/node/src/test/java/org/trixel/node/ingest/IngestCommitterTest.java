@@ -2,6 +2,7 @@ package org.trixel.node.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.node.rpc.AccessRole.PEER;
 import static org.trixel.node.rpc.FakeNetwork.A1;
 import static org.trixel.node.rpc.FakeNetwork.A2;
 
@@ -48,7 +49,7 @@ class IngestCommitterTest {
 
     @Test
     void aNodeThatDoesNotVouchHasNoCopy() {
-        network.routes.unary(PeersGrpc.getVouchMethod(), _ -> {
+        network.routes.unary(PeersGrpc.getVouchMethod(), PEER, _ -> {
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Down");
         });
         assertThatThrownBy(this::commit).hasMessage("Too few copies");
@@ -57,6 +58,7 @@ class IngestCommitterTest {
     private void letNodeVouch() {
         network.routes.unary(
                 PeersGrpc.getVouchMethod(),
+                PEER,
                 _ -> VouchReply.newBuilder().addReceipts(receipt(2)).build());
     }
 

@@ -2,6 +2,7 @@ package org.trixel.node.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.node.rpc.AccessRole.PEER;
 import static org.trixel.node.rpc.FakeNetwork.A1;
 
 import com.google.common.reflect.Reflection;
@@ -121,7 +122,7 @@ class RelayTest {
         AtomicInteger stores = new AtomicInteger();
         AtomicInteger inFlight = new AtomicInteger();
         AtomicInteger peak = new AtomicInteger();
-        network.routes.unary(PeersGrpc.getStoreMethod(), _ -> {
+        network.routes.unary(PeersGrpc.getStoreMethod(), PEER, _ -> {
             peak.accumulateAndGet(inFlight.incrementAndGet(), Math::max);
             InterruptibleWaits.sleep(Duration.ofMillis(20));
             inFlight.decrementAndGet();
@@ -139,7 +140,7 @@ class RelayTest {
     /** This node is alone at its site, and so is asked for one copy. The far site is told which try each is. */
     private ParcelReplicator replicator(IntConsumer farRelay) {
         CatalogView view = viewWithLargeSite("b");
-        network.routes.unary(PeersGrpc.getRelayMethod(), request -> {
+        network.routes.unary(PeersGrpc.getRelayMethod(), PEER, request -> {
             boolean isFar = request.getCopies(0) > 1;
             if (isFar) {
                 farRelay.accept(farRelays.incrementAndGet());

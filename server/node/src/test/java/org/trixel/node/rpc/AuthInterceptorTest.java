@@ -2,31 +2,47 @@ package org.trixel.node.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.node.rpc.AccessRole.BULK_LOADER;
+import static org.trixel.node.rpc.AccessRole.CLIENT;
+import static org.trixel.node.rpc.AccessRole.PEER;
 
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.MethodDescriptor;
-import io.grpc.ServerServiceDefinition;
+import io.grpc.ServiceDescriptor;
 import io.grpc.TlsChannelCredentials;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.LoneCatalog;
+import org.trixel.catalog.v1.CatalogPeerGrpc;
+import org.trixel.disk.DiskPieceStore;
+import org.trixel.disk.PieceStore;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.GrpcServer;
+import org.trixel.node.NodeServices;
+import org.trixel.node.crash.ActiveJobTable;
+import org.trixel.node.crash.CrashGossip;
+import org.trixel.node.crash.CrashGuard;
+import org.trixel.node.query.coordinator.JobLimits;
+import org.trixel.node.query.merge.ChunkResultCache;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.node.wan.WanScheduler;
 import org.trixel.protocol.rpc.Dialer;
@@ -35,6 +51,7 @@ import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.security.CertificateAuthority;
 import org.trixel.protocol.security.ClientTokens;
 import org.trixel.protocol.security.NodeCredentials;
+import org.trixel.protocol.security.SealKey;
 import org.trixel.protocol.security.TlsContexts;
 import org.trixel.protocol.security.TokenHashes;
 import org.trixel.protocol.v1.ClientsGrpc;
@@ -42,6 +59,7 @@ import org.trixel.protocol.v1.CommitRequest;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.HealthRequest;
 import org.trixel.protocol.v1.LeaseRequest;
+import org.trixel.protocol.v1.LinksGrpc;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Pong;
@@ -58,6 +76,7 @@ class AuthInterceptorTest {
     private final CertificateAuthority authority = new CertificateAuthority();
     private final AccessToken token = authority.newToken();
     private final AccessToken loaderToken = authority.newToken();
+    private final RpcRoutes routes = new RpcRoutes();
     private Member self;
     private NodeCredentials credentials;
     private WanScheduler wanScheduler;
@@ -68,16 +87,15 @@ class AuthInterceptorTest {
         try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
             self = new Member("self", "site", HOST, free.getLocalPort(), 1);
         }
-        RpcRoutes routes = new RpcRoutes();
-        Stream.of(ClientsGrpc.getServiceDescriptor(), PeersGrpc.getServiceDescriptor())
-                .flatMap(service -> service.getMethods().stream())
-                .forEach(method -> routes.stream(method, (_, _, _) -> {}));
-        routes.unary(ClientsGrpc.getPingMethod(), _ -> Pong.getDefaultInstance());
-        routes.unary(ClientsGrpc.getAbandonMethod(), _ -> Empty.getDefaultInstance());
-        routes.stream(
+        registerANodesRoutes();
+        // The roles stay those of a real node. The handlers become stubs.
+        routedMethods().forEach(method -> stub(method, (_, _, _) -> {}));
+        stub(ClientsGrpc.getPingMethod(), (_, _, replies) -> replies.accept(Pong.getDefaultInstance()));
+        stub(ClientsGrpc.getAbandonMethod(), (_, _, replies) -> replies.accept(Empty.getDefaultInstance()));
+        stub(
                 PeersGrpc.getHealthMethod(),
-                (caller, _, replies) -> replies.accept(
-                        NodeStatus.newBuilder().setName(caller.name()).build()));
+                RpcRoutes.forPeers((caller, _, replies) -> replies.accept(
+                        NodeStatus.newBuilder().setName(caller.name()).build())));
         credentials = authority.issue("self", List.of(HOST), folder);
         Federation federation = new Federation(List.of(self, new Member("peer", "site", HOST, 1, 1)), Tiling.DEFAULT)
                 .without(new Member("gone", "site", HOST, 2, 2));
@@ -91,7 +109,46 @@ class AuthInterceptorTest {
                 routes,
                 wanScheduler,
                 ParentBudget.ofThisHeap(() -> 0),
-                () -> ServerServiceDefinition.builder("catalog").build());
+                new CatalogPeerGrpc.CatalogPeerImplBase() {});
+    }
+
+    private void registerANodesRoutes() throws IOException {
+        FakeNetwork network = new FakeNetwork();
+        CrashGuard guard = new CrashGuard(ActiveJobTable.inMemory());
+        new CrashGossip(network, List::of, guard).route(routes);
+        try (LoneCatalog catalog = new LoneCatalog(
+                        folder.resolve("catalog"), new Federation(List.of(network.self()), Tiling.DEFAULT));
+                PieceStore store = DiskPieceStore.open(folder.resolve("pieces"))) {
+            new NodeServices(
+                            network,
+                            JobLimits.DEFAULT,
+                            Duration.ofMinutes(1),
+                            catalog,
+                            store,
+                            new ChunkResultCache(folder.resolve("results"), () -> true),
+                            new SealKey(new byte[32]),
+                            guard,
+                            ParentBudget.ofThisHeap(() -> 0),
+                            routes)
+                    .close();
+        }
+    }
+
+    private static Stream<MethodDescriptor<?, ?>> routedMethods() {
+        return methodsOf(ClientsGrpc.getServiceDescriptor(), PeersGrpc.getServiceDescriptor());
+    }
+
+    private static Stream<MethodDescriptor<?, ?>> allMethods() {
+        return Stream.concat(
+                routedMethods(), methodsOf(LinksGrpc.getServiceDescriptor(), CatalogPeerGrpc.getServiceDescriptor()));
+    }
+
+    private static Stream<MethodDescriptor<?, ?>> methodsOf(ServiceDescriptor... services) {
+        return Stream.of(services).flatMap(service -> service.getMethods().stream());
+    }
+
+    private <Q, R> void stub(MethodDescriptor<Q, R> method, RpcRoutes.Handler<Q, R> handler) {
+        routes.stream(method, routes.roleOf(method), handler);
     }
 
     @AfterEach
@@ -121,6 +178,54 @@ class AuthInterceptorTest {
         assertThatThrownBy(call::run)
                 .isInstanceOfSatisfying(
                         TrixelException.class, e -> assertThat(e.code()).isEqualTo(code));
+    }
+
+    /** Whether the method refuses the caller. An empty request that gets past that may fail in other ways. */
+    private <Q, R> boolean refuses(MethodDescriptor<Q, R> method, NodeConnection caller) {
+        try {
+            caller.stream(method, method.parseRequest(InputStream.nullInputStream()), _ -> {});
+            return false;
+        } catch (TrixelException e) {
+            return e.code() == ErrorCode.BAD_TOKEN;
+        }
+    }
+
+    private List<MethodDescriptor<?, ?>> methodsThatAdmit(ChannelCredentials who) {
+        try (NodeConnection caller = new NodeConnection("self", HOST, self.port(), Dialer.with(who), () -> {})) {
+            return allMethods().filter(method -> !refuses(method, caller)).toList();
+        }
+    }
+
+    private static AccessRole expectedRoleOf(MethodDescriptor<?, ?> method) {
+        if (!ClientsGrpc.SERVICE_NAME.equals(method.getServiceName())) {
+            return PEER;
+        }
+        return Set.of("Replicate", "MergeSeals", "Renew", "Abandon", "Commit").contains(method.getBareMethodName())
+                ? BULK_LOADER
+                : CLIENT;
+    }
+
+    private static List<MethodDescriptor<?, ?>> methodsFor(AccessRole... roles) {
+        return allMethods()
+                .filter(method -> List.of(roles).contains(expectedRoleOf(method)))
+                .toList();
+    }
+
+    @Test
+    void everyMethodOfEveryServiceHasItsRole() {
+        allMethods()
+                .forEach(method -> assertThat(routes.roleOf(method))
+                        .as(method.getFullMethodName())
+                        .isEqualTo(expectedRoleOf(method)));
+    }
+
+    @Test
+    void everyMethodRefusesEachLesserCaller() {
+        assertThat(methodsThatAdmit(TlsContexts.forClient(new AccessToken(token.authority(), loaderToken.secret()))))
+                .isEmpty();
+        assertThat(methodsThatAdmit(TlsContexts.forClient(token))).isEqualTo(methodsFor(CLIENT));
+        assertThat(methodsThatAdmit(TlsContexts.forClient(new ClientTokens(token, Optional.of(loaderToken)))))
+                .isEqualTo(methodsFor(CLIENT, BULK_LOADER));
     }
 
     @Test

@@ -40,7 +40,7 @@ public final class FakeNetwork implements PeerNetwork {
 
     @Override
     public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
-        routes.handlerOf(method).handle(self(), request, replies);
+        routes.answerPeer(self(), method, request, replies);
     }
 
     @Override

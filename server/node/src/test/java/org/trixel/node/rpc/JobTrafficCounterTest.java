@@ -2,6 +2,7 @@ package org.trixel.node.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.node.rpc.AccessRole.PEER;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -55,7 +56,7 @@ class JobTrafficCounterTest {
 
     @Test
     void whatAFailedCallSentIsStillCounted() {
-        network.routes.stream(PeersGrpc.getScanMethod(), (_, _, replies) -> {
+        network.routes.stream(PeersGrpc.getScanMethod(), PEER, (_, _, replies) -> {
             new JobTrafficCounter(network).replyingTo(FakeNetwork.B1, replies).accept(partial(0));
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "gone");
         });

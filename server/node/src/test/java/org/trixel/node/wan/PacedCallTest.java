@@ -2,6 +2,8 @@ package org.trixel.node.wan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.node.rpc.AccessRole.CLIENT;
+import static org.trixel.node.rpc.AccessRole.PEER;
 
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
@@ -69,9 +71,9 @@ class PacedCallTest {
         RpcRoutes routes = new RpcRoutes();
         Stream.of(ClientsGrpc.getServiceDescriptor(), PeersGrpc.getServiceDescriptor())
                 .flatMap(service -> service.getMethods().stream())
-                .forEach(method -> routes.stream(method, (_, _, _) -> {}));
-        routes.stream(ClientsGrpc.getPingMethod(), (_, _, pongs) -> pongs.accept(Pong.getDefaultInstance()));
-        routes.stream(SCAN, (caller, request, frames) -> handler.handle(caller, request, frames));
+                .forEach(method -> routes.stream(method, PEER, (_, _, _) -> {}));
+        routes.stream(ClientsGrpc.getPingMethod(), CLIENT, (_, _, pongs) -> pongs.accept(Pong.getDefaultInstance()));
+        routes.stream(SCAN, PEER, (caller, request, frames) -> handler.handle(caller, request, frames));
         own(new GrpcServer(
                 HOST,
                 far,

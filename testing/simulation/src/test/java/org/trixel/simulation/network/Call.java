@@ -113,7 +113,7 @@ final class Call<Q, R> extends ClientCall<Q, R> {
             InterruptibleWaits.sleep(Duration.ofMillis(250));
         }
         if (!serverIsDone) {
-            serverEnd = routes.serve(new Served(), sockets.callerOf(client, server));
+            serverEnd = routes.serve(new Served(), sockets.callerOf(client));
             deliver();
         }
     }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.trixel.model.federation.Member;
+import org.trixel.node.rpc.Principal;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.simulation.world.Host;
@@ -44,11 +45,10 @@ public final class Sockets {
         listeners.put(host.name(), new Listener(member, host, routes));
     }
 
-    /** A user's call counts as one from the node that takes it. */
-    Member callerOf(Host client, Host server) {
-        return listeners
-                .getOrDefault(client.name(), listeners.get(server.name()))
-                .member();
+    /** A host that does not listen is a user's, and simulated users have the loader's token too. */
+    Principal callerOf(Host client) {
+        Listener node = listeners.get(client.name());
+        return node == null ? new Principal.BulkLoader() : new Principal.Peer(node.member());
     }
 
     /** Returns what removes it. */

@@ -3,6 +3,7 @@ package org.trixel.node.maintenance.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.trixel.node.rpc.AccessRole.PEER;
 import static org.trixel.node.rpc.FakeNetwork.A1;
 import static org.trixel.node.rpc.FakeNetwork.A2;
 
@@ -46,6 +47,7 @@ import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.SamplePiece;
 import org.trixel.node.rpc.FakeNetwork;
 import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.node.scheduler.memory.PieceTaskRunner;
@@ -86,7 +88,7 @@ class RefillProgressTest {
         store = DiskPieceStore.open(folder.resolve("pieces"));
         exchange =
                 new HaloExchange(network, catalog.view(), new DatasetLookup(catalog), new LocalPieces(sources()), work);
-        network.routes.stream(PeersGrpc.getExtractMethod(), exchange::extract);
+        network.routes.stream(PeersGrpc.getExtractMethod(), PEER, RpcRoutes.forPeers(exchange::extract));
         pieceFetcher = new PieceFetcher(
                 network, catalog.view(), new LocalPieces(store), exchange, cpu, work, fullParent, _ -> {});
     }
@@ -102,6 +104,7 @@ class RefillProgressTest {
     void theLargestCopyArrives() {
         network.routes.unary(
                 PeersGrpc.getCopyMethod(),
+                PEER,
                 _ -> CopiedPieces.newBuilder()
                         .addPieces(CopiedPiece.newBuilder().setPiece(ByteString.copyFrom(SamplePiece.bytes())))
                         .build());
@@ -139,12 +142,12 @@ class RefillProgressTest {
 
     @Test
     void aSourceThatFailsItsCallFailsOnlyItsOwnSupplements() {
-        network.routes.stream(PeersGrpc.getExtractMethod(), (caller, request, replies) -> {
+        network.routes.stream(PeersGrpc.getExtractMethod(), PEER, (caller, request, replies) -> {
             if (request.getTargetsList().stream()
                     .anyMatch(target -> ModelWire.decode(target.getTile()).equals(tile(175)))) {
                 throw new TrixelException(ErrorCode.INTERNAL, "A bug");
             }
-            exchange.extract(caller, request, replies);
+            RpcRoutes.forPeers(exchange::extract).handle(caller, request, replies);
         });
 
         assertThat(gather(1, 128, 175, 223)).containsExactly(tile(128), tile(223));
@@ -168,6 +171,7 @@ class RefillProgressTest {
                 .build();
         network.routes.unary(
                 PeersGrpc.getExtractMethod(),
+                PEER,
                 _ -> JobFrame.newBuilder()
                         .setHalo(Answers.newBuilder().addAnswers(tooLarge))
                         .build());

@@ -2,6 +2,7 @@ package org.trixel.node.query.coordinator;
 
 import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.trixel.node.rpc.AccessRole.PEER;
 import static org.trixel.node.rpc.FakeNetwork.A1;
 
 import java.io.IOException;
@@ -93,7 +94,7 @@ class AheadLimitsTest {
 
     @Test
     void jobsThatNeverEndLeaveMostOfThePlansMemoryToOthers() throws InterruptedException {
-        network.routes.stream(PeersGrpc.getMergeMethod(), (_, _, _) -> getStuck());
+        network.routes.stream(PeersGrpc.getMergeMethod(), PEER, (_, _, _) -> getStuck());
         try (JobLeaseRenewer running = new JobLeaseRenewer(catalog.retention())) {
             JobCoordinator coordinator = new JobCoordinator(
                     network,

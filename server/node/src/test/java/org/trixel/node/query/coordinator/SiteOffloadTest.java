@@ -1,6 +1,8 @@
 package org.trixel.node.query.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.trixel.node.rpc.AccessRole.CLIENT;
+import static org.trixel.node.rpc.AccessRole.PEER;
 import static org.trixel.node.rpc.FakeNetwork.A1;
 import static org.trixel.node.rpc.FakeNetwork.A2;
 import static org.trixel.node.rpc.FakeNetwork.B1;
@@ -32,7 +34,7 @@ class SiteOffloadTest {
     private int pings;
 
     private SiteOffload spill(int ownQueue, int farQueue, JobLimits limits) {
-        network.routes.unary(ClientsGrpc.getPingMethod(), _ -> {
+        network.routes.unary(ClientsGrpc.getPingMethod(), CLIENT, _ -> {
             pings++;
             return Pong.newBuilder()
                     .setReady(true)
@@ -79,7 +81,7 @@ class SiteOffloadTest {
     @EnumSource(names = {"NODE_UNREACHABLE", "DATA_UNAVAILABLE", "UNKNOWN_DATASET", "INTERNAL"})
     void whatTheOtherSiteCannotDoIsDoneHere(ErrorCode failure) {
         List<Long> timeouts = new ArrayList<>();
-        network.routes.stream(PeersGrpc.getMergeMethod(), (_, request, replies) -> {
+        network.routes.stream(PeersGrpc.getMergeMethod(), PEER, (_, request, replies) -> {
             timeouts.add(request.getTimeoutMillis());
             if (timeouts.size() == 1) {
                 throw new TrixelException(failure, "Not here.");

@@ -1,0 +1,19 @@
+package org.trixel.node.rpc;
+
+import org.trixel.model.federation.Member;
+
+/**
+ * The authenticated caller of an RPC, as {@link AuthInterceptor} established it from the connection's certificate or
+ * the call's tokens. Each route requires an {@link AccessRole}, so a handler meets only the principals that its role
+ * admits.
+ */
+public sealed interface Principal {
+    /** A member of the federation, known by its TLS certificate. A node that calls itself is its own peer. */
+    record Peer(Member member) implements Principal {}
+
+    /** A program that showed the federation's access token. All clients share that token, so they have no names. */
+    record Client() implements Principal {}
+
+    /** A client that also showed the loader's token, which lets it send pieces that it has cut itself. */
+    record BulkLoader() implements Principal {}
+}
