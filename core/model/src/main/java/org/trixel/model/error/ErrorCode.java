@@ -2,60 +2,60 @@ package org.trixel.model.error;
 
 /** Why a request failed. The names are stable: they cross the wire, and scripts read them from {@code --json}. */
 public enum ErrorCode {
-    BAD_ARGUMENT(2),
-    BAD_FILE(2),
-    BAD_JOB(2),
-    BAD_TOKEN(2),
+    BAD_ARGUMENT(ErrorKind.BAD_INPUT),
+    BAD_FILE(ErrorKind.BAD_INPUT),
+    BAD_JOB(ErrorKind.BAD_INPUT),
+    BAD_TOKEN(ErrorKind.UNAUTHENTICATED),
     /** A loader sent a piece that is malformed, claims what is not so, or differs from one that it sent before. */
-    BAD_PIECE(2),
+    BAD_PIECE(ErrorKind.BAD_INPUT),
     /** A loader's commit does not match the pieces that nodes verified and stored for it. */
-    BAD_MANIFEST(2),
-    UNKNOWN_DATASET(2),
-    UNKNOWN_JOB(2),
-    UNKNOWN_SNAPSHOT(2),
+    BAD_MANIFEST(ErrorKind.BAD_INPUT),
+    UNKNOWN_DATASET(ErrorKind.NOT_FOUND),
+    UNKNOWN_JOB(ErrorKind.NOT_FOUND),
+    UNKNOWN_SNAPSHOT(ErrorKind.NOT_FOUND),
     /** The version is no longer kept, or is older than a dataset that was dropped and created again. */
-    EXPIRED_SNAPSHOT(2),
-    DATASET_EXISTS(2),
+    EXPIRED_SNAPSHOT(ErrorKind.NOT_FOUND),
+    DATASET_EXISTS(ErrorKind.REFUSED),
     /** A file's variables, units, grid or geometry differ from its dataset's. */
-    SCHEMA_MISMATCH(2),
-    HALO_TOO_NARROW(2),
-    LIMIT_EXCEEDED(2),
+    SCHEMA_MISMATCH(ErrorKind.REFUSED),
+    HALO_TOO_NARROW(ErrorKind.REFUSED),
+    LIMIT_EXCEEDED(ErrorKind.REFUSED),
     /** No node that holds some needed cells answered in time. */
-    DATA_UNAVAILABLE(3),
+    DATA_UNAVAILABLE(ErrorKind.UNAVAILABLE),
     /** The catalog did not answer in time. A write that was under way has happened wholly or not at all. */
-    CATALOG_UNAVAILABLE(3),
+    CATALOG_UNAVAILABLE(ErrorKind.UNAVAILABLE),
     /** Too few nodes are up to make the copies that an acknowledgement promises. */
-    TOO_FEW_COPIES(3),
+    TOO_FEW_COPIES(ErrorKind.UNAVAILABLE),
     /** A node has no room for more pieces, though others may; or the voters have none for the catalog to grow in. */
-    DISK_FULL(3),
-    NODE_UNREACHABLE(3),
+    DISK_FULL(ErrorKind.UNAVAILABLE),
+    NODE_UNREACHABLE(ErrorKind.UNAVAILABLE),
     /** Too many jobs, calls or bytes are waiting at a node. Another may have room. */
-    OVERLOADED(3),
+    OVERLOADED(ErrorKind.UNAVAILABLE),
     /** What a write would replace or remove has changed since the version that its client saw. Nothing was done. */
-    WRITE_CONFLICT(3),
+    WRITE_CONFLICT(ErrorKind.UNAVAILABLE),
     /** The catalog refused a commit since its halo, receipts or lease are out of date. A new attempt may succeed. */
-    STALE_INGEST(1),
+    STALE_INGEST(ErrorKind.ABORTED),
     /** The tile map has changed since a change to it was planned. */
-    STALE_MAP(1),
+    STALE_MAP(ErrorKind.ABORTED),
     /** Another request cancelled or replaced the widening of a halo before it was finished. */
-    WIDENING_CANCELLED(1),
-    CORRUPT_DATA(1),
-    IO_FAILURE(1),
-    CANCELLED(1),
-    INTERNAL(1);
+    WIDENING_CANCELLED(ErrorKind.ABORTED),
+    CORRUPT_DATA(ErrorKind.INTERNAL),
+    IO_FAILURE(ErrorKind.INTERNAL),
+    CANCELLED(ErrorKind.ABORTED),
+    INTERNAL(ErrorKind.INTERNAL);
 
-    private final int exitStatus;
+    private final ErrorKind kind;
 
-    ErrorCode(int exitStatus) {
-        this.exitStatus = exitStatus;
+    ErrorCode(ErrorKind kind) {
+        this.kind = kind;
     }
 
-    public int exitStatus() {
-        return exitStatus;
+    public ErrorKind kind() {
+        return kind;
     }
 
     /** Whether the request itself is at fault, so that every node would refuse it alike. */
     public boolean isRefusal() {
-        return exitStatus == 2;
+        return kind.isRefusal();
     }
 }

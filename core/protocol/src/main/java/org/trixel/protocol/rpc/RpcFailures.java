@@ -24,10 +24,11 @@ public final class RpcFailures {
     public static StatusRuntimeException encode(TrixelException failure) {
         Metadata trailers = new Metadata();
         trailers.put(CODE, failure.code().name());
-        Status status = switch (failure.code().exitStatus()) {
-            case 2 -> failure.code() == ErrorCode.BAD_TOKEN ? Status.UNAUTHENTICATED : Status.INVALID_ARGUMENT;
-            case 3 -> Status.UNAVAILABLE;
-            default -> Status.INTERNAL;
+        Status status = switch (failure.code().kind()) {
+            case BAD_INPUT, NOT_FOUND, REFUSED -> Status.INVALID_ARGUMENT;
+            case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
+            case UNAVAILABLE -> Status.UNAVAILABLE;
+            case ABORTED, INTERNAL -> Status.INTERNAL;
         };
         return status.withDescription(Ascii.truncate(String.valueOf(failure.getMessage()), MAX_MESSAGE, "..."))
                 .asRuntimeException(trailers);

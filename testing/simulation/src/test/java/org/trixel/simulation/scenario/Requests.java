@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.trixel.client.TrixelClient;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.ErrorKind;
 import org.trixel.model.error.TrixelException;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.world.Dice;
@@ -82,7 +83,7 @@ final class Requests {
                 boolean isRefused = isRightRefusal.test(e.code());
                 world.count(kind + (isRefused ? " refused as " + e.code() : " failed"));
                 world.check(
-                        isRefused || (mayFail && e.code().exitStatus() == 3),
+                        isRefused || (mayFail && e.code().kind() == ErrorKind.UNAVAILABLE),
                         "The %s of %s failed with %s: %s",
                         kind,
                         host,

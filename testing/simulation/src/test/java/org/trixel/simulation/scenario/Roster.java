@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.trixel.client.MembersClient;
 import org.trixel.client.ProgressListener;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.ErrorKind;
 import org.trixel.model.federation.Federation;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
@@ -110,7 +111,7 @@ final class Roster {
         requests.make(
                 kind,
                 node.member(),
-                code -> code.exitStatus() == 3
+                code -> code.kind() == ErrorKind.UNAVAILABLE
                         || (hasWavered && (code == ErrorCode.CANCELLED || code == ErrorCode.BAD_ARGUMENT)),
                 client -> command.accept(client.members()));
     }

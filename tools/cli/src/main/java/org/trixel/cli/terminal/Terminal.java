@@ -4,6 +4,7 @@ import java.io.PrintWriter;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.ErrorKind;
 
 /** Where a command speaks. Standard output gets its one answer; all else goes to standard error. */
 public record Terminal(PrintWriter out, PrintWriter err, boolean wantsJson) {
@@ -27,6 +28,14 @@ public record Terminal(PrintWriter out, PrintWriter err, boolean wantsJson) {
         if (wantsJson) {
             answer(Map.of("error", new Failure(code.name(), message)), () -> "");
         }
-        return code.exitStatus();
+        return exitStatusOf(code.kind());
+    }
+
+    static int exitStatusOf(ErrorKind kind) {
+        return switch (kind) {
+            case BAD_INPUT, UNAUTHENTICATED, NOT_FOUND, REFUSED -> 2;
+            case UNAVAILABLE -> 3;
+            case ABORTED, INTERNAL -> 1;
+        };
     }
 }
