@@ -20,6 +20,7 @@
     <module>testing/support</module>
     <module>core/mesh</module>
     <module>core/model</module>
+    <module>testing/fixtures</module>
     <module>core/job</module>
     <module>core/piece</module>
     <module>core/compute</module>
@@ -121,6 +122,11 @@
       <dependency>
         <groupId>org.trixel</groupId>
         <artifactId>trixel-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.trixel</groupId>
+        <artifactId>trixel-fixtures</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -17,5 +17,10 @@
       <groupId>org.trixel</groupId>
       <artifactId>trixel-ingest</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-fixtures</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -26,5 +26,10 @@
       <artifactId>trixel-testing</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-fixtures</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

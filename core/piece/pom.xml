@@ -32,6 +32,11 @@
       <artifactId>trixel-testing</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-fixtures</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -27,5 +27,10 @@
       <artifactId>trixel-client</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-fixtures</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

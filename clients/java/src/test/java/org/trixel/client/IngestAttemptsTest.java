@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.trixel.model.cells.ArraySource;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
@@ -38,6 +37,7 @@ import org.trixel.protocol.v1.LeaseRequest;
 import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.Receipts;
 import org.trixel.protocol.v1.ReplicateRequest;
+import org.trixel.testing.fixtures.ArraySource;
 
 /** The coordinator's view of the dataset may be behind the catalog's. */
 @Timeout(60)

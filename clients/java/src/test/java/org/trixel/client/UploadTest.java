@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.trixel.model.cells.ArraySource;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
@@ -36,6 +35,7 @@ import org.trixel.protocol.v1.LeaseRequest;
 import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.Receipts;
 import org.trixel.protocol.v1.ReplicateRequest;
+import org.trixel.testing.fixtures.ArraySource;
 
 /** The federation refuses the first commit that it hears of, while an earlier try at it may still be under way. */
 class UploadTest {

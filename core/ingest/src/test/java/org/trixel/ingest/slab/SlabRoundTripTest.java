@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.trixel.model.cells.ArraySource;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
@@ -19,6 +18,7 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
 import org.trixel.protocol.v1.Slab;
+import org.trixel.testing.fixtures.ArraySource;
 
 class SlabRoundTripTest {
     private static final int CELLS = 1_500_000;

@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.trixel.model.cells.ArraySource;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
@@ -25,6 +24,7 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.tile.Tiling;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
+import org.trixel.testing.fixtures.ArraySource;
 
 class HaloCostTest {
     private static final long KM = 1_000_000;

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.trixel.model.cells.ArraySource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
@@ -25,6 +24,7 @@ import org.trixel.model.work.CacheAllowance;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
+import org.trixel.testing.fixtures.ArraySource;
 
 /** A grid of two columns has the most axis values and patches for its cells. */
 class LongAxesTest {

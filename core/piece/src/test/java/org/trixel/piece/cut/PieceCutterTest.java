@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.trixel.model.cells.ArraySource;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
@@ -36,6 +35,7 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
+import org.trixel.testing.fixtures.ArraySource;
 
 class PieceCutterTest {
     private static final long BUDGET = 64 << 20;

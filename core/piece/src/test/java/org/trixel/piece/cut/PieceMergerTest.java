@@ -19,7 +19,6 @@ import net.jqwik.api.Property;
 import net.jqwik.api.PropertyDefaults;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
-import org.trixel.model.cells.ArraySource;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
@@ -32,6 +31,7 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceCompactor;
+import org.trixel.testing.fixtures.ArraySource;
 
 /** A merged piece is compared with the pieces that went into it, and with a bulk ingest's. */
 @PropertyDefaults(tries = 60, shrinking = ShrinkingMode.OFF)

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.trixel.mesh.Htm;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.mesh.Trixel;
-import org.trixel.model.cells.ArraySource;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
@@ -32,6 +31,7 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.Patch;
+import org.trixel.testing.fixtures.ArraySource;
 
 /** A random ingest that leans to poles, the seam, trixel edges and bucket edges. */
 public record Scenario(Dataset dataset, Tiling tiling, long budgetBytes, List<CellSource> sources) {

@@ -17,7 +17,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.trixel.model.cells.ArraySource;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
@@ -29,6 +28,7 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
+import org.trixel.testing.fixtures.ArraySource;
 
 /** The widest halos are cut, by a node and by a loader. Each case runs in a JVM of its own, whose heap is smaller than its copies. */
 class WideHaloMemoryTest {

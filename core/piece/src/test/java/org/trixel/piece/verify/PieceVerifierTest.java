@@ -25,7 +25,6 @@ import net.jqwik.api.PropertyDefaults;
 import net.jqwik.api.ShrinkingMode;
 import org.trixel.mesh.Htm;
 import org.trixel.mesh.Trixel;
-import org.trixel.model.cells.ArraySource;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
@@ -59,6 +58,7 @@ import org.trixel.piece.codec.value.FrameSlicer;
 import org.trixel.piece.cut.Batch;
 import org.trixel.piece.cut.CellOwners;
 import org.trixel.piece.cut.Scenario;
+import org.trixel.testing.fixtures.ArraySource;
 
 /** Lies about values are in {@code CodeCheckTest} and {@code PieceFuzzTest}. */
 @PropertyDefaults(tries = 100, shrinking = ShrinkingMode.OFF)

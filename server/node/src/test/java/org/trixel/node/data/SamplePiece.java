@@ -3,7 +3,6 @@ package org.trixel.node.data;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.trixel.model.cells.ArraySource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
@@ -16,6 +15,7 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.piece.cut.Batch;
 import org.trixel.piece.cut.PieceCutter;
+import org.trixel.testing.fixtures.ArraySource;
 
 /** A sound piece of four cells, from the real writer, for tests that do not care what is in it. */
 public final class SamplePiece {

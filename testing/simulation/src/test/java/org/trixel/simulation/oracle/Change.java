@@ -9,7 +9,6 @@ import java.util.function.Function;
 import org.trixel.client.IngestReport;
 import org.trixel.client.ProgressListener;
 import org.trixel.client.TrixelClient;
-import org.trixel.model.cells.ArraySource;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
@@ -18,6 +17,7 @@ import org.trixel.model.cells.Packing;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.time.TimeRange;
 import org.trixel.simulation.world.Dice;
+import org.trixel.testing.fixtures.ArraySource;
 
 /**
  * An ingest, a delete, or the drop of a dataset, which names no units.
