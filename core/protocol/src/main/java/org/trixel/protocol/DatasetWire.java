@@ -1,8 +1,11 @@
 package org.trixel.protocol;
 
+import com.google.common.base.Ascii;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.trixel.model.dataset.Accumulation;
 import org.trixel.model.dataset.Dataset;
@@ -56,8 +59,8 @@ public final class DatasetWire {
     public static Schema decodeSchema(DatasetProto message) {
         return new Schema(
                 geometry(message),
-                Schema.Timing.valueOf(message.getTiming()),
-                Calendar.valueOf(message.getCalendar()),
+                constantNamed(message.getTiming(), Schema.Timing.values(), "timing"),
+                constantNamed(message.getCalendar(), Calendar.values(), "calendar"),
                 message.getVariablesList().stream().map(DatasetWire::decode).toList(),
                 Optional.of(message.getAccumulationMillis())
                         .filter(millis -> millis != 0)
@@ -73,6 +76,19 @@ public final class DatasetWire {
                 Map.copyOf(message.getReaderOptionsMap()),
                 message.getGeneration(),
                 message.getCancelledWidenings());
+    }
+
+    private static <E extends Enum<E>> E constantNamed(String name, E[] constants, String field) {
+        for (E constant : constants) {
+            if (constant.name().equals(name)) {
+                return constant;
+            }
+        }
+        throw new IllegalArgumentException("The %s must be one of %s, not '%s'"
+                .formatted(
+                        field,
+                        Arrays.stream(constants).map(Enum::name).collect(Collectors.joining(", ")),
+                        Ascii.truncate(name, 64, "...")));
     }
 
     private static Geometry geometry(DatasetProto message) {
