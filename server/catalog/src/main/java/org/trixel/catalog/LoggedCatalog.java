@@ -1,5 +1,6 @@
 package org.trixel.catalog;
 
+import org.trixel.catalog.state.TileMapWriter;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;

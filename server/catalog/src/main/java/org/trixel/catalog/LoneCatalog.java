@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.Future;
 import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.state.CatalogReplica;
-import org.trixel.catalog.state.tables.ProposalCodec;
+import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Proposal;

@@ -11,7 +11,7 @@ import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
-import org.trixel.catalog.state.tables.DatasetCheck;
+import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.disk.PieceStore;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;

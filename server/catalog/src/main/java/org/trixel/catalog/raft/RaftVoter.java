@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.workarounds.StaleConnectionReset;
 import org.trixel.catalog.state.CatalogReplica;
-import org.trixel.catalog.state.tables.ProposalCodec;
+import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.view.CatalogView;

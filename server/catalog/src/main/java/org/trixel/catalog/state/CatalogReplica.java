@@ -21,7 +21,7 @@ import org.trixel.catalog.state.commands.ReserveQuotas;
 import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DiskTable;
-import org.trixel.catalog.state.tables.EntryBudget;
+import org.trixel.catalog.state.limits.EntryBudget;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.RocksStore;
 import org.trixel.catalog.v1.Command;

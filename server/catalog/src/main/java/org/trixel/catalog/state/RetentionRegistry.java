@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.UUID;
 import org.trixel.catalog.state.commands.JobCommands;
-import org.trixel.catalog.state.commands.VersionHorizon;
+import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Command;

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.trixel.catalog.LoggedCatalog;
 import org.trixel.catalog.Samples;
-import org.trixel.catalog.state.tables.ProposalCodec;
+import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.RocksStore;
 import org.trixel.catalog.v1.Command;

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.trixel.catalog.Catalog;
-import org.trixel.catalog.state.tables.DatasetCheck;
+import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;

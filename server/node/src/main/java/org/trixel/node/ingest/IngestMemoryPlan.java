@@ -1,6 +1,6 @@
 package org.trixel.node.ingest;
 
-import org.trixel.catalog.state.tables.DatasetCheck;
+import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.model.dataset.Dataset;
 
 /**

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 import org.trixel.catalog.LoneCatalog;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.TileSplit;
-import org.trixel.catalog.state.tables.ProposalCodec;
+import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.ProofSet;
 import org.trixel.catalog.v1.Proposal;

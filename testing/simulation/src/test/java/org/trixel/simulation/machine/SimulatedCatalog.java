@@ -12,7 +12,7 @@ import java.util.concurrent.Semaphore;
 import org.trixel.catalog.LoggedCatalog;
 import org.trixel.catalog.peer.CatalogTimeout;
 import org.trixel.catalog.state.CatalogReplica;
-import org.trixel.catalog.state.tables.ProposalCodec;
+import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;

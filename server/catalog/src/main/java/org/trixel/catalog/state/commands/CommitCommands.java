@@ -19,7 +19,6 @@ import java.util.stream.LongStream;
 import org.trixel.catalog.state.tables.BucketStatisticsTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DeadSpaceIndex;
-import org.trixel.catalog.state.tables.RequestFingerprints;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.state.tables.TimeIndex;
 import org.trixel.catalog.store.KeyValueStore;

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.trixel.catalog.state.tables.MeteredTiles;
+import org.trixel.catalog.state.limits.MeteredTiles;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;

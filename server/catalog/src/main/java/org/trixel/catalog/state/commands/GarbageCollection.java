@@ -1,5 +1,6 @@
 package org.trixel.catalog.state.commands;
 
+import org.trixel.catalog.state.tables.VersionHorizon;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,5 +1,6 @@
 package org.trixel.catalog.state.commands;
 
+import org.trixel.catalog.state.tables.VersionHorizon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
@@ -116,7 +117,7 @@ public final class JobCommands {
     }
 
     /** The oldest snapshot in a range at which a job that is kept reads a dataset. */
-    static Optional<Long> oldestSnapshot(StoreReader store, DatasetId dataset, long from, long before) {
+    public static Optional<Long> oldestSnapshot(StoreReader store, DatasetId dataset, long from, long before) {
         StoreKey prefix = CatalogTable.SNAPSHOT_PINS.key.and(dataset);
         List<Long> found = new ArrayList<>();
         if (from < before) {

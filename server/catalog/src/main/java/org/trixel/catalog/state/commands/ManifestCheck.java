@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import org.trixel.catalog.state.tables.MeteredTiles;
+import org.trixel.catalog.state.limits.MeteredTiles;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.model.dataset.Dataset;

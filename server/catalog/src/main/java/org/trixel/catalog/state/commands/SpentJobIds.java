@@ -1,5 +1,6 @@
 package org.trixel.catalog.state.commands;
 
+import org.trixel.catalog.state.tables.VersionHorizon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;

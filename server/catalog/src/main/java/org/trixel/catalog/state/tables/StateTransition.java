@@ -1,5 +1,8 @@
 package org.trixel.catalog.state.tables;
 
+import org.trixel.catalog.state.limits.EntryBudget;
+import org.trixel.catalog.state.limits.MeteredReader;
+import org.trixel.catalog.state.limits.MeteredTiles;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;

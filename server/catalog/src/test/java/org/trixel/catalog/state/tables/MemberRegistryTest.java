@@ -16,7 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.Samples;
-import org.trixel.catalog.TileMapWriter;
+import org.trixel.catalog.state.TileMapWriter;
 import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.VoterSeat;

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.IngestRegistry;
-import org.trixel.catalog.state.tables.ProposalCodec;
+import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Proposal;

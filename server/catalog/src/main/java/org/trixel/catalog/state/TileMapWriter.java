@@ -1,11 +1,11 @@
-package org.trixel.catalog;
+package org.trixel.catalog.state;
 
+import org.trixel.catalog.Catalog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.TileSplit;
-import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.state.tables.TileMapTable;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.ProofSet;

@@ -1,10 +1,9 @@
-package org.trixel.catalog.state.commands;
+package org.trixel.catalog.state.tables;
 
+import org.trixel.catalog.state.commands.JobCommands;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.Collection;
-import org.trixel.catalog.state.tables.CatalogTable;
-import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Expiry;
 import org.trixel.catalog.v1.Head;
@@ -34,7 +33,7 @@ public final class VersionHorizon {
     }
 
     /** A repeat that comes late must not undo a later change: a shorter time would remove data for good. */
-    static long changeRetention(StateTransition transition, Command.ChangeRetention retain) {
+    public static long changeRetention(StateTransition transition, Command.ChangeRetention retain) {
         RetentionPolicy wanted = new RetentionPolicy(
                 Duration.ofMillis(retain.getVersionsMillis()), Duration.ofMillis(retain.getJobsMillis()));
         Head.Builder head = transition.head();
@@ -52,7 +51,7 @@ public final class VersionHorizon {
     }
 
     /** Returns whether it stopped short. Jobs that this entry forgets still hold the horizon back, until the next. */
-    static boolean advance(StateTransition transition, Collection<DatasetId> datasets) {
+    public static boolean advance(StateTransition transition, Collection<DatasetId> datasets) {
         Expiry.Builder expiry = transition.head().getExpiryBuilder();
         long madeBy = transition.head().getClockMillis()
                 - policy(transition.head()).versions().toMillis();
@@ -81,7 +80,7 @@ public final class VersionHorizon {
     }
 
     /** Refuses a snapshot that a new job may not ask for. */
-    static void checkOffered(HeadOrBuilder head, long snapshot) {
+    public static void checkOffered(HeadOrBuilder head, long snapshot) {
         if (snapshot < 0 || snapshot > head.getVersion()) {
             throw new TrixelException(
                     ErrorCode.UNKNOWN_SNAPSHOT,

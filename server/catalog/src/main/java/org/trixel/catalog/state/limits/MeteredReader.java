@@ -1,11 +1,11 @@
-package org.trixel.catalog.state.tables;
+package org.trixel.catalog.state.limits;
 
 import java.util.Optional;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
 
 /** Charges an entry for each row that it reads, before the row is parsed. */
-record MeteredReader(StoreReader store, EntryBudget budget) implements StoreReader {
+public record MeteredReader(StoreReader store, EntryBudget budget) implements StoreReader {
     @Override
     public Optional<byte[]> get(StoreKey key) {
         Optional<byte[]> value = store.get(key);

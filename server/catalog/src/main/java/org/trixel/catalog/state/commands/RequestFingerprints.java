@@ -1,4 +1,4 @@
-package org.trixel.catalog.state.tables;
+package org.trixel.catalog.state.commands;
 
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;

@@ -1,4 +1,4 @@
-package org.trixel.catalog.state.tables;
+package org.trixel.catalog.state.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.catalog.Samples.assertRefused;

@@ -1,4 +1,4 @@
-package org.trixel.catalog.state.tables;
+package org.trixel.catalog.state.limits;
 
 import com.google.protobuf.ByteString;
 import java.util.UUID;

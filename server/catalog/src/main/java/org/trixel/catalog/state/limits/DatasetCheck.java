@@ -1,4 +1,4 @@
-package org.trixel.catalog.state.tables;
+package org.trixel.catalog.state.limits;
 
 import com.google.common.base.Ascii;
 import com.google.common.math.LongMath;

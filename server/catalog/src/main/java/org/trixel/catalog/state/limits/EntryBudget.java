@@ -1,5 +1,6 @@
-package org.trixel.catalog.state.tables;
+package org.trixel.catalog.state.limits;
 
+import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.CostClass;
 import org.trixel.model.error.ErrorCode;
@@ -72,7 +73,7 @@ public final class EntryBudget {
         chargeSteps(STEPS_A_ROW + bytes / BYTES_A_STEP);
     }
 
-    void chargeWrite(long bytes) {
+    public void chargeWrite(long bytes) {
         chargeSteps(STEPS_A_ROW + bytes / BYTES_A_STEP);
         chargeHeap(HEAP_BYTES_A_CHANGE + bytes);
     }

@@ -1,4 +1,4 @@
-package org.trixel.catalog.state.tables;
+package org.trixel.catalog.state.limits;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
