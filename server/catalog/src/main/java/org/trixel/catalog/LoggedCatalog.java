@@ -1,6 +1,5 @@
 package org.trixel.catalog;
 
-import org.trixel.catalog.state.TileMapWriter;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -13,6 +12,7 @@ import org.trixel.catalog.state.CompactionRegistry;
 import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.state.MemberWriter;
 import org.trixel.catalog.state.RetentionRegistry;
+import org.trixel.catalog.state.TileMapWriter;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.dataset.Dataset;

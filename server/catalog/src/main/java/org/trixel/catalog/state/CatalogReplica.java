@@ -18,10 +18,10 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.trixel.catalog.state.commands.CatalogStateMachine;
 import org.trixel.catalog.state.commands.ReserveQuotas;
+import org.trixel.catalog.state.limits.EntryBudget;
 import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DiskTable;
-import org.trixel.catalog.state.limits.EntryBudget;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.RocksStore;
 import org.trixel.catalog.v1.Command;
@@ -84,19 +84,19 @@ public final class CatalogReplica implements AutoCloseable {
     }
 
     /** @param log puts a command into the log that feeds this replica */
-    public IngestRegistry ingests(IngestRegistry.Log log) {
+    public IngestRegistry ingests(CommandLog log) {
         return new IngestRegistry(store, log, releaseListeners::add);
     }
 
-    public CompactionRegistry compactions(IngestRegistry.Log log) {
+    public CompactionRegistry compactions(CommandLog log) {
         return new CompactionRegistry(store, view, log);
     }
 
-    public RetentionRegistry retention(IngestRegistry.Log log) {
+    public RetentionRegistry retention(CommandLog log) {
         return new RetentionRegistry(store, view, log);
     }
 
-    public MemberWriter members(IngestRegistry.Log log) {
+    public MemberWriter members(CommandLog log) {
         return new MemberWriter(view::memberRegistry, log);
     }
 

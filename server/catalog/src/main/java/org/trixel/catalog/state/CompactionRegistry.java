@@ -25,7 +25,6 @@ import org.trixel.protocol.v1.Receipt;
 
 /** The catalog's side of compaction. Writes behave as those of {@link Catalog} do. Thread-safe. */
 public final class CompactionRegistry {
-    public static final Duration MAX_QUIET = Duration.ofDays(365);
 
     private static final CompactionSettings DEFAULTS = CompactionSettings.newBuilder()
             .setEnabled(true)
@@ -35,9 +34,9 @@ public final class CompactionRegistry {
 
     private final KeyValueStore store;
     private final StateView view;
-    private final IngestRegistry.Log log;
+    private final CommandLog log;
 
-    CompactionRegistry(KeyValueStore store, StateView view, IngestRegistry.Log log) {
+    CompactionRegistry(KeyValueStore store, StateView view, CommandLog log) {
         this.store = store;
         this.view = view;
         this.log = log;

@@ -9,15 +9,16 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.trixel.catalog.placement.TileMap;
-import org.trixel.catalog.state.commands.CommitCommands;
 import org.trixel.catalog.state.commands.HintedCopyCommands;
 import org.trixel.catalog.state.commands.LeaseCommands;
+import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.IngestRecord;
+import org.trixel.catalog.view.IngestState;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
@@ -32,11 +33,6 @@ import org.trixel.protocol.v1.TileSetProto;
  * ever keeps a piece longer. Writes behave as those of the catalog do. Thread-safe.
  */
 public final class IngestRegistry {
-    public interface Log {
-        /** Returns once the replica has applied the command, or throws its refusal. */
-        long write(Command command, Duration timeout);
-    }
-
     /** Called on a catalog thread that must not be held up. */
     public interface Listener {
         /** A batch of this ingest has been released. */
@@ -46,30 +42,20 @@ public final class IngestRegistry {
         void stateReplaced();
     }
 
-    /** What has become of an attempt at an ingest. Only {@link Open} ever changes. */
-    public sealed interface Fate {}
-
-    /** @param lease changes with each renewal */
-    public record Open(long lease) implements Fate {}
-
-    public record Committed(long serial) implements Fate {}
-
-    public record Aborted() implements Fate {}
-
     /** The pieces of one batch that a node holds as a handoff node. */
     public record HintedCopy(long serial, BatchId batch, List<Tile> tiles) {}
 
     private final KeyValueStore store;
-    private final Log log;
+    private final CommandLog log;
     private final Consumer<Listener> listeners;
 
-    IngestRegistry(KeyValueStore store, Log log, Consumer<Listener> listeners) {
+    IngestRegistry(KeyValueStore store, CommandLog log, Consumer<Listener> listeners) {
         this.store = store;
         this.log = log;
         this.listeners = listeners;
     }
 
-    public Fate stateOf(UUID ingest) {
+    public IngestState stateOf(UUID ingest) {
         return LeaseCommands.stateOf(store, ingest);
     }
 
@@ -94,12 +80,12 @@ public final class IngestRegistry {
     }
 
     /** The id of the batch's dataset. Empty if the batch has been released, for good: nobody needs its pieces. */
-    public Optional<DatasetId> datasetOf(Committed ingest, int batch) {
+    public Optional<DatasetId> datasetOf(IngestState.Committed ingest, int batch) {
         return record(ingest.serial(), batch).map(record -> DatasetId.parse(record.getDataset()));
     }
 
     /** The tiles of a committed batch for which a node stands in. Timeless ones are left out. */
-    public List<Tile> hintedTiles(Member node, Committed ingest, int batch) {
+    public List<Tile> hintedTiles(Member node, IngestState.Committed ingest, int batch) {
         return store.get(HintedCopyCommands.keyOf(node.name(), ingest.serial(), batch), TileSetProto.parser())
                 .map(TileSetWire::decode)
                 .orElse(List.of());
@@ -140,7 +126,7 @@ public final class IngestRegistry {
     }
 
     /** Aborts an ingest, unless it has committed or was renewed since it was seen so. */
-    public void abortIfNotRenewed(UUID ingest, Open seen, Duration timeout) {
+    public void abortIfNotRenewed(UUID ingest, IngestState.Open seen, Duration timeout) {
         write(Command.newBuilder().setAbort(abortCommand(ingest).setLease(seen.lease())), timeout);
     }
 
@@ -160,7 +146,7 @@ public final class IngestRegistry {
     }
 
     private Optional<BatchRecord> record(long serial, long number) {
-        return store.get(CommitCommands.batchKey(serial, number), BatchRecord.parser());
+        return store.get(BatchTable.keyOf(serial, number), BatchRecord.parser());
     }
 
     private static Command.Abort.Builder abortCommand(UUID ingest) {

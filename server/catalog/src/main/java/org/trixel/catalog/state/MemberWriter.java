@@ -14,9 +14,9 @@ import org.trixel.model.federation.MemberSettings;
 /** The writes that change who the members are. They behave as those of {@link Catalog} do. Thread-safe. */
 public final class MemberWriter {
     private final Supplier<MemberRegistry> registry;
-    private final IngestRegistry.Log log;
+    private final CommandLog log;
 
-    MemberWriter(Supplier<MemberRegistry> roll, IngestRegistry.Log log) {
+    MemberWriter(Supplier<MemberRegistry> roll, CommandLog log) {
         this.registry = roll;
         this.log = log;
     }

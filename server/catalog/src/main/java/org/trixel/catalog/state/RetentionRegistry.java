@@ -4,8 +4,9 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.UUID;
 import org.trixel.catalog.state.commands.JobCommands;
-import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.state.queries.StateView;
+import org.trixel.catalog.state.tables.JobTable;
+import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
@@ -26,9 +27,9 @@ public final class RetentionRegistry {
 
     private final KeyValueStore store;
     private final StateView view;
-    private final IngestRegistry.Log log;
+    private final CommandLog log;
 
-    RetentionRegistry(KeyValueStore store, StateView view, IngestRegistry.Log log) {
+    RetentionRegistry(KeyValueStore store, StateView view, CommandLog log) {
         this.store = store;
         this.view = view;
         this.log = log;
@@ -53,7 +54,7 @@ public final class RetentionRegistry {
         Head head = view.head();
         return head.getExpiry().getCollectedFrom() <= head.getVersion()
                 || view.hasDropsToClear()
-                || JobCommands.isAnyKept(store, head);
+                || JobTable.isAnyKept(store, head);
     }
 
     /** Refused if the policy has been set to something else since it had been set so often. */

@@ -1,9 +1,9 @@
 package org.trixel.catalog.state;
 
-import org.trixel.catalog.Catalog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.trixel.catalog.Catalog;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.TileSplit;
 import org.trixel.catalog.state.tables.TileMapTable;
@@ -13,7 +13,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.protocol.ModelWire;
 
 /** The writes that change the tile map. They behave as those of {@link Catalog} do. Thread-safe. */
-public record TileMapWriter(IngestRegistry.Log log) {
+public record TileMapWriter(CommandLog log) {
     /**
      * Makes moves and splits pending. Refuses with {@code STALE_MAP} unless the map is still the one given.
      *

@@ -27,6 +27,7 @@ import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.RocksStore;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.view.IngestState;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
@@ -50,7 +51,7 @@ class GarbageCollectionTest {
     @BeforeEach
     void start() {
         log = new TestLog(folder.resolve("log"));
-        IngestRegistry.Log writer = (command, _) -> log.append(command.toBuilder());
+        CommandLog writer = (command, _) -> log.append(command.toBuilder());
         retentionRegistry = log.replica.retention(writer);
         ingestRegistry = log.replica.ingests(writer);
     }
@@ -183,7 +184,7 @@ class GarbageCollectionTest {
         IngestManifest.Builder manifest = steps(log.view, 0, 1);
         long version = log.commit(manifest);
         UUID ingest = UUID.fromString(manifest.getIngest());
-        IngestRegistry.Committed committed = (IngestRegistry.Committed) ingestRegistry.stateOf(ingest);
+        IngestState.Committed committed = (IngestState.Committed) ingestRegistry.stateOf(ingest);
 
         log.delete(deleteHours(0, 1));
         pass(Duration.ofHours(2));

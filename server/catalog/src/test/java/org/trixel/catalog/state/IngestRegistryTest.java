@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.Samples;
+import org.trixel.catalog.view.IngestState;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.error.ErrorCode;
@@ -54,31 +55,31 @@ class IngestRegistryTest {
 
     @Test
     void anAbortBeforeTheCommitRefusesItAndAnyRenewal() {
-        ingestRegistry.abortIfNotRenewed(ingest, (IngestRegistry.Open) ingestRegistry.stateOf(ingest), SOON);
+        ingestRegistry.abortIfNotRenewed(ingest, (IngestState.Open) ingestRegistry.stateOf(ingest), SOON);
 
         assertRefused(ErrorCode.STALE_INGEST, () -> log.commit(manifest));
         assertRefused(ErrorCode.STALE_INGEST, () -> ingestRegistry.renew(ingest, SOON));
-        assertThat(ingestRegistry.stateOf(ingest)).isEqualTo(new IngestRegistry.Aborted());
+        assertThat(ingestRegistry.stateOf(ingest)).isEqualTo(new IngestState.Aborted());
         assertThat(log.view.version()).isZero();
     }
 
     @Test
     void anAbortAfterTheCommitDoesNothing() {
-        IngestRegistry.Open seen = (IngestRegistry.Open) ingestRegistry.stateOf(ingest);
+        IngestState.Open seen = (IngestState.Open) ingestRegistry.stateOf(ingest);
         long version = log.commit(manifest);
         long serial = log.view.index();
         ingestRegistry.abortIfNotRenewed(ingest, seen, SOON);
         ingestRegistry.abort(ingest, SOON);
         ingestRegistry.renew(ingest, SOON);
 
-        assertThat(ingestRegistry.stateOf(ingest)).isEqualTo(new IngestRegistry.Committed(serial));
+        assertThat(ingestRegistry.stateOf(ingest)).isEqualTo(new IngestState.Committed(serial));
         assertThat(log.commit(manifest)).isEqualTo(version);
     }
 
     @Test
     void aRenewalVoidsAnAbortThatDidNotKnowOfIt() {
         ingestRegistry.renew(ingest, SOON);
-        IngestRegistry.Open seen = (IngestRegistry.Open) ingestRegistry.stateOf(ingest);
+        IngestState.Open seen = (IngestState.Open) ingestRegistry.stateOf(ingest);
         ingestRegistry.renew(ingest, SOON);
         ingestRegistry.abortIfNotRenewed(ingest, seen, SOON);
 
@@ -90,7 +91,7 @@ class IngestRegistryTest {
         ingestRegistry.renew(ingest, SOON);
         ingestRegistry.abort(ingest, SOON);
 
-        assertThat(ingestRegistry.stateOf(ingest)).isEqualTo(new IngestRegistry.Aborted());
+        assertThat(ingestRegistry.stateOf(ingest)).isEqualTo(new IngestState.Aborted());
     }
 
     @Test
@@ -103,7 +104,7 @@ class IngestRegistryTest {
         ingestRegistry.handoff(handoffNode, log.view.tileMap(), Map.of(hintedCopy, receipts(holders)), SOON);
         ingestRegistry.handoff(handoffNode, log.view.tileMap(), Map.of(hintedCopy, receipts(holders)), SOON);
         assertThat(hintedCopies()).isEmpty();
-        assertThat(ingestRegistry.hintedTiles(handoffNode, new IngestRegistry.Committed(hintedCopy.serial()), 0))
+        assertThat(ingestRegistry.hintedTiles(handoffNode, new IngestState.Committed(hintedCopy.serial()), 0))
                 .isEmpty();
         assertThat(log.view
                         .ingestsAfter(0, 1)
@@ -155,7 +156,7 @@ class IngestRegistryTest {
         log.commit(manifest);
         IngestRegistry.HintedCopy hintedCopy =
                 new IngestRegistry.HintedCopy(log.view.index(), new BatchId(ingest, 0), List.of(TILE));
-        assertThat(ingestRegistry.hintedTiles(handoffNode, new IngestRegistry.Committed(hintedCopy.serial()), 0))
+        assertThat(ingestRegistry.hintedTiles(handoffNode, new IngestState.Committed(hintedCopy.serial()), 0))
                 .containsExactly(TILE);
 
         ingestRegistry.handoff(handoffNode, log.view.tileMap(), Map.of(hintedCopy, receipts(holders)), SOON);

@@ -3,7 +3,7 @@ package org.trixel.node.ingest;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.trixel.catalog.Catalog;
-import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.catalog.view.IngestState;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
@@ -63,7 +63,7 @@ public final class LoaderService {
             throw new TrixelException(ErrorCode.BAD_PIECE, "A parcel has no piece. %s", PieceVerifier.REMEDY);
         }
         // Holders refuse this too, but one that lacks the piece may not have heard of the commit yet.
-        if (catalog.ingests().stateOf(batch.ingest()) instanceof IngestRegistry.Committed) {
+        if (catalog.ingests().stateOf(batch.ingest()) instanceof IngestState.Committed) {
             throw WriteOnceStore.committedAlready(batch);
         }
         BatchContents contents = verifier.verify(parcel, datasetOf(request.getCut(), timeout), request.getCut());

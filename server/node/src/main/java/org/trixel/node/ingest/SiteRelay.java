@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
-import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.catalog.view.IngestState;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -43,7 +43,7 @@ public final class SiteRelay {
         this.network = network;
         this.catalog = catalog;
         this.pieces = new WriteOnceStore(
-                pieces, ingest -> catalog.ingests().stateOf(ingest) instanceof IngestRegistry.Committed);
+                pieces, ingest -> catalog.ingests().stateOf(ingest) instanceof IngestState.Committed);
     }
 
     /** Makes as many of the copies as the site can. The sender judges whether that is enough. */

@@ -4,8 +4,8 @@ import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
-import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.IngestState;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.PieceKey;
@@ -56,7 +56,7 @@ record Copies(Cluster cluster) {
                 .custody()
                 .hintedTiles(
                         machine.member(),
-                        new IngestRegistry.Committed(batch.serial()),
+                        new IngestState.Committed(batch.serial()),
                         batch.id().number());
     }
 

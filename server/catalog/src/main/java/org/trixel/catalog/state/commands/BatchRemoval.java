@@ -1,5 +1,6 @@
 package org.trixel.catalog.state.commands;
 
+import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.DeadSpaceIndex;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.state.tables.TimeIndex;
@@ -13,7 +14,7 @@ final class BatchRemoval {
     /** No version that is kept may need it. Its ingest stays known, so that a late repeat cannot commit again. */
     static void remove(StateTransition transition, BatchRecord batch) {
         int number = batch.getId().getNumber();
-        transition.pendingWrites().remove(CommitCommands.batchKey(batch.getSerial(), number));
+        transition.pendingWrites().remove(BatchTable.keyOf(batch.getSerial(), number));
         TimeIndex.remove(transition.pendingWrites(), batch);
         DeadSpaceIndex.forget(transition.pendingWrites(), batch);
         for (BatchRecord.HandoffNode handoffNode : batch.getHandoffNodesList()) {

@@ -1,6 +1,5 @@
 package org.trixel.catalog.state.commands;
 
-import org.trixel.catalog.state.tables.VersionHorizon;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -8,13 +7,14 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.placement.SplitSettings;
 import org.trixel.catalog.placement.TileMap;
-import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.limits.CostClasses;
-import org.trixel.catalog.state.tables.DiskTable;
 import org.trixel.catalog.state.limits.EntryBudget;
 import org.trixel.catalog.state.limits.ProposalCodec;
+import org.trixel.catalog.state.queries.StateView;
+import org.trixel.catalog.state.tables.DiskTable;
 import org.trixel.catalog.state.tables.RefusalTable;
 import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.StoreFailure;

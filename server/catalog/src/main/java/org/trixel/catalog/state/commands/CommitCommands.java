@@ -16,6 +16,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.BucketStatisticsTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DeadSpaceIndex;
@@ -23,7 +24,6 @@ import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.state.tables.TimeIndex;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.StoreKey;
-import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.BatchRecordOrBuilder;
 import org.trixel.catalog.v1.Command;
@@ -42,7 +42,7 @@ import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.IngestManifest;
 
 /** One commit or delete: which of a dataset's units it adds, and which it hides from its version on. */
-public final class CommitCommands {
+final class CommitCommands {
     private static final int HEAP_BYTES_A_LOSING_BATCH = 256;
     private static final int HEAP_BYTES_A_LOSS = 24;
 
@@ -58,16 +58,8 @@ public final class CommitCommands {
     CommitCommands(StateTransition transition, Dataset dataset) {
         this.transition = transition;
         this.dataset = dataset;
-        this.totals = totals(transition.store(), dataset.id()).toBuilder();
+        this.totals = BatchTable.totals(transition.store(), dataset.id()).toBuilder();
         this.bucketStatisticsTable = new BucketStatisticsTable(transition, dataset.id());
-    }
-
-    public static Totals totals(StoreReader store, DatasetId dataset) {
-        return store.get(CatalogTable.TOTALS.key.and(dataset), Totals.parser()).orElse(Totals.getDefaultInstance());
-    }
-
-    public static StoreKey batchKey(long serial, long number) {
-        return CatalogTable.BATCHES.key.and(serial).and(number);
     }
 
     static long commit(StateTransition transition, DatasetCommands datasets, IngestManifest manifest) {
@@ -295,7 +287,7 @@ public final class CommitCommands {
     private void hide(long serial, int number, List<Integer> units, long version) {
         BatchRecord before = transition
                 .store()
-                .get(batchKey(serial, number), BatchRecord.parser())
+                .get(BatchTable.keyOf(serial, number), BatchRecord.parser())
                 .orElseThrow();
         BatchRecord.Builder after = before.toBuilder();
         units.forEach(unit -> after.setHiddenAt(Collections.binarySearch(before.getUnitsList(), unit), version));
@@ -305,7 +297,9 @@ public final class CommitCommands {
     }
 
     private void put(BatchRecord batch) {
-        transition.pendingWrites().put(batchKey(batch.getSerial(), batch.getId().getNumber()), batch);
+        transition
+                .pendingWrites()
+                .put(BatchTable.keyOf(batch.getSerial(), batch.getId().getNumber()), batch);
         totals.setSpanClasses(totals.getSpanClasses() | 1L << TimeIndex.put(transition.pendingWrites(), batch));
         totals.setOverhangMillis(Math.max(totals.getOverhangMillis(), TimeIndex.overhang(batch)));
         GarbageCollection.noteIfHidden(transition, batch);

@@ -4,12 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Streams;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import org.trixel.catalog.state.CompactionRegistry;
-import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.store.KeyValueStore;
@@ -17,6 +17,7 @@ import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.IngestRecord;
+import org.trixel.catalog.view.IngestState;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
@@ -32,6 +33,8 @@ import org.trixel.protocol.v1.MergeSource;
  * same cells as before. Like a commit, it needs receipts that meet the copy rule, and ends a lease.
  */
 record CompactionCommands(StateTransition transition, DatasetCommands datasets) {
+    private static final Duration MAX_QUIET = Duration.ofDays(365);
+
     private static final int HEAP_BYTES_A_RECORD_BYTE = 16;
     /** Its origin in the merged record, and its new place. */
     private static final int HEAP_BYTES_A_UNIT = 384;
@@ -39,7 +42,7 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
     /** A unit that was hidden while the pieces were being built is hidden in the merged batch too. */
     long compact(Command.Compact compact) {
         UUID id = UUID.fromString(compact.getId());
-        if (LeaseCommands.stateOf(transition.store(), id) instanceof IngestRegistry.Committed) {
+        if (LeaseCommands.stateOf(transition.store(), id) instanceof IngestState.Committed) {
             return transition.head().getVersion();
         }
         LeaseCommands.end(transition, id);
@@ -68,9 +71,8 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
     }
 
     static long configure(StateTransition transition, CompactionSettings change) {
-        if (change.getQuietMillis() < 0 || change.getQuietMillis() > CompactionRegistry.MAX_QUIET.toMillis()) {
-            throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT, "--quiet must be from 0s to %dd.", CompactionRegistry.MAX_QUIET.toDays());
+        if (change.getQuietMillis() < 0 || change.getQuietMillis() > MAX_QUIET.toMillis()) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "--quiet must be from 0s to %dd.", MAX_QUIET.toDays());
         }
         if (change.hasMany() && change.getMany() < 2) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "--many must be 2 or more, not %d.", change.getMany());
@@ -89,7 +91,7 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
     private BatchRecord recordOf(MergeSource source) {
         return transition
                 .store()
-                .get(CommitCommands.batchKey(source.getSerial(), source.getId().getNumber()))
+                .get(BatchTable.keyOf(source.getSerial(), source.getId().getNumber()))
                 .map(this::parseToKeep)
                 .filter(batch -> batch.getId().equals(source.getId()))
                 .orElseThrow(() -> new TrixelException(

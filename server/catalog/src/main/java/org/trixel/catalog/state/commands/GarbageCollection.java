@@ -1,6 +1,5 @@
 package org.trixel.catalog.state.commands;
 
-import org.trixel.catalog.state.tables.VersionHorizon;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -8,9 +7,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DropTable;
+import org.trixel.catalog.state.tables.JobTable;
 import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.BatchRecord;
@@ -100,8 +102,7 @@ final class GarbageCollection {
 
     private boolean isRead(DatasetId dataset) {
         long horizon = transition.head().getExpiry().getHorizon();
-        return JobCommands.oldestSnapshot(store, dataset, horizon, Long.MAX_VALUE)
-                .isPresent();
+        return JobTable.oldestSnapshot(store, dataset, horizon, Long.MAX_VALUE).isPresent();
     }
 
     private Optional<ByteString> clear(StoreKey prefix, ByteString lastRow, Consumer<StoreKey> action) {
@@ -126,7 +127,7 @@ final class GarbageCollection {
 
     /** The row ends in a serial and a number. Its batch may have gone already, with its dataset or into a merged one. */
     private void removeBatch(StoreKey row) {
-        store.get(CommitCommands.batchKey(row.numberFromEnd(1), row.numberFromEnd(0)), BatchRecord.parser())
+        store.get(BatchTable.keyOf(row.numberFromEnd(1), row.numberFromEnd(0)), BatchRecord.parser())
                 .ifPresent(batch -> BatchRemoval.remove(transition, batch));
     }
 }

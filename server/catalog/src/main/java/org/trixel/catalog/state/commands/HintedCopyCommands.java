@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DiskTable;
 import org.trixel.catalog.state.tables.StateTransition;
@@ -60,7 +61,7 @@ public record HintedCopyCommands(StateTransition transition) {
         index(after);
         transition
                 .pendingWrites()
-                .put(CommitCommands.batchKey(batch.getSerial(), batch.getId().getNumber()), after.build());
+                .put(BatchTable.keyOf(batch.getSerial(), batch.getId().getNumber()), after.build());
     }
 
     /** Leaves as they are the tiles that fall short, without harm to the others. */
@@ -113,7 +114,7 @@ public record HintedCopyCommands(StateTransition transition) {
     }
 
     private void keepOnly(String node, Command.Handoff.Batch batch, List<Tile> kept) {
-        StoreKey batchKey = CommitCommands.batchKey(batch.getSerial(), batch.getNumber());
+        StoreKey batchKey = BatchTable.keyOf(batch.getSerial(), batch.getNumber());
         BatchRecord before =
                 transition.store().get(batchKey, BatchRecord.parser()).orElseThrow();
         BatchRecord.Builder after = before.toBuilder().clearHandoffNodes();

@@ -1,20 +1,19 @@
 package org.trixel.catalog.state.commands;
 
-import org.trixel.catalog.state.tables.VersionHorizon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DropTable;
+import org.trixel.catalog.state.tables.JobTable;
 import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.Command;
@@ -45,10 +44,6 @@ public final class JobCommands {
     private static final int MAX_DATASETS = 1024;
 
     private JobCommands() {}
-
-    public static Optional<JobRecord> named(StoreReader store, JobId id) {
-        return store.get(CatalogTable.JOBS.key.and(id), JobRecord.parser());
-    }
 
     /** Refuses a job that cannot be confirmed at its snapshot in this state. */
     public static void check(StoreReader store, HeadOrBuilder head, Map<String, Dataset> datasets, JobRecord job) {
@@ -95,7 +90,9 @@ public final class JobCommands {
             JobRecord record = job.getPinned()
                     ? job.getRecord()
                     : job.getRecord().toBuilder().setSnapshot(head.getVersion()).build();
-            if (named.add(id) && named(transition.store(), id).isEmpty() && isAllowed(transition, datasets, record)) {
+            if (named.add(id)
+                    && JobTable.named(transition.store(), id).isEmpty()
+                    && isAllowed(transition, datasets, record)) {
                 transition.pendingWrites().put(CatalogTable.JOBS.key.and(id), record);
                 head.setBytesOfLargeJobs(head.getBytesOfLargeJobs() + bytesIfLarge(record));
                 ReserveQuotas.chargeJobs(head, ReserveQuotas.bytesOf(record));
@@ -114,25 +111,6 @@ public final class JobCommands {
         }
         forgetOld(transition, named, named.size() + FORGOTTEN_AT_ONCE);
         return head.getVersion();
-    }
-
-    /** The oldest snapshot in a range at which a job that is kept reads a dataset. */
-    public static Optional<Long> oldestSnapshot(StoreReader store, DatasetId dataset, long from, long before) {
-        StoreKey prefix = CatalogTable.SNAPSHOT_PINS.key.and(dataset);
-        List<Long> found = new ArrayList<>();
-        if (from < before) {
-            store.scan(prefix.and(from), prefix.and(before), (pin, _) -> !found.add(pin.numberAfter(prefix)));
-        }
-        return found.stream().findFirst();
-    }
-
-    public static boolean isAnyKept(StoreReader store, Head head) {
-        List<StoreKey> found = new ArrayList<>();
-        store.scan(
-                CatalogTable.JOB_AGES.key.and(head.getForgottenMillis()),
-                CatalogTable.JOB_AGES.key.end(),
-                (age, _) -> !found.add(age));
-        return !found.isEmpty();
     }
 
     /** Returns whether it came upon any. */
@@ -199,7 +177,7 @@ public final class JobCommands {
     }
 
     private static void forget(StateTransition transition, JobId id) {
-        named(transition.store(), id).ifPresent(job -> {
+        JobTable.named(transition.store(), id).ifPresent(job -> {
             pins(job).forEach(transition.pendingWrites()::remove);
             ReserveQuotas.chargeJobs(transition.head(), -ReserveQuotas.bytesOf(job));
             transition.head().setBytesOfLargeJobs(transition.head().getBytesOfLargeJobs() - bytesIfLarge(job));

@@ -2,13 +2,13 @@ package org.trixel.catalog.state.commands;
 
 import java.util.Optional;
 import java.util.UUID;
-import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.IngestRecord;
+import org.trixel.catalog.view.IngestState;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
@@ -20,21 +20,21 @@ public final class LeaseCommands {
     private LeaseCommands() {}
 
     /** The store may move on between the reads, but an ending is final, and a stale lease aborts nothing. */
-    public static IngestRegistry.Fate stateOf(StoreReader store, UUID ingest) {
+    public static IngestState stateOf(StoreReader store, UUID ingest) {
         Optional<IngestRecord> committed = store.get(key(CatalogTable.INGEST_IDS, ingest), IngestRecord.parser());
         if (committed.isPresent()) {
-            return new IngestRegistry.Committed(committed.get().getSerial());
+            return new IngestState.Committed(committed.get().getSerial());
         }
         return isAborted(store, ingest)
-                ? new IngestRegistry.Aborted()
-                : new IngestRegistry.Open(
+                ? new IngestState.Aborted()
+                : new IngestState.Open(
                         store.number(key(CatalogTable.LEASES, ingest)).orElse(0L));
     }
 
     static long renew(StateTransition transition, Command.RenewLease renew) {
         UUID ingest = UUID.fromString(renew.getIngest());
         checkNotAborted(transition.store(), ingest);
-        if (stateOf(transition.store(), ingest) instanceof IngestRegistry.Open) {
+        if (stateOf(transition.store(), ingest) instanceof IngestState.Open) {
             transition
                     .pendingWrites()
                     .put(key(CatalogTable.LEASES, ingest), transition.head().getIndex());
@@ -44,7 +44,7 @@ public final class LeaseCommands {
 
     static long abort(StateTransition transition, Command.Abort abort) {
         UUID ingest = UUID.fromString(abort.getIngest());
-        if (stateOf(transition.store(), ingest) instanceof IngestRegistry.Open(long lease)
+        if (stateOf(transition.store(), ingest) instanceof IngestState.Open(long lease)
                 && (!abort.hasLease() || abort.getLease() == lease)) {
             end(transition, ingest);
             transition.pendingWrites().put(key(CatalogTable.ABORTED_INGESTS, ingest), new byte[0]);

@@ -1,12 +1,12 @@
 package org.trixel.catalog.state.commands;
 
-import org.trixel.catalog.state.tables.VersionHorizon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.model.error.ErrorCode;

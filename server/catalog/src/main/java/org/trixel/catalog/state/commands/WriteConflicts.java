@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DropTable;
 import org.trixel.catalog.state.tables.StateTransition;
@@ -80,7 +81,7 @@ final class WriteConflicts {
 
     /** A drop removes every unit, and goes by a name that may have passed to a newer dataset. */
     void checkWholeDataset() {
-        if (CommitCommands.totals(transition.store(), dataset.id()).getLastIngest() > seenVersion
+        if (BatchTable.totals(transition.store(), dataset.id()).getLastIngest() > seenVersion
                 || DropTable.firstVersionOf(transition.store(), dataset) > seenVersion) {
             throw conflict();
         }

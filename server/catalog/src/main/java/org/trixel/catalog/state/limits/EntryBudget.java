@@ -1,6 +1,5 @@
 package org.trixel.catalog.state.limits;
 
-import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.CostClass;
 import org.trixel.model.error.ErrorCode;
@@ -9,7 +8,7 @@ import org.trixel.model.error.TrixelException;
 /**
  * Meters one log entry. Every node applies every entry, and again after a restart, so one that needed too much would stop
  * them all for good. Work and heap are therefore charged before they are spent, in units that are the same on every
- * machine, and an entry that runs out is refused by all alike. Changing a limit or a price changes the {@link StateFormat}.
+ * machine, and an entry that runs out is refused by all alike. Changing a limit or a price changes the {@code StateFormat}.
  */
 public final class EntryBudget {
     /** A step is about what it takes to look up one tile. */

@@ -27,20 +27,20 @@ import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.SplitSettings;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.VoterSeat;
-import org.trixel.catalog.state.commands.CommitCommands;
-import org.trixel.catalog.state.commands.DatasetCommands;
-import org.trixel.catalog.state.commands.JobCommands;
-import org.trixel.catalog.state.tables.VersionHorizon;
+import org.trixel.catalog.state.limits.DatasetCheck;
+import org.trixel.catalog.state.limits.EntryBudget;
+import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.BucketStatisticsTable;
 import org.trixel.catalog.state.tables.CatalogTable;
-import org.trixel.catalog.state.limits.DatasetCheck;
+import org.trixel.catalog.state.tables.DatasetTable;
 import org.trixel.catalog.state.tables.DiskTable;
 import org.trixel.catalog.state.tables.DropTable;
-import org.trixel.catalog.state.limits.EntryBudget;
+import org.trixel.catalog.state.tables.JobTable;
 import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.state.tables.TileMapTable;
 import org.trixel.catalog.state.tables.TimeIndex;
+import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.BatchRecord;
@@ -140,7 +140,7 @@ public final class StateView implements CatalogView {
         MemberRegistry memberRegistry = MemberRegistry.load(store, initialMembers);
         this.published = new Published(
                 storedHead(),
-                DatasetCommands.load(store, Map.of()),
+                DatasetTable.load(store, Map.of()),
                 DroppedDatasets.load(store, _ -> Optional.empty()),
                 memberRegistry,
                 storedMap(memberRegistry));
@@ -170,7 +170,7 @@ public final class StateView implements CatalogView {
 
     public void publishFromStore() {
         publishFromStore(
-                DatasetCommands.load(store, published.datasets()), DroppedDatasets.load(store, _ -> Optional.empty()));
+                DatasetTable.load(store, published.datasets()), DroppedDatasets.load(store, _ -> Optional.empty()));
     }
 
     /** Decodes no dataset but the one that the entry changed, since all of them may take a hundred megabytes. */
@@ -178,7 +178,7 @@ public final class StateView implements CatalogView {
         SortedMap<String, Dataset> known = published.datasets();
         publishFromStore(
                 changedDataset
-                        .map(name -> DatasetCommands.reload(store, known, name))
+                        .map(name -> DatasetTable.reload(store, known, name))
                         .orElse(known),
                 DroppedDatasets.load(store, this::datasetById));
     }
@@ -234,7 +234,7 @@ public final class StateView implements CatalogView {
     }
 
     Optional<BatchRecord> findRecord(long serial, int number) {
-        return store.get(CommitCommands.batchKey(serial, number), BatchRecord.parser());
+        return store.get(BatchTable.keyOf(serial, number), BatchRecord.parser());
     }
 
     BatchRecord record(long serial, int number) {
@@ -288,7 +288,7 @@ public final class StateView implements CatalogView {
     public Optional<JobRecord> job(JobId id) {
         InterruptibleWaits.acquire(jobReads, 1);
         try {
-            return JobCommands.named(store, id).filter(job -> job.getSnapshot() <= version());
+            return JobTable.named(store, id).filter(job -> job.getSnapshot() <= version());
         } finally {
             jobReads.release();
         }
@@ -431,8 +431,8 @@ public final class StateView implements CatalogView {
 
     @Override
     public Summary summary(String name) {
-        Dataset dataset = DatasetCommands.named(datasetsByName(), name);
-        Totals totals = CommitCommands.totals(store, dataset.id());
+        Dataset dataset = DatasetTable.named(datasetsByName(), name);
+        Totals totals = BatchTable.totals(store, dataset.id());
         return new Summary(totals.getUnits(), liveTimes(dataset), totals.getCells(), totals.getBytes());
     }
 

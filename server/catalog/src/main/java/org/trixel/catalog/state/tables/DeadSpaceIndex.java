@@ -2,7 +2,6 @@ package org.trixel.catalog.state.tables;
 
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.trixel.catalog.state.commands.CommitCommands;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.StoreKey;
@@ -37,8 +36,7 @@ public final class DeadSpaceIndex {
                 CatalogTable.DEAD_SPACE.key,
                 CatalogTable.DEAD_SPACE.key.and(horizon + 1),
                 (key, _) -> store.get(
-                                CommitCommands.batchKey(key.numberFromEnd(1), key.numberFromEnd(0)),
-                                BatchRecord.parser())
+                                BatchTable.keyOf(key.numberFromEnd(1), key.numberFromEnd(0)), BatchRecord.parser())
                         .map(visitor::test)
                         .orElse(true));
     }

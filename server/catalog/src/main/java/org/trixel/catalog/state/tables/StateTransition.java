@@ -1,14 +1,14 @@
 package org.trixel.catalog.state.tables;
 
-import org.trixel.catalog.state.limits.EntryBudget;
-import org.trixel.catalog.state.limits.MeteredReader;
-import org.trixel.catalog.state.limits.MeteredTiles;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.trixel.catalog.placement.CopyRule;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.state.limits.EntryBudget;
+import org.trixel.catalog.state.limits.MeteredReader;
+import org.trixel.catalog.state.limits.MeteredTiles;
 import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.Head;

@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.trixel.catalog.state.commands.CommitCommands;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.StoreKey;
@@ -68,9 +67,7 @@ public final class TimeIndex {
     /** The earliest time by which more than so many batches of one span class have started in a range, or else its end. */
     public static long startAfter(KeyValueStore store, DatasetId dataset, TimeRange range, int batches) {
         AtomicLong end = new AtomicLong(range.end());
-        for (long classes = CommitCommands.totals(store, dataset).getSpanClasses();
-                classes != 0;
-                classes &= classes - 1) {
+        for (long classes = BatchTable.totals(store, dataset).getSpanClasses(); classes != 0; classes &= classes - 1) {
             StoreKey prefix = prefix(dataset, Long.numberOfTrailingZeros(classes));
             AtomicInteger met = new AtomicInteger();
             store.scan(prefix.and(range.start()), prefix.and(range.end()), (key, _) -> {
@@ -87,7 +84,7 @@ public final class TimeIndex {
     public static void searchAround(KeyValueStore store, Dataset dataset, TimeRange period, Visitor visitor) {
         long reach = Math.max(
                 dataset.ingestHalo().millis(),
-                CommitCommands.totals(store, dataset.id()).getOverhangMillis());
+                BatchTable.totals(store, dataset.id()).getOverhangMillis());
         search(store, dataset.id(), period.widenedBy(reach), (_, _) -> true, visitor);
     }
 
@@ -109,9 +106,8 @@ public final class TimeIndex {
     private static void search(
             KeyValueStore store, DatasetId dataset, TimeRange range, Lifetime wanted, Visitor visitor) {
         TimeRange times = range.intersection(TimeRange.ALWAYS);
-        long classes = times.start() < times.end()
-                ? CommitCommands.totals(store, dataset).getSpanClasses()
-                : 0;
+        long classes =
+                times.start() < times.end() ? BatchTable.totals(store, dataset).getSpanClasses() : 0;
         for (; classes != 0; classes &= classes - 1) {
             int spanClass = Long.numberOfTrailingZeros(classes);
             StoreKey prefix = prefix(dataset, spanClass);
@@ -137,9 +133,7 @@ public final class TimeIndex {
     /** From the first start to the last end of the live units. Reads the two ends of the index only. */
     public static Optional<TimeRange> span(KeyValueStore store, DatasetId dataset) {
         List<TimeRange> ends = new ArrayList<>();
-        for (long classes = CommitCommands.totals(store, dataset).getSpanClasses();
-                classes != 0;
-                classes &= classes - 1) {
+        for (long classes = BatchTable.totals(store, dataset).getSpanClasses(); classes != 0; classes &= classes - 1) {
             int spanClass = Long.numberOfTrailingZeros(classes);
             StoreKey prefix = prefix(dataset, spanClass);
             Optional<TimeRange> first = firstOf(store, prefix);

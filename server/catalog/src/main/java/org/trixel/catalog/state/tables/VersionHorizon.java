@@ -1,6 +1,5 @@
 package org.trixel.catalog.state.tables;
 
-import org.trixel.catalog.state.commands.JobCommands;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.Collection;
@@ -72,7 +71,7 @@ public final class VersionHorizon {
                         });
         long horizon = expiry.getOldestVersion();
         for (DatasetId dataset : datasets) {
-            horizon = JobCommands.oldestSnapshot(transition.store(), dataset, expiry.getHorizon(), horizon)
+            horizon = JobTable.oldestSnapshot(transition.store(), dataset, expiry.getHorizon(), horizon)
                     .orElse(horizon);
         }
         expiry.setHorizon(horizon);

@@ -17,6 +17,7 @@ import org.trixel.catalog.Samples;
 import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.state.TestLog;
 import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.view.IngestState;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.Committed;
@@ -45,7 +46,7 @@ class WriteConflictsTest {
         log.commit(steps(log.view, 1, 2));
 
         assertConflicts(commit(late));
-        assertThat(ingestRegistry.stateOf(idOf(late))).isInstanceOf(IngestRegistry.Open.class);
+        assertThat(ingestRegistry.stateOf(idOf(late))).isInstanceOf(IngestState.Open.class);
         assertThat(ingestRegistry.outcomeOf(idOf(late))).isEmpty();
 
         assertThat(log.append(commit(late.setSeenVersion(1)))).isEqualTo(2);

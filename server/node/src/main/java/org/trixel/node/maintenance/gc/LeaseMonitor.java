@@ -10,6 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.catalog.view.IngestState;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.IdleTimeout;
@@ -31,7 +32,7 @@ final class LeaseMonitor {
     private boolean catalogWasDown;
 
     /** @param looks how many have found the lease unchanged; the first comes early, and does not count */
-    private record Watch(IngestRegistry.Open seen, int looks) {}
+    private record Watch(IngestState.Open seen, int looks) {}
 
     /** @param catchUp as {@link Catalog#sync} */
     LeaseMonitor(IngestRegistry ingestRegistry, Consumer<Duration> catchUp, Duration sweepAfter) {
@@ -41,8 +42,8 @@ final class LeaseMonitor {
         this.untilNextLook = new IdleTimeout(betweenLooks);
     }
 
-    void note(UUID ingest, IngestRegistry.Fate fate) {
-        if (!(fate instanceof IngestRegistry.Open open)) {
+    void note(UUID ingest, IngestState fate) {
+        if (!(fate instanceof IngestState.Open open)) {
             watches.remove(ingest);
         } else if (watches.size() < PieceSweeper.MAX_NOTED || watches.containsKey(ingest)) {
             // The others get their turn as these end, since every sweep notes all that are open.

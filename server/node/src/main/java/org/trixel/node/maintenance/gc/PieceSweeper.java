@@ -21,6 +21,7 @@ import org.trixel.catalog.placement.MapDifference;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.IngestState;
 import org.trixel.disk.PieceStore;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
@@ -66,7 +67,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     private final AtomicBoolean hasUnwatchedHintedCopies = new AtomicBoolean();
 
     /** A change that leaves the hash as it was only keeps pieces until all ingests are next looked at. */
-    private record WatchedHintedCopy(IngestRegistry.Committed ingest, BatchId batch, int tilesHash) {}
+    private record WatchedHintedCopy(IngestState.Committed ingest, BatchId batch, int tilesHash) {}
 
     /** A dataset's halos, and what tells them from the same two after a cancellation. */
     private record Halos(Halo usable, Halo pending, int cancelledWidenings) {
@@ -201,19 +202,19 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     private Stream<PieceKey> releasedOf(UUID ingest) {
         // First, so that a piece which arrives from now on makes it due again.
         due.remove(ingest);
-        IngestRegistry.Fate fate = ingestRegistry.stateOf(ingest);
+        IngestState fate = ingestRegistry.stateOf(ingest);
         leaseMonitor.note(ingest, fate);
         // The store may be ahead of the view, whose tile map may then be older than the commit.
-        if (fate instanceof IngestRegistry.Open
-                || (fate instanceof IngestRegistry.Committed(long serial) && serial > catalog.index())) {
+        if (fate instanceof IngestState.Open
+                || (fate instanceof IngestState.Committed(long serial) && serial > catalog.index())) {
             markDue(ingest);
             return Stream.empty();
         }
         return store.keysOf(ingest)
-                .filter(fate instanceof IngestRegistry.Committed committed ? spareOf(committed) : _ -> true);
+                .filter(fate instanceof IngestState.Committed committed ? spareOf(committed) : _ -> true);
     }
 
-    private Predicate<PieceKey> spareOf(IngestRegistry.Committed ingest) {
+    private Predicate<PieceKey> spareOf(IngestState.Committed ingest) {
         Map<BatchId, Optional<DatasetId>> datasets = new HashMap<>();
         Map<BatchId, Set<Tile>> lent = new HashMap<>();
         return key -> {
@@ -238,7 +239,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
         };
     }
 
-    private Set<Tile> watchHintedCopy(IngestRegistry.Committed ingest, BatchId batch) {
+    private Set<Tile> watchHintedCopy(IngestState.Committed ingest, BatchId batch) {
         List<Tile> tiles = lentTiles(ingest, batch);
         if (!tiles.isEmpty() && hintedCopies.size() < MAX_NOTED) {
             hintedCopies.add(new WatchedHintedCopy(ingest, batch, tiles.hashCode()));
@@ -248,7 +249,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
         return Set.copyOf(tiles);
     }
 
-    private List<Tile> lentTiles(IngestRegistry.Committed ingest, BatchId batch) {
+    private List<Tile> lentTiles(IngestState.Committed ingest, BatchId batch) {
         return ingestRegistry.hintedTiles(self, ingest, batch.number());
     }
 

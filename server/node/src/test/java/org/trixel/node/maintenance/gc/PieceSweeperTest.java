@@ -11,8 +11,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.LoggedCatalog;
-import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.view.IngestState;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.tile.PieceKey;
 
@@ -46,7 +46,7 @@ class PieceSweeperTest {
         assertThat(node.store.has(key)).isTrue();
 
         look(1);
-        assertThat(node.ingestRegistry.stateOf(ingest)).isEqualTo(new IngestRegistry.Aborted());
+        assertThat(node.ingestRegistry.stateOf(ingest)).isEqualTo(new IngestState.Aborted());
         assertThat(node.store.has(key)).isFalse();
     }
 

@@ -1,0 +1,19 @@
+package org.trixel.catalog.state.tables;
+
+import org.trixel.catalog.store.StoreKey;
+import org.trixel.catalog.store.StoreReader;
+import org.trixel.catalog.v1.Totals;
+import org.trixel.model.dataset.DatasetId;
+
+public final class BatchTable {
+    private BatchTable() {}
+
+    /** @param dataset its id */
+    public static Totals totals(StoreReader store, DatasetId dataset) {
+        return store.get(CatalogTable.TOTALS.key.and(dataset), Totals.parser()).orElse(Totals.getDefaultInstance());
+    }
+
+    public static StoreKey keyOf(long serial, long number) {
+        return CatalogTable.BATCHES.key.and(serial).and(number);
+    }
+}
