@@ -53,7 +53,7 @@ public final class HaloExchange {
     /** A long reach in time may draw on millions of pieces, and each takes about a kilobyte while it is asked for. */
     private static final int MAX_SOURCES_AT_ONCE = 2048;
 
-    private static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
 
     private final PeerNetwork network;
     private final CatalogView catalog;
@@ -207,7 +207,7 @@ public final class HaloExchange {
     /** Answers for each source piece that this node can read; with no content if none of its cells are in reach. */
     public void extract(Member caller, ExtractRequest request, Consumer<JobFrame> replies) {
         Consumer<JobFrame.Builder> out = new JobTrafficCounter(network).replyingTo(caller, replies);
-        Dataset dataset = datasets.requireById(DatasetId.parse(request.getDataset()), CATALOG_WAIT);
+        Dataset dataset = datasets.requireById(DatasetId.parse(request.getDataset()), CATALOG_TIMEOUT);
         Halo halo = ModelWire.decode(request.getHalo());
         Tiling tiling = catalog.tileMap().tiling();
         List<Extraction> items = request.getTargetsList().stream()

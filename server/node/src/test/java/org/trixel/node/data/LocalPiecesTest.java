@@ -47,7 +47,7 @@ class LocalPiecesTest {
     }
 
     @Test
-    void aKnownPieceIsNotLookedForAgainUntilItIsForgottenOrFoundDamaged(@TempDir Path folder) {
+    void aCachedPieceIsNotLookedForAgainUntilItIsForgottenOrFoundCorrupt(@TempDir Path folder) {
         try (PieceStore store = DiskPieceStore.open(folder)) {
             LocalPieces pieces = new LocalPieces(store);
             pieces.put(Map.of(KEY, SamplePiece.bytes()));

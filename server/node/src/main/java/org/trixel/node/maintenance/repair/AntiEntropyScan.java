@@ -48,8 +48,8 @@ final class AntiEntropyScan {
     private final List<MapDifference> differences = new ArrayList<>();
 
     private TileMap map;
-    private volatile long surveyedMapIndex = -1;
-    private volatile Basis surveyed = new Basis(0, 0, 0, Map.of());
+    private volatile long scannedMapIndex = -1;
+    private volatile Basis scanned = new Basis(0, 0, 0, Map.of());
 
     AntiEntropyScan(
             Member self,
@@ -81,9 +81,9 @@ final class AntiEntropyScan {
     /** Returns whether, in time, a survey has come far enough and nothing has called it into question since. */
     boolean await(Predicate<Basis> isEnough, Duration timeout) {
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
-        while (surveyedMapIndex != catalog.tileMap().index()
-                || !isEnough.test(surveyed)
-                || !surveyed.extendsTo(basis())) {
+        while (scannedMapIndex != catalog.tileMap().index()
+                || !isEnough.test(scanned)
+                || !scanned.extendsTo(basis())) {
             if (idleTimeout.isOver()) {
                 return false;
             }
@@ -102,7 +102,7 @@ final class AntiEntropyScan {
         if (!difference.isEmpty()) {
             differences.add(difference);
         }
-        long done = surveyed.extendsTo(basis) ? surveyed.index() : 0;
+        long done = scanned.extendsTo(basis) ? scanned.index() : 0;
         // A move may concern any batch.
         long from = differences.stream().anyMatch(MapDifference::hasMoves) ? 0 : done;
         if (from > 0) {
@@ -110,8 +110,8 @@ final class AntiEntropyScan {
         }
         expectedPieces.forEachBatchAfter(from, review);
         differences.clear();
-        surveyed = basis;
-        surveyedMapIndex = map.index();
+        scanned = basis;
+        scannedMapIndex = map.index();
     }
 
     /** A batch that is merged away meanwhile may be missed, but the one that replaces it has a later serial. */

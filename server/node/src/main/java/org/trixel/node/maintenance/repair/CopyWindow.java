@@ -5,7 +5,7 @@ import org.trixel.protocol.rpc.NodeConnection;
 
 /** Flow control for one call that copies pieces: how many may be in the heap at once, and what to reserve for them. */
 record CopyWindow(int repliesAhead, long heapBytes) {
-    static final int BYTES_A_SYNC = 4 << 20;
+    static final int BYTES_PER_SYNC = 4 << 20;
 
     /** A sender outruns a receiver that syncs, so the window is usually full. */
     private static final long MAX_BYTES_AHEAD = 8 << 20;
@@ -16,6 +16,6 @@ record CopyWindow(int repliesAhead, long heapBytes) {
         int ahead = Math.clamp(MAX_BYTES_AHEAD / Math.max(1, largest), 1, NodeConnection.REPLIES_AHEAD);
         return new CopyWindow(
                 ahead,
-                Math.min(maxSizes.getSum(), ahead * largest) + largest + Math.min(maxSizes.getSum(), BYTES_A_SYNC));
+                Math.min(maxSizes.getSum(), ahead * largest) + largest + Math.min(maxSizes.getSum(), BYTES_PER_SYNC));
     }
 }

@@ -28,17 +28,6 @@ import org.trixel.piece.cut.HaloSupplements;
 final class ExpectedPieces {
     private static final int INGESTS_AT_ONCE = 256;
 
-    /**
-     * A piece or a halo supplement.
-     *
-     * @param isAhead whether only a pending change needs it here, so that lacking it puts nothing at risk
-     */
-    record Duty(Dataset dataset, StoredBatch batch, PieceKey key, int slot, boolean isAhead) {
-        boolean isSupplement() {
-            return !key.supplement().equals(Halo.NONE);
-        }
-    }
-
     private final Member self;
     private final Supplier<TileMap> maps;
     private final CatalogView catalog;
@@ -95,16 +84,16 @@ final class ExpectedPieces {
     }
 
     /** By the dataset's halo as it is now. None if it was dropped, and no job reads it any more. */
-    Stream<Duty> all(DatasetId id, StoredBatch batch) {
+    Stream<ExpectedPiece> all(DatasetId id, StoredBatch batch) {
         return Stream.concat(pieces(id, batch), supplements(id, batch));
     }
 
-    Stream<Duty> pieces(DatasetId id, StoredBatch batch) {
+    Stream<ExpectedPiece> pieces(DatasetId id, StoredBatch batch) {
         return catalog.datasetById(id).stream()
-                .flatMap(dataset -> mine(batch.footprint().stream(), dataset, batch, Halo.NONE));
+                .flatMap(dataset -> onThisNode(batch.footprint().stream(), dataset, batch, Halo.NONE));
     }
 
-    Stream<Duty> supplements(DatasetId id, StoredBatch batch) {
+    Stream<ExpectedPiece> supplements(DatasetId id, StoredBatch batch) {
         return catalog.datasetById(id).stream().flatMap(dataset -> supplements(dataset, batch, dataset.halo()));
     }
 
@@ -115,7 +104,7 @@ final class ExpectedPieces {
     }
 
     /** A wider halo may reach tiles for which the batch had no piece at all. */
-    Stream<Duty> supplements(Dataset dataset, StoredBatch batch, Halo halo) {
+    Stream<ExpectedPiece> supplements(Dataset dataset, StoredBatch batch, Halo halo) {
         if (batch.halo().covers(halo)) {
             return Stream.empty();
         }
@@ -127,11 +116,11 @@ final class ExpectedPieces {
                 .toList();
         Stream<Tile> reached =
                 periodsReached(batch, halo).flatMap(period -> trixels.stream().map(trixel -> new Tile(trixel, period)));
-        return mine(reached, dataset, batch, halo)
-                .filter(duty -> HaloExchange.sources(
+        return onThisNode(reached, dataset, batch, halo)
+                .filter(expected -> HaloExchange.sources(
                                 dataset,
                                 batch,
-                                duty.key().tile(),
+                                expected.key().tile(),
                                 halo,
                                 maps.get().tiling())
                         .findAny()
@@ -148,20 +137,20 @@ final class ExpectedPieces {
                 .filter(period -> lastEnd.getAndAccumulate(period.end(), Math::max) < period.end());
     }
 
-    private Stream<Duty> mine(Stream<Tile> baseTiles, Dataset dataset, StoredBatch batch, Halo supplement) {
+    private Stream<ExpectedPiece> onThisNode(Stream<Tile> baseTiles, Dataset dataset, StoredBatch batch, Halo supplement) {
         OwnLeaves own = ownLeaves(maps.get());
         return baseTiles
                 .<OwnLeaves.Leaf>mapMulti((base, leaves) -> own.within(base).forEach(leaves))
-                .map(leaf -> new Duty(
+                .map(leaf -> new ExpectedPiece(
                         dataset,
                         batch,
                         new PieceKey(batch.id(), leaf.tile(), supplement),
                         leaf.slot(),
-                        leaf.isAhead()));
+                        leaf.isPending()));
     }
 
     private synchronized OwnLeaves ownLeaves(TileMap map) {
-        if (ownLeaves == null || !ownLeaves.isBy(map)) {
+        if (ownLeaves == null || !ownLeaves.isFor(map)) {
             ownLeaves = new OwnLeaves(self, map);
         }
         return ownLeaves;

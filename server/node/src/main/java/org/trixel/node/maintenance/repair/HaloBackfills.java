@@ -36,7 +36,7 @@ final class HaloBackfills {
      * Hands the halo supplements to {@code gather}, some at a time. Fails with {@link ErrorCode#CANCELLED} if the thread is
      * interrupted, and with {@link ErrorCode#WIDENING_CANCELLED} once the halo is no longer wanted.
      */
-    void run(Dataset dataset, Halo halo, BooleanSupplier isWanted, Consumer<List<ExpectedPieces.Duty>> gather) {
+    void run(Dataset dataset, Halo halo, BooleanSupplier isWanted, Consumer<List<ExpectedPiece>> gather) {
         Runnable checkWanted = () -> {
             TrixelException.throwIfInterrupted();
             if (!isWanted.getAsBoolean()) {

@@ -36,7 +36,7 @@ import org.trixel.protocol.v1.Progress;
  */
 public final class HaloWidening {
     private static final Logger LOG = LoggerFactory.getLogger(HaloWidening.class);
-    private static final Duration CATALOG_WAIT = Duration.ofSeconds(10);
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(10);
 
     /** A step is repeated when another request has changed the halo meanwhile. */
     private static final int MAX_ATTEMPTS = 10;
@@ -136,14 +136,14 @@ public final class HaloWidening {
 
     private <T> T withRetries(DatasetId id, Function<Dataset, T> step) {
         for (int attempt = 1; ; attempt++) {
-            Dataset seen = datasets.requireById(id, CATALOG_WAIT);
+            Dataset seen = datasets.requireById(id, CATALOG_TIMEOUT);
             try {
                 return step.apply(seen);
             } catch (TrixelException e) {
                 boolean mayBeOvertaken = e.code() == ErrorCode.BAD_ARGUMENT || e.code() == ErrorCode.WIDENING_CANCELLED;
                 if (!mayBeOvertaken
                         || attempt == MAX_ATTEMPTS
-                        || datasets.requireById(id, CATALOG_WAIT).equals(seen)) {
+                        || datasets.requireById(id, CATALOG_TIMEOUT).equals(seen)) {
                     throw e;
                 }
             }
@@ -202,7 +202,7 @@ public final class HaloWidening {
 
     public Empty backfill(BackfillRequest request) {
         if (request.getRound() == 0) {
-            catalog.sync(CATALOG_WAIT);
+            catalog.sync(CATALOG_TIMEOUT);
         }
         repairService.backfill(request.getDataset(), ModelWire.decode(request.getHalo()), request.getRound());
         return Empty.getDefaultInstance();

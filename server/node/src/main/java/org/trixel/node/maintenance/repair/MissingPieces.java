@@ -26,7 +26,7 @@ public final class MissingPieces {
     static final int MAX_LISTED = 1 << 14;
 
     /** So 100 million entries of the log have 6,000 sums. */
-    private static final int SERIALS_A_RANGE = 1 << 14;
+    private static final int SERIALS_PER_RANGE = 1 << 14;
 
     /** @param slots of the tile map, in which a piece is missing */
     public record Total(long pieces, BitSet slots) {}
@@ -40,20 +40,20 @@ public final class MissingPieces {
     /** What is "ahead" is lacked only by a pending change. It is not changed once it is in a map. */
     private static final class Gap {
         private final BitSet slots = new BitSet(0);
-        private final BitSet slotsAhead = new BitSet(0);
+        private final BitSet pendingSlots = new BitSet(0);
         private long pieces;
-        private long piecesAhead;
+        private long pendingPieces;
 
-        void add(ExpectedPieces.Duty duty) {
-            if (duty.isAhead()) {
-                piecesAhead++;
+        void add(ExpectedPiece expected) {
+            if (expected.isPending()) {
+                pendingPieces++;
             } else {
                 pieces++;
             }
             // A halo supplement can be gathered again from any copies of its neighbours, so lacking one puts nothing at
             // risk.
-            if (!duty.isSupplement()) {
-                (duty.isAhead() ? slotsAhead : slots).set(duty.slot());
+            if (!expected.isSupplement()) {
+                (expected.isPending() ? pendingSlots : slots).set(expected.slot());
             }
         }
 
@@ -61,15 +61,15 @@ public final class MissingPieces {
             Gap sum = new Gap();
             for (Gap part : List.of(this, other)) {
                 sum.slots.or(part.slots);
-                sum.slotsAhead.or(part.slotsAhead);
+                sum.pendingSlots.or(part.pendingSlots);
                 sum.pieces += part.pieces;
-                sum.piecesAhead += part.piecesAhead;
+                sum.pendingPieces += part.pendingPieces;
             }
             return sum;
         }
 
         boolean isEmpty() {
-            return pieces + piecesAhead == 0;
+            return pieces + pendingPieces == 0;
         }
     }
 
@@ -98,29 +98,29 @@ public final class MissingPieces {
      * never replaces a newer one.
      */
     synchronized boolean review(DatasetId dataset, StoredBatch batch) {
-        Gap gap = gapOf(dataset, batch);
-        if (!tryToList(Place.of(batch), gap)) {
-            unlisted.merge(batch.serial() - batch.serial() % SERIALS_A_RANGE, gap, Gap::plus);
+        Gap shortfall = gapOf(dataset, batch);
+        if (!tryToList(Place.of(batch), shortfall)) {
+            unlisted.merge(batch.serial() - batch.serial() % SERIALS_PER_RANGE, shortfall, Gap::plus);
         }
-        return !gap.isEmpty();
+        return !shortfall.isEmpty();
     }
 
     /** Counts duties without listing them: with its halo supplements and split tiles, one batch can have tens of millions. */
     private Gap gapOf(DatasetId dataset, StoredBatch batch) {
-        Gap gap = new Gap();
+        Gap shortfall = new Gap();
         expectedPieces
                 .all(dataset, batch)
-                .filter(duty -> !isHere.test(duty.key()))
-                .forEach(gap::add);
-        return gap;
+                .filter(expected -> !isHere.test(expected.key()))
+                .forEach(shortfall::add);
+        return shortfall;
     }
 
     /** An empty gap strikes the batch off. False if there is no room. */
-    private synchronized boolean tryToList(Place place, Gap gap) {
-        if (gap.isEmpty()) {
-            listed -= gaps.remove(place) == null ? 0 : 1;
-        } else if (listed < MAX_LISTED || gaps.containsKey(place)) {
-            listed += gaps.put(place, gap) == null ? 1 : 0;
+    private synchronized boolean tryToList(Place position, Gap shortfall) {
+        if (shortfall.isEmpty()) {
+            listed -= gaps.remove(position) == null ? 0 : 1;
+        } else if (listed < MAX_LISTED || gaps.containsKey(position)) {
+            listed += gaps.put(position, shortfall) == null ? 1 : 0;
         } else {
             return false;
         }
@@ -141,7 +141,7 @@ public final class MissingPieces {
     }
 
     private void forEachUnlisted(long first, BiConsumer<DatasetId, StoredBatch> action) {
-        expectedPieces.forEachBatchBetween(first, first + SERIALS_A_RANGE - 1, (dataset, batch) -> {
+        expectedPieces.forEachBatchBetween(first, first + SERIALS_PER_RANGE - 1, (dataset, batch) -> {
             if (!gaps.containsKey(Place.of(batch))) {
                 action.accept(dataset, batch);
             }
@@ -151,9 +151,9 @@ public final class MissingPieces {
     private synchronized void recount(long first) {
         AtomicReference<Gap> sum = new AtomicReference<>(new Gap());
         forEachUnlisted(first, (dataset, batch) -> {
-            Gap gap = gapOf(dataset, batch);
-            if (!tryToList(Place.of(batch), gap)) {
-                sum.set(sum.get().plus(gap));
+            Gap shortfall = gapOf(dataset, batch);
+            if (!tryToList(Place.of(batch), shortfall)) {
+                sum.set(sum.get().plus(shortfall));
             }
         });
         unlisted.compute(first, (_, _) -> sum.get().isEmpty() ? null : sum.get());
@@ -163,7 +163,7 @@ public final class MissingPieces {
     private void forEachListed(BiConsumer<DatasetId, StoredBatch> action) {
         // Those that are found meanwhile wait for the next round, so that this one ends.
         long last = Optional.ofNullable(gaps.lastEntry())
-                .map(gap -> gap.getKey().serial())
+                .map(shortfall -> shortfall.getKey().serial())
                 .orElse(-1L);
         for (Place next = gaps.ceilingKey(new Place(0, 0));
                 next != null && next.serial() <= last;
@@ -175,7 +175,7 @@ public final class MissingPieces {
                     action.accept(dataset, batch);
                 }
             });
-            unseen.forEach(place -> tryToList(place, new Gap()));
+            unseen.forEach(position -> tryToList(position, new Gap()));
         }
     }
 
@@ -183,25 +183,25 @@ public final class MissingPieces {
     Total total() {
         long pieces = 0;
         BitSet slots = new BitSet();
-        for (Gap gap : through(Long.MAX_VALUE)) {
-            pieces += gap.pieces;
-            slots.or(gap.slots);
+        for (Gap shortfall : through(Long.MAX_VALUE)) {
+            pieces += shortfall.pieces;
+            slots.or(shortfall.slots);
         }
         return new Total(pieces, slots);
     }
 
-    long piecesAhead() {
+    long pendingPieces() {
         return through(Long.MAX_VALUE).stream()
-                .mapToLong(gap -> gap.piecesAhead)
+                .mapToLong(shortfall -> shortfall.pendingPieces)
                 .sum();
     }
 
     /** At least the slots in which anything is missing of the batches up to a serial. */
     BitSet slotsThrough(long serial) {
         BitSet slots = new BitSet();
-        for (Gap gap : through(serial)) {
-            slots.or(gap.slots);
-            slots.or(gap.slotsAhead);
+        for (Gap shortfall : through(serial)) {
+            slots.or(shortfall.slots);
+            slots.or(shortfall.pendingSlots);
         }
         return slots;
     }

@@ -14,14 +14,14 @@ import org.trixel.model.tile.Tile;
  */
 final class OwnLeaves {
     /** Base tiles and their leaves together: one may have thousands. */
-    private static final int MAX_REMEMBERED = 1 << 16;
+    private static final int MAX_CACHED = 1 << 16;
 
     /** @param isAhead whether only a pending change puts it on this node */
-    record Leaf(Tile tile, int slot, boolean isAhead) {}
+    record Leaf(Tile tile, int slot, boolean isPending) {}
 
     private final Member self;
     private final TileMap map;
-    private final Map<Tile, List<Leaf>> remembered = new ConcurrentHashMap<>();
+    private final Map<Tile, List<Leaf>> cache = new ConcurrentHashMap<>();
     private final AtomicInteger size = new AtomicInteger();
 
     OwnLeaves(Member self, TileMap map) {
@@ -29,21 +29,21 @@ final class OwnLeaves {
         this.map = map;
     }
 
-    boolean isBy(TileMap other) {
+    boolean isFor(TileMap other) {
         return map == other;
     }
 
     List<Leaf> within(Tile base) {
-        List<Leaf> known = remembered.get(base);
+        List<Leaf> known = cache.get(base);
         if (known != null) {
             return known;
         }
         List<Leaf> found = find(base);
-        if (size.addAndGet(1 + found.size()) > MAX_REMEMBERED) {
-            remembered.clear();
+        if (size.addAndGet(1 + found.size()) > MAX_CACHED) {
+            cache.clear();
             size.set(1 + found.size());
         }
-        remembered.put(base, found);
+        cache.put(base, found);
         return found;
     }
 

@@ -57,15 +57,15 @@ public final class PieceFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(PieceFetcher.class);
     private static final int SUPPLEMENTS_AT_ONCE = 4;
     /** A larger halo supplement is gathered within the site, to spare the link. */
-    private static final int MAX_CROSSING_SUPPLEMENT_BYTES = 8 << 10;
+    private static final int MAX_CROSS_SITE_SUPPLEMENT_BYTES = 8 << 10;
 
     /** A larger halo supplement is gathered by each holder, which charges its parts as they come. */
     private static final int MAX_COPIED_SUPPLEMENT_BYTES = Batch.MAX_PIECE_BYTES;
 
     /** Room for the largest halo supplement, in parts and joined, with its headers. */
-    private static final long MIN_ARRIVING_BYTES = 5 * HaloExchange.MAX_SUPPLEMENT_BYTES / 2;
+    private static final long MIN_INBOUND_BYTES = 5 * HaloExchange.MAX_SUPPLEMENT_BYTES / 2;
 
-    private static final int MAX_UNCUTTABLE_REMEMBERED = 4096;
+    private static final int MAX_UNCUTTABLE_CACHED = 4096;
 
     private final PeerNetwork network;
     private final CatalogView catalog;
@@ -75,17 +75,17 @@ public final class PieceFetcher {
     private final PieceTaskRunner work;
     private final Consumer<Tile> onUncuttable;
     /** What this node is fetching from other sites now. A twin that started later must not fetch it too. */
-    private final Set<PieceKey> crossing = ConcurrentHashMap.newKeySet();
+    private final Set<PieceKey> crossSiteInFlight = ConcurrentHashMap.newKeySet();
 
     /**
      * For the pieces and halo supplements on their way here. They wait for the senders' {@link PieceTaskRunner}, this node's too, so they
      * cannot share its budget.
      */
-    private final MemoryBudget arriving;
+    private final MemoryBudget inboundMemory;
 
     /** Finding that out takes seconds, and they are asked for again and again. */
     private final Cache<PieceKey, Boolean> uncuttable =
-            CacheBuilder.newBuilder().maximumSize(MAX_UNCUTTABLE_REMEMBERED).build();
+            CacheBuilder.newBuilder().maximumSize(MAX_UNCUTTABLE_CACHED).build();
 
     private final AtomicLong copied = new AtomicLong();
     private final AtomicLong bytesWithinSite = new AtomicLong();
@@ -107,8 +107,8 @@ public final class PieceFetcher {
         this.exchange = exchange;
         this.cpu = cpu;
         this.work = work;
-        this.arriving = MemoryBudget.forMaintenance(
-                Math.max(MIN_ARRIVING_BYTES, parent.heapBytes() / 6), parent, ParentBudget.Role.HOLDER);
+        this.inboundMemory = MemoryBudget.forMaintenance(
+                Math.max(MIN_INBOUND_BYTES, parent.heapBytes() / 6), parent, ParentBudget.Role.HOLDER);
         this.onUncuttable = onUncuttable;
     }
 
@@ -119,16 +119,16 @@ public final class PieceFetcher {
      * @param waitsForTwins whether to leave it to a tile's first holder at this site to bring a piece across a link,
      *     or to gather a halo supplement
      */
-    void fetch(List<ExpectedPieces.Duty> duties, boolean waitsForTwins) {
+    void fetch(List<ExpectedPiece> wanted, boolean defersToSitePeer) {
         if (!pieces.hasRoom()) {
             return;
         }
-        Predicate<Tile> mayCross = tile -> !waitsForTwins || crossesFor(tile);
-        List<ExpectedPieces.Duty> left = copyAll(duties, new PieceSources(network, catalog.tileMap(), mayCross));
+        Predicate<Tile> mayCross = tile -> !defersToSitePeer || fetchesForSite(tile);
+        List<ExpectedPiece> left = copyAll(wanted, new PieceSources(network, catalog.tileMap(), mayCross));
         gather(
                 left.stream()
-                        .filter(duty ->
-                                duty.isSupplement() && mayCross.test(duty.key().tile()))
+                        .filter(expected ->
+                                expected.isSupplement() && mayCross.test(expected.key().tile()))
                         .toList(),
                 () -> {});
     }
@@ -139,12 +139,12 @@ public final class PieceFetcher {
      *
      * @param onOversized as for {@link #gather}
      */
-    void backfill(List<ExpectedPieces.Duty> supplements, int round, Runnable onOversized) {
+    void backfill(List<ExpectedPiece> supplements, int round, Runnable onOversized) {
         if (!pieces.hasRoom()) {
             return;
         }
         SupplementDonors donors = new SupplementDonors(network, catalog.tileMap());
-        List<ExpectedPieces.Duty> due = supplements.stream()
+        List<ExpectedPiece> due = supplements.stream()
                 .filter(supplement -> donors.roundOf(supplement.key().tile()) <= round)
                 .toList();
         gather(copyAll(due, donors), onOversized);
@@ -152,7 +152,7 @@ public final class PieceFetcher {
     }
 
     /** Only gathering a halo supplement of a large batch shows that it can be gathered, and a usable halo cannot be taken back. */
-    private void checkNotInDoubt(ExpectedPieces.Duty supplement) {
+    private void checkNotInDoubt(ExpectedPiece supplement) {
         if (supplement.batch().bytes() > HaloExchange.MAX_SUPPLEMENT_BYTES
                 && !pieces.has(supplement.key())
                 && pieces.hasRoom()
@@ -167,10 +167,10 @@ public final class PieceFetcher {
     }
 
     /** Returns those that no source gave. */
-    private List<ExpectedPieces.Duty> copyAll(
-            List<ExpectedPieces.Duty> duties, ReplicaLocator<ExpectedPieces.Duty> sources) {
+    private List<ExpectedPiece> copyAll(
+            List<ExpectedPiece> wanted, ReplicaLocator<ExpectedPiece> sources) {
         return new ScatterGather<>(network, sources, this::copyFrom, new IdleTimeout(Duration.ZERO), () -> {})
-                .run(duties);
+                .run(wanted);
     }
 
     /**
@@ -178,7 +178,7 @@ public final class PieceFetcher {
      *
      * @param onOversized is run for a halo supplement that is too large ever to be gathered; if it throws, the rest are left
      */
-    void gather(List<ExpectedPieces.Duty> supplements, Runnable onOversized) {
+    void gather(List<ExpectedPiece> supplements, Runnable onOversized) {
         if (!pieces.hasRoom()) {
             return;
         }
@@ -196,32 +196,32 @@ public final class PieceFetcher {
                 .isPresent();
     }
 
-    private void copyFrom(Member node, List<ExpectedPieces.Duty> duties, ScatterGather.Answers answers) {
-        List<PieceKey> fromAfar = network.isAtThisSite(node)
+    private void copyFrom(Member node, List<ExpectedPiece> wanted, ScatterGather.Answers answers) {
+        List<PieceKey> crossSiteKeys = network.isAtThisSite(node)
                 ? List.of()
-                : duties.stream().map(ExpectedPieces.Duty::key).toList();
+                : wanted.stream().map(ExpectedPiece::key).toList();
         CopyWindow window =
-                CopyWindow.of(duties.stream().mapToLong(this::maxCopyBytes).summaryStatistics());
-        crossing.addAll(fromAfar);
+                CopyWindow.of(wanted.stream().mapToLong(this::maxCopyBytes).summaryStatistics());
+        crossSiteInFlight.addAll(crossSiteKeys);
         try {
-            arriving.with(cpu.maintenance(), window.heapBytes(), () -> copy(node, duties, window, answers));
+            inboundMemory.with(cpu.maintenance(), window.heapBytes(), () -> copy(node, wanted, window, answers));
         } finally {
-            fromAfar.forEach(crossing::remove);
+            crossSiteKeys.forEach(crossSiteInFlight::remove);
         }
     }
 
-    private long maxCopyBytes(ExpectedPieces.Duty duty) {
-        return duty.isSupplement()
-                ? Math.min(maxSupplementBytes(duty), MAX_COPIED_SUPPLEMENT_BYTES)
-                : duty.batch().largestPiece();
+    private long maxCopyBytes(ExpectedPiece expected) {
+        return expected.isSupplement()
+                ? Math.min(maxSupplementBytes(expected), MAX_COPIED_SUPPLEMENT_BYTES)
+                : expected.batch().largestPiece();
     }
 
-    private void copy(Member node, List<ExpectedPieces.Duty> duties, CopyWindow window, ScatterGather.Answers answers) {
+    private void copy(Member node, List<ExpectedPiece> wanted, CopyWindow window, ScatterGather.Answers answers) {
         CopyRequest.Builder request = CopyRequest.newBuilder();
-        duties.forEach(duty -> request.addKeys(ModelWire.encode(duty.key()))
+        wanted.forEach(expected -> request.addKeys(ModelWire.encode(expected.key()))
                 .addCutsBuilder()
-                .setDataset(duty.dataset().id().toString())
-                .setHalo(ModelWire.encode(duty.batch().halo())));
+                .setDataset(expected.dataset().id().toString())
+                .setHalo(ModelWire.encode(expected.batch().halo())));
         Map<PieceKey, byte[]> unsynced = new LinkedHashMap<>();
         AtomicLong bytes = new AtomicLong();
         Consumer<CopiedPiece> receive = copy -> {
@@ -232,13 +232,13 @@ public final class PieceFetcher {
             }
             answers.accept(
                     List.of(index),
-                    () -> unsynced.put(duties.get(index).key(), copy.getPiece().toByteArray()));
+                    () -> unsynced.put(wanted.get(index).key(), copy.getPiece().toByteArray()));
             if (!node.equals(network.self())) {
                 (network.isAtThisSite(node) ? bytesWithinSite : bytesCrossSite)
                         .addAndGet(copy.getPiece().size());
             }
             copied.incrementAndGet();
-            if (bytes.addAndGet(copy.getPiece().size()) >= CopyWindow.BYTES_A_SYNC) {
+            if (bytes.addAndGet(copy.getPiece().size()) >= CopyWindow.BYTES_PER_SYNC) {
                 pieces.put(unsynced);
                 unsynced.clear();
                 bytes.set(0);
@@ -254,7 +254,7 @@ public final class PieceFetcher {
     }
 
     /** Whether this node is the one at its site to fetch a tile's pieces from afar, so that they cross only once. */
-    private boolean crossesFor(Tile tile) {
+    private boolean fetchesForSite(Tile tile) {
         TileMap map = catalog.tileMap();
         return Stream.concat(map.holders(tile).stream(), map.moves().getOrDefault(map.slotOf(tile), List.of()).stream())
                 .filter(node -> network.isAtThisSite(node) && !network.isSuspect(node))
@@ -270,7 +270,7 @@ public final class PieceFetcher {
     }
 
     private void tryToBuildSupplements(SupplementGroup group, Runnable onOversized) {
-        PieceKey first = group.duties().getFirst().key();
+        PieceKey first = group.supplements().getFirst().key();
         if (!isWanted(group.dataset().id(), group.halo())) {
             return;
         }
@@ -278,10 +278,10 @@ public final class PieceFetcher {
         // A larger one's account grows.
         long expected = Math.min(2 * group.maxBytes(), MemoryBudget.MAINTENANCE_GUARANTEED_BYTES);
         try {
-            arriving.withAccount(cpu.maintenance(), expected, account -> account.run(() -> buildSupplements(group)));
+            inboundMemory.withAccount(cpu.maintenance(), expected, account -> account.run(() -> buildSupplements(group)));
         } catch (TrixelException e) {
             List<SupplementGroup> tiles = group.tileByTile();
-            if (tiles.size() > 1 && isLasting(e)) {
+            if (tiles.size() > 1 && isPermanent(e)) {
                 // One bad source would otherwise fail the same group in every round.
                 tiles.forEach(tile -> tryToBuildSupplements(tile, onOversized));
                 return;
@@ -293,12 +293,12 @@ public final class PieceFetcher {
         }
     }
 
-    private static boolean isLasting(TrixelException failure) {
+    private static boolean isPermanent(TrixelException failure) {
         return failure.code().isRefusal() || failure.code() == ErrorCode.INTERNAL;
     }
 
     /** As if it took the whole of every piece that it draws on. */
-    private long maxSupplementBytes(ExpectedPieces.Duty supplement) {
+    private long maxSupplementBytes(ExpectedPiece supplement) {
         long sources = HaloExchange.sources(
                         supplement.dataset(),
                         supplement.batch(),
@@ -312,14 +312,14 @@ public final class PieceFetcher {
     private void buildSupplements(SupplementGroup group) {
         Map<Tile, GatheredSupplements> gathered =
                 exchange.gatherAll(group.dataset(), group.targets(), group.halo(), new JobTrafficCounter(network));
-        List<PieceKey> whole = group.duties().stream()
-                .map(ExpectedPieces.Duty::key)
+        List<PieceKey> whole = group.supplements().stream()
+                .map(ExpectedPiece::key)
                 .filter(key -> gathered.get(key.tile()).isWhole())
                 .toList();
-        if (whole.size() < group.duties().size()) {
+        if (whole.size() < group.supplements().size()) {
             LOG.info(
                     "Cannot build {} halo supplements of '{}' now: no node has some of their cells",
-                    group.duties().size() - whole.size(),
+                    group.supplements().size() - whole.size(),
                     group.dataset().name());
         }
         Map<PieceKey, byte[]> supplements = new LinkedHashMap<>();
@@ -363,9 +363,9 @@ public final class PieceFetcher {
     }
 
     public void serve(Member caller, CopyRequest request, Consumer<CopiedPieces> replies) {
-        boolean near = network.isAtThisSite(caller);
+        boolean isSameSite = network.isAtThisSite(caller);
         ReplyBatcher<CopiedPiece> copies = new ReplyBatcher<>(some -> {
-            if (!near) {
+            if (!isSameSite) {
                 long bytes =
                         some.stream().mapToLong(copy -> copy.getPiece().size()).sum();
                 InterruptibleWaits.sleep(network.linkBudget().reserve(caller.site(), bytes));
@@ -374,7 +374,7 @@ public final class PieceFetcher {
         });
         work.runEach(
                 request.getKeysCount(),
-                item -> offer(ModelWire.decode(request.getKeys(item)), request.getCuts(item), near),
+                item -> offer(ModelWire.decode(request.getKeys(item)), request.getCuts(item), isSameSite),
                 (offer, item) ->
                         offer.ifPresent(copy -> copies.add(copy.setItem(item).build())));
         copies.flush();
@@ -386,12 +386,12 @@ public final class PieceFetcher {
                 .forEach(onUncuttable);
     }
 
-    private Optional<CopiedPiece.Builder> offer(PieceKey key, CutProto cut, boolean near) {
+    private Optional<CopiedPiece.Builder> offer(PieceKey key, CutProto cut, boolean isSameSite) {
         // Before reading, since the piece may arrive in between.
-        boolean onItsWay = near && crossing.contains(key);
+        boolean onItsWay = isSameSite && crossSiteInFlight.contains(key);
         Optional<byte[]> held = key.supplement().equals(Halo.NONE)
                 ? pieces.readCharged(key).or(() -> cut(key, cut))
-                : pieces.readCharged(key, near ? MAX_COPIED_SUPPLEMENT_BYTES : MAX_CROSSING_SUPPLEMENT_BYTES);
+                : pieces.readCharged(key, isSameSite ? MAX_COPIED_SUPPLEMENT_BYTES : MAX_CROSS_SITE_SUPPLEMENT_BYTES);
         return held.map(piece -> CopiedPiece.newBuilder().setPiece(UnsafeByteOperations.unsafeWrap(piece)))
                 .or(() -> onItsWay ? Optional.of(CopiedPiece.newBuilder().setOnItsWay(true)) : Optional.empty());
     }

@@ -16,10 +16,10 @@ import org.trixel.node.rpc.ReplicaLocator;
  * @param mayCross whether this node may fetch a tile's pieces from other sites
  */
 record PieceSources(PeerNetwork network, TileMap map, Predicate<Tile> mayCross)
-        implements ReplicaLocator<ExpectedPieces.Duty> {
+        implements ReplicaLocator<ExpectedPiece> {
     @Override
-    public List<Member> holders(ExpectedPieces.Duty duty) {
-        Tile tile = duty.key().tile();
+    public List<Member> holders(ExpectedPiece expected) {
+        Tile tile = expected.key().tile();
         List<Tile> lineage = map.lineage(tile);
         Tile whole = lineage.isEmpty() || map.isLeaf(tile) ? tile : lineage.getFirst();
         // When a slot moves to another site, the second holder there copies from the first.
@@ -27,14 +27,14 @@ record PieceSources(PeerNetwork network, TileMap map, Predicate<Tile> mayCross)
                         map.holders(whole).stream(), map.moves().getOrDefault(map.slotOf(tile), List.of()).stream())
                 .distinct();
         // This node lacks the piece, so it is a source only if it can cut it.
-        boolean canBeCut = !duty.isSupplement() && !lineage.isEmpty();
+        boolean canBeCut = !expected.isSupplement() && !lineage.isEmpty();
         return reachable(tile, holders.filter(node -> canBeCut || !node.equals(network.self())));
     }
 
     @Override
-    public Collection<Member> handoffNodes(ExpectedPieces.Duty duty) {
-        Tile tile = duty.key().tile();
-        return reachable(tile, duty.batch().handoffNodes(tile).stream());
+    public Collection<Member> handoffNodes(ExpectedPiece expected) {
+        Tile tile = expected.key().tile();
+        return reachable(tile, expected.batch().handoffNodes(tile).stream());
     }
 
     private List<Member> reachable(Tile tile, Stream<Member> nodes) {

@@ -42,12 +42,12 @@ public final class RepairService implements AutoCloseable {
     private final Semaphore fetchDue = new Semaphore(0);
 
     /** While pieces keep coming, this node leaves to its twins the pieces that they will fetch from other sites. */
-    private final IdleTimeout forTwins = new IdleTimeout(Duration.ofSeconds(15));
+    private final IdleTimeout sitePeerTimeout = new IdleTimeout(Duration.ofSeconds(15));
 
     private final List<Thread> threads;
 
     /** Being fetched. The gaps learn of them only when all have come, which may take minutes. */
-    private volatile List<ExpectedPieces.Duty> underWay = List.of();
+    private volatile List<ExpectedPiece> inFlight = List.of();
 
     public RepairService(
             Member self,
@@ -68,9 +68,9 @@ public final class RepairService implements AutoCloseable {
         pieces.onLoss(antiEntropyScan::noteLoss);
         Scrubber scrubber = new Scrubber(expectedPieces, pieces, replay, this::review);
         threads = List.of(
-                loop("survey", hold, () -> whenDue(antiEntropyScan.due(), antiEntropyScan::run)),
-                loop("refill", hold, () -> whenDue(fetchDue, this::fetch)),
-                loop("scrub", hold, scrubber::restAndScrub));
+                loop("anti-entropy-scan", hold, () -> whenDue(antiEntropyScan.due(), antiEntropyScan::run)),
+                loop("re-replication", hold, () -> whenDue(fetchDue, this::fetch)),
+                loop("scrubber", hold, scrubber::restAndScrub));
     }
 
     /** The pieces that this node lacks at a version; empty if it cannot tell in time. */
@@ -89,10 +89,10 @@ public final class RepairService implements AutoCloseable {
 
     /** How many it lacks that only pending changes of the map need. */
     public long piecesAwaited() {
-        long reviewed = missingPieces.piecesAhead();
+        long reviewed = missingPieces.pendingPieces();
         return reviewed
-                - underWay.stream()
-                        .filter(duty -> duty.isAhead() && pieces.has(duty.key()))
+                - inFlight.stream()
+                        .filter(expected -> expected.isPending() && pieces.has(expected.key()))
                         .count();
     }
 
@@ -112,7 +112,7 @@ public final class RepairService implements AutoCloseable {
                 supplements -> store(supplements, round, name, halo));
     }
 
-    private void store(List<ExpectedPieces.Duty> supplements, int round, String name, Halo halo) {
+    private void store(List<ExpectedPiece> supplements, int round, String name, Halo halo) {
         pieceFetcher.backfill(supplements, round, () -> {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
@@ -127,41 +127,41 @@ public final class RepairService implements AutoCloseable {
 
     private void review(DatasetId dataset, StoredBatch batch) {
         if (missingPieces.isEmpty()) {
-            forTwins.progressed();
+            sitePeerTimeout.progressed();
         }
         if (missingPieces.review(dataset, batch)) {
             fetchDue.release();
         }
     }
 
-    private ExpectedPiecePages newOrder() {
-        boolean waitsForTwins = !forTwins.isOver();
-        return new ExpectedPiecePages(lacking -> fetch(lacking, waitsForTwins), missingPieces::review);
+    private ExpectedPiecePages newPages() {
+        boolean defersToSitePeer = !sitePeerTimeout.isOver();
+        return new ExpectedPiecePages(missing -> fetch(missing, defersToSitePeer), missingPieces::review);
     }
 
-    private void fetch(List<ExpectedPieces.Duty> lacking, boolean waitsForTwins) {
-        underWay = lacking;
-        pieceFetcher.fetch(lacking, waitsForTwins);
-        if (lacking.stream().anyMatch(duty -> pieces.has(duty.key()))) {
-            forTwins.progressed();
+    private void fetch(List<ExpectedPiece> missing, boolean defersToSitePeer) {
+        inFlight = missing;
+        pieceFetcher.fetch(missing, defersToSitePeer);
+        if (missing.stream().anyMatch(expected -> pieces.has(expected.key()))) {
+            sitePeerTimeout.progressed();
         }
-        underWay = List.of();
+        inFlight = List.of();
     }
 
-    private Stream<ExpectedPieces.Duty> lacking(Stream<ExpectedPieces.Duty> wanted) {
-        return wanted.filter(duty -> !pieces.has(duty.key()));
+    private Stream<ExpectedPiece> missing(Stream<ExpectedPiece> wanted) {
+        return wanted.filter(expected -> !pieces.has(expected.key()));
     }
 
     private void fetch() {
         // All pieces come before any halo supplement, since only they are at risk.
-        ExpectedPiecePages ofPieces = newOrder();
+        ExpectedPiecePages ofPieces = newPages();
         missingPieces.forEachBatch(
-                (dataset, batch) -> ofPieces.add(dataset, batch, lacking(expectedPieces.pieces(dataset, batch))));
+                (dataset, batch) -> ofPieces.add(dataset, batch, missing(expectedPieces.pieces(dataset, batch))));
         ofPieces.flush();
-        ExpectedPiecePages ofSupplements = newOrder();
+        ExpectedPiecePages ofSupplements = newPages();
         missingPieces.forEachBatch((dataset, batch) -> {
             if (expectedPieces.hasSupplements(dataset, batch)) {
-                ofSupplements.add(dataset, batch, lacking(expectedPieces.supplements(dataset, batch)));
+                ofSupplements.add(dataset, batch, missing(expectedPieces.supplements(dataset, batch)));
             }
         });
         ofSupplements.flush();
@@ -199,7 +199,7 @@ public final class RepairService implements AutoCloseable {
     private static void pauseAfter(String name, RuntimeException failure) {
         try {
             InterruptibleWaits.sleep(RETRY_PAUSE);
-            LOG.warn("The {} failed, and will be tried again", name, failure);
+            LOG.warn("A round of {} failed, and will be tried again", name, failure);
         } catch (TrixelException _) {
             // The node is stopping, which is also why the round failed.
         }

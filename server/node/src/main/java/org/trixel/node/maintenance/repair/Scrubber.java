@@ -13,14 +13,14 @@ import org.trixel.protocol.rpc.Stopwatch;
 /** Reads every piece now and then, slowly, so that rot is repaired before the other copies have rotted too. */
 final class Scrubber {
     /** About a percent of a core, and a terabyte in three days. */
-    private static final long BYTES_A_SECOND = 4 << 20;
+    private static final long BYTES_PER_SECOND = 4 << 20;
     /** A seek is charged as this many bytes. */
     private static final long SEEK_BYTES = 4 << 10;
 
     /** Waking up costs more than reading a small piece does. */
     private static final long MIN_BYTES_BETWEEN_PAUSES = 256 << 10;
 
-    private static final int REST_TO_PASS = 20;
+    private static final int REST_TO_PASS_RATIO = 20;
     private static final Duration MIN_REST = Duration.ofSeconds(20);
     private static final Duration MAX_REST = Duration.ofDays(1);
     /** A test raises it, so that nothing but its job can find damage. */
@@ -51,20 +51,20 @@ final class Scrubber {
         Stopwatch pass = new Stopwatch();
         expectedPieces.forEachBatchAfter(0, this::scrub);
         rest = Comparators.min(
-                MAX_REST, pass.elapsed().multipliedBy(REST_TO_PASS).plus(MIN_REST));
+                MAX_REST, pass.elapsed().multipliedBy(REST_TO_PASS_RATIO).plus(MIN_REST));
     }
 
     private void scrub(DatasetId dataset, StoredBatch batch) {
-        if (expectedPieces.all(dataset, batch).filter(duty -> !isIntact(duty)).count() > 0) {
+        if (expectedPieces.all(dataset, batch).filter(expected -> !isIntact(expected)).count() > 0) {
             onAbsent.accept(dataset, batch);
         }
     }
 
-    private boolean isIntact(ExpectedPieces.Duty duty) {
-        Optional<Integer> length = pieces.verify(duty.key());
+    private boolean isIntact(ExpectedPiece expected) {
+        Optional<Integer> length = pieces.verify(expected.key());
         bytesSincePause += SEEK_BYTES + length.orElse(0);
         if (bytesSincePause >= MIN_BYTES_BETWEEN_PAUSES) {
-            InterruptibleWaits.sleep(Duration.ofSeconds(bytesSincePause).dividedBy(BYTES_A_SECOND));
+            InterruptibleWaits.sleep(Duration.ofSeconds(bytesSincePause).dividedBy(BYTES_PER_SECOND));
             bytesSincePause = 0;
         }
         return length.isPresent();

@@ -13,7 +13,7 @@ import org.trixel.model.tile.Tile;
 /** Cancels a split whose child cannot be cut. Every holder would fail alike, so the first to find out does it. */
 public record SplitCanceller(Catalog catalog) {
     private static final Logger LOG = LoggerFactory.getLogger(SplitCanceller.class);
-    private static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
 
     /** Does nothing unless the tile is a child of a pending split. */
     public void cancelSplitInto(Tile child) {
@@ -28,7 +28,7 @@ public record SplitCanceller(Catalog catalog) {
                     pending.getFirst().tile(),
                     child);
             try {
-                catalog.tileMapWriter().cancel(List.of(), pending, CATALOG_WAIT);
+                catalog.tileMapWriter().cancel(List.of(), pending, CATALOG_TIMEOUT);
             } catch (TrixelException e) {
                 LOG.info("The split will be cancelled when that piece is next asked for: {}", e.getMessage());
             }

@@ -14,7 +14,7 @@ import org.trixel.node.rpc.ReplicaLocator;
  * form a tree: one gathers it, one at each other site copies that, and the rest copy within their sites. Nodes that
  * disagree about the tree only gather more often.
  */
-record SupplementDonors(PeerNetwork network, TileMap map) implements ReplicaLocator<ExpectedPieces.Duty> {
+record SupplementDonors(PeerNetwork network, TileMap map) implements ReplicaLocator<ExpectedPiece> {
     /** The depth of the tree. A widening takes one round for each level. */
     static final int ROUNDS = 3;
 
@@ -40,12 +40,12 @@ record SupplementDonors(PeerNetwork network, TileMap map) implements ReplicaLoca
     }
 
     @Override
-    public List<Member> holders(ExpectedPieces.Duty supplement) {
+    public List<Member> holders(ExpectedPiece supplement) {
         return donorOf(supplement.key().tile()).stream().toList();
     }
 
     @Override
-    public Collection<Member> handoffNodes(ExpectedPieces.Duty supplement) {
+    public Collection<Member> handoffNodes(ExpectedPiece supplement) {
         return List.of();
     }
 }

@@ -21,7 +21,7 @@ import org.trixel.node.data.HaloExchange;
  *
  * @param maxBytes what all of them are expected to take, at most
  */
-record SupplementGroup(List<ExpectedPieces.Duty> duties, long maxBytes) {
+record SupplementGroup(List<ExpectedPiece> supplements, long maxBytes) {
     /** Each may name a few hundred source tiles. */
     private static final int MAX_SUPPLEMENTS = 256;
 
@@ -29,17 +29,17 @@ record SupplementGroup(List<ExpectedPieces.Duty> duties, long maxBytes) {
     private static final long MAX_BYTES_OF_SEVERAL_TILES = 2 << 20;
 
     static List<SupplementGroup> of(
-            List<ExpectedPieces.Duty> supplements, ToLongFunction<ExpectedPieces.Duty> maxBytesOf) {
+            List<ExpectedPiece> supplements, ToLongFunction<ExpectedPiece> maxBytesOf) {
         List<SupplementGroup> groups = new ArrayList<>();
-        for (List<ExpectedPieces.Duty> alike : grouped(
+        for (List<ExpectedPiece> alike : grouped(
                 supplements,
                 supplement ->
                         List.of(supplement.dataset().id(), supplement.key().supplement()))) {
             SupplementGroup open = new SupplementGroup(List.of(), 0);
-            for (List<ExpectedPieces.Duty> ofTile : byTile(alike)) {
+            for (List<ExpectedPiece> ofTile : byTile(alike)) {
                 SupplementGroup next = new SupplementGroup(
                         ofTile, ofTile.stream().mapToLong(maxBytesOf).sum());
-                if (open.duties.isEmpty() || open.hasRoomFor(next)) {
+                if (open.supplements.isEmpty() || open.hasRoomFor(next)) {
                     open = open.with(next);
                 } else {
                     groups.add(open);
@@ -52,9 +52,9 @@ record SupplementGroup(List<ExpectedPieces.Duty> duties, long maxBytes) {
     }
 
     /** A tile with many or large batches has several lists, so that each stays within the limit for one tile. */
-    private static List<List<ExpectedPieces.Duty>> byTile(List<ExpectedPieces.Duty> supplements) {
-        List<List<ExpectedPieces.Duty>> lists = new ArrayList<>();
-        for (List<ExpectedPieces.Duty> ofTile :
+    private static List<List<ExpectedPiece>> byTile(List<ExpectedPiece> supplements) {
+        List<List<ExpectedPiece>> lists = new ArrayList<>();
+        for (List<ExpectedPiece> ofTile :
                 grouped(supplements, supplement -> supplement.key().tile())) {
             long largestBatch = ofTile.stream()
                     .mapToLong(supplement -> supplement.batch().bytes())
@@ -67,46 +67,46 @@ record SupplementGroup(List<ExpectedPieces.Duty> duties, long maxBytes) {
         return lists;
     }
 
-    private static Collection<List<ExpectedPieces.Duty>> grouped(
-            List<ExpectedPieces.Duty> supplements, Function<ExpectedPieces.Duty, ?> key) {
+    private static Collection<List<ExpectedPiece>> grouped(
+            List<ExpectedPiece> supplements, Function<ExpectedPiece, ?> key) {
         return supplements.stream()
                 .collect(groupingBy(key, LinkedHashMap::new, toList()))
                 .values();
     }
 
     private boolean hasRoomFor(SupplementGroup next) {
-        return duties.size() + next.duties.size() <= MAX_SUPPLEMENTS
+        return supplements.size() + next.supplements.size() <= MAX_SUPPLEMENTS
                 && maxBytes + next.maxBytes <= MAX_BYTES_OF_SEVERAL_TILES
-                && !duties.getLast()
+                && !supplements.getLast()
                         .key()
                         .tile()
-                        .equals(next.duties.getFirst().key().tile());
+                        .equals(next.supplements.getFirst().key().tile());
     }
 
     private SupplementGroup with(SupplementGroup next) {
         return new SupplementGroup(
-                Stream.concat(duties.stream(), next.duties.stream()).toList(), maxBytes + next.maxBytes);
+                Stream.concat(supplements.stream(), next.supplements.stream()).toList(), maxBytes + next.maxBytes);
     }
 
     List<SupplementGroup> tileByTile() {
-        return grouped(duties, supplement -> supplement.key().tile()).stream()
+        return grouped(supplements, supplement -> supplement.key().tile()).stream()
                 .map(ofTile -> new SupplementGroup(ofTile, maxBytes))
                 .toList();
     }
 
     Dataset dataset() {
-        return duties.getFirst().dataset();
+        return supplements.getFirst().dataset();
     }
 
     Halo halo() {
-        return duties.getFirst().key().supplement();
+        return supplements.getFirst().key().supplement();
     }
 
     List<HaloExchange.Target> targets() {
-        return grouped(duties, supplement -> supplement.key().tile()).stream()
+        return grouped(supplements, supplement -> supplement.key().tile()).stream()
                 .map(ofTile -> new HaloExchange.Target(
                         ofTile.getFirst().key().tile(),
-                        ofTile.stream().map(ExpectedPieces.Duty::batch).toList()))
+                        ofTile.stream().map(ExpectedPiece::batch).toList()))
                 .toList();
     }
 }

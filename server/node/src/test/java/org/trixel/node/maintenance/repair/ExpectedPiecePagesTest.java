@@ -20,11 +20,11 @@ class ExpectedPiecePagesTest {
     @Test
     void aBatchThatFillsSeveralPagesIsDoneWithAfterTheLast() {
         add("small", 1, 0);
-        add("large", 2 * ExpectedPiecePages.MAX_DUTIES, 0);
+        add("large", 2 * ExpectedPiecePages.MAX_PIECES, 0);
         pages.flush();
 
         assertThat(events)
-                .containsExactly(ExpectedPiecePages.MAX_DUTIES, "small", ExpectedPiecePages.MAX_DUTIES, 1, "large");
+                .containsExactly(ExpectedPiecePages.MAX_PIECES, "small", ExpectedPiecePages.MAX_PIECES, 1, "large");
     }
 
     @Test
@@ -38,19 +38,19 @@ class ExpectedPiecePagesTest {
 
     @Test
     void batchesThatLackNothingAreNotKeptForEver() {
-        for (int batch = 0; batch < ExpectedPiecePages.MAX_DUTIES; batch++) {
+        for (int batch = 0; batch < ExpectedPiecePages.MAX_PIECES; batch++) {
             add("whole", 0, 0);
         }
 
-        assertThat(events).hasSize(ExpectedPiecePages.MAX_DUTIES).containsOnly("whole");
+        assertThat(events).hasSize(ExpectedPiecePages.MAX_PIECES).containsOnly("whole");
     }
 
-    private void add(String name, int duties, int heapBytes) {
+    private void add(String name, int pieces, int heapBytes) {
         StoredBatch batch = Reflection.newProxy(StoredBatch.class, (_, _, _) -> heapBytes);
         pages.add(
                 new DatasetId(name, 0),
                 batch,
-                Stream.generate(() -> new ExpectedPieces.Duty(null, batch, null, 0, false))
-                        .limit(duties));
+                Stream.generate(() -> new ExpectedPiece(null, batch, null, 0, false))
+                        .limit(pieces));
     }
 }

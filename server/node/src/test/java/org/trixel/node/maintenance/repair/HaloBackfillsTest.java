@@ -97,7 +97,7 @@ class HaloBackfillsTest {
         assertThat(loaded).as("once the others have given their turns back").hasValue(BATCHES);
     }
 
-    private void run(Consumer<List<ExpectedPieces.Duty>> gather) {
+    private void run(Consumer<List<ExpectedPiece>> gather) {
         backfills.run(DATASET, WIDER, () -> true, gather);
     }
 

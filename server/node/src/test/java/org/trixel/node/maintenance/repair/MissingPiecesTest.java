@@ -73,7 +73,7 @@ class MissingPiecesTest {
     void eachPeriodInReachHasOneSupplement() {
         assertThat(expectedPieces
                         .supplements(new DatasetId("rain", 0), batch)
-                        .map(duty -> duty.key().tile())
+                        .map(expected -> expected.key().tile())
                         .filter(tile -> tile.trixel().equals(TRIXEL))
                         .map(tile -> tile.period().start() / BUCKET))
                 .containsExactlyElementsOf(
@@ -85,11 +85,11 @@ class MissingPiecesTest {
     @Test
     void whatABatchLacksIsCountedWithoutBeingKept() {
         long count = expectedPieces.all(new DatasetId("rain", 0), batch).count();
-        List<WeakReference<PieceKey>> lacking = new ArrayList<>();
+        List<WeakReference<PieceKey>> missing = new ArrayList<>();
         MissingPieces missingPieces = new MissingPieces(expectedPieces, key -> {
-            if (lacking.add(new WeakReference<>(key)) && lacking.size() == count) {
+            if (missing.add(new WeakReference<>(key)) && missing.size() == count) {
                 System.gc();
-                assertThat(lacking.getFirst().get()).isNull();
+                assertThat(missing.getFirst().get()).isNull();
             }
             return false;
         });

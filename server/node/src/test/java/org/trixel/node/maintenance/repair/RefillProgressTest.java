@@ -110,7 +110,7 @@ class RefillProgressTest {
                         .build());
         PieceKey key = new PieceKey(BATCH, tile(128));
 
-        pieceFetcher.fetch(List.of(dutyOf(key, Batch.MAX_PIECE_BYTES)), /* waitsForTwins= */ false);
+        pieceFetcher.fetch(List.of(expectedOf(key, Batch.MAX_PIECE_BYTES)), /* defersToSitePeer= */ false);
 
         assertThat(store.has(key)).isTrue();
     }
@@ -158,8 +158,8 @@ class RefillProgressTest {
         isUnreadable = _ -> true;
         PieceKey supplement = new PieceKey(BATCH, tile(128), WIDER);
 
-        pieceFetcher.backfill(List.of(dutyOf(supplement, 1)), 0, () -> {});
-        assertThatThrownBy(() -> pieceFetcher.backfill(List.of(dutyOf(supplement, 8 << 20)), 0, () -> {}))
+        pieceFetcher.backfill(List.of(expectedOf(supplement, 1)), 0, () -> {});
+        assertThatThrownBy(() -> pieceFetcher.backfill(List.of(expectedOf(supplement, 8 << 20)), 0, () -> {}))
                 .hasMessageContaining("stays pending");
     }
 
@@ -197,7 +197,7 @@ class RefillProgressTest {
                 .mapToObj(trixel -> new PieceKey(BATCH, tile(trixel), WIDER))
                 .toList();
         pieceFetcher.gather(
-                supplements.stream().map(key -> dutyOf(key, pieceBytes)).toList(), () -> {});
+                supplements.stream().map(key -> expectedOf(key, pieceBytes)).toList(), () -> {});
         return supplements.stream().filter(store::has).map(PieceKey::tile).toList();
     }
 
@@ -215,8 +215,8 @@ class RefillProgressTest {
         return new Tile(new Trixel(trixel), PERIOD);
     }
 
-    private static ExpectedPieces.Duty dutyOf(PieceKey key, long pieceBytes) {
-        return new ExpectedPieces.Duty(DATASET, batchOf(pieceBytes), key, 0, false);
+    private static ExpectedPiece expectedOf(PieceKey key, long pieceBytes) {
+        return new ExpectedPiece(DATASET, batchOf(pieceBytes), key, 0, false);
     }
 
     private static StoredBatch batchOf(long pieceBytes) {

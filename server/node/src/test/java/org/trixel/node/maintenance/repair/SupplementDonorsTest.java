@@ -44,7 +44,7 @@ class SupplementDonorsTest {
     void everyLiveNodesDonorIsALiveHolderOfAnEarlierRound() {
         Set<Member> down = Set.of(NODES.get(0), NODES.get(1), NODES.get(7));
         for (Tile tile : TILES) {
-            ExpectedPieces.Duty supplement = new ExpectedPieces.Duty(
+            ExpectedPiece supplement = new ExpectedPiece(
                     null, null, new PieceKey(new BatchId(UUID.randomUUID(), 0), tile), 0, false);
             // Not only holders: every node keeps timeless tiles, and those that are moving to it.
             NODES.stream().filter(node -> !down.contains(node)).forEach(node -> {
