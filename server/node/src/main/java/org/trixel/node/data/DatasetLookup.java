@@ -20,19 +20,23 @@ import org.trixel.protocol.v1.DatasetList;
 import org.trixel.protocol.v1.DatasetProto;
 import org.trixel.protocol.v1.DescribeRequest;
 
-/** Looks up datasets in a catalog view that may be behind. */
+/**
+ * Looks up datasets in this node's replica of the catalog, which may lag behind the leader. Before it reports a dataset
+ * as unknown it catches up, so a dataset that was just created through another node is always found. It also serves the
+ * clients' {@code DescribeDatasets} call. Thread-safe.
+ */
 public final class DatasetLookup {
-    /** Of the datasets in one reply, unless it has just one. */
+    /** The limit on the datasets in one reply. A single larger dataset gets a reply to itself. */
     private static final long MAX_PAGE_BYTES = 4 << 20;
 
-    /** Each takes look-ups on disk, and objects that replies cannot share. */
+    /** Each description takes look-ups on disk, and objects that replies cannot share. */
     private static final int MAX_PAGE_DATASETS = 200;
 
     private static final int MAX_NAMES_SUGGESTED = 50;
 
     private final Catalog catalog;
 
-    /** All the replies in hand share one message for a dataset, since that may have megabytes. */
+    /** All replies in flight share one message for a dataset, since that message may take megabytes. */
     private final LoadingCache<Dataset, DatasetProto> messages = Caffeine.newBuilder()
             .executor(Runnable::run)
             .weakKeys()
@@ -43,7 +47,10 @@ public final class DatasetLookup {
         this.catalog = catalog;
     }
 
-    /** Says "none" only after catching up. Its halo may be out of date, and it may have been dropped. */
+    /**
+     * Returns empty only after catching up with the catalog. A dataset that is found may be stale: its halo may have
+     * changed, or it may have been dropped.
+     */
     public Optional<Dataset> find(String name, Duration timeout) {
         return catalog.view().dataset(name).or(() -> {
             catalog.sync(timeout);
@@ -51,7 +58,7 @@ public final class DatasetLookup {
         });
     }
 
-    /** A dropped dataset too, for as long as a job may read it. */
+    /** Finds a dropped dataset too, for as long as a job may read it. */
     public Dataset requireById(DatasetId id, Duration timeout) {
         return catalog.view()
                 .datasetById(id)
@@ -78,7 +85,10 @@ public final class DatasetLookup {
         });
     }
 
-    /** As of now, with all that was acknowledged before this call, unless the request allows a stale answer. */
+    /**
+     * Describes one dataset, or a page of all of them. The answer reflects everything that was acknowledged before this
+     * call, unless the request allows a stale one.
+     */
     public DatasetList.Builder describe(DescribeRequest request) {
         String nameOrEmpty = request.getDataset();
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());

@@ -15,9 +15,13 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 
-/** What a {@link HaloExchange} has fetched for one tile. Not thread-safe. */
+/**
+ * The halo supplements that a {@link HaloExchange} has fetched for one tile: for each batch, one part from each
+ * neighbouring tile that had cells in reach. It also records whether any neighbour could not be read, in which case it
+ * refuses to give out the parts. Not thread-safe.
+ */
 public final class GatheredSupplements {
-    /** Its array's header and its place in a list, and the objects of its header once it is opened. */
+    /** The heap overhead of a part: its array's header, its place in a list, and its parsed piece header. */
     static final int BYTES_PER_PART = 1024;
 
     private final Dataset dataset;
@@ -54,7 +58,7 @@ public final class GatheredSupplements {
         lacking = source;
     }
 
-    /** As much as was charged for it. */
+    /** The bytes that were charged to the memory account for the parts. */
     public long heapBytes() {
         return bytes
                 + BYTES_PER_PART * parts.values().stream().mapToLong(List::size).sum();
@@ -64,7 +68,10 @@ public final class GatheredSupplements {
         return lacking == null;
     }
 
-    /** Each batch's halo supplement in parts. Fails with {@link ErrorCode#DATA_UNAVAILABLE} unless all sources have answered. */
+    /**
+     * Returns each batch's halo supplement, in parts. Fails with {@link ErrorCode#DATA_UNAVAILABLE} unless all sources
+     * have answered.
+     */
     public Map<BatchId, List<byte[]>> parts() {
         if (lacking != null) {
             throw new TrixelException(

@@ -1,5 +1,7 @@
 package org.trixel.node.data;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterators;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,11 +44,16 @@ import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.PeersGrpc;
 
 /**
- * Gathers the halo cells that a batch was not cut with, from the tiles that own them. A job with {@code halo:
- * exchange} uses the halo supplement once; a widening stores it.
+ * Halo exchange: fetches the cells around a tile from the neighbouring tiles that own them. A piece already contains
+ * the halo that its dataset had at the ingest, so this is needed only for cells beyond that, the <em>halo
+ * supplement</em>. A scan fetches one for a job with {@code halo: exchange} and uses it once; repair fetches and stores
+ * one when a dataset's halo is widened.
+ *
+ * <p>This class is both ends of the {@code Extract} call: {@link #gather} and {@link #gatherAll} ask the neighbours'
+ * holders, and {@link #extract} answers from this node's pieces. Thread-safe.
  */
 public final class HaloExchange {
-    /** A halo supplement is held in memory, and several are gathered at once. */
+    /** The limit on one tile's supplements. They are held in memory, and several tiles' are gathered at once. */
     public static final long MAX_SUPPLEMENT_BYTES = 64L << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(HaloExchange.class);
@@ -82,8 +90,8 @@ public final class HaloExchange {
     }
 
     /**
-     * The batch's base tiles that may own cells within the halo of a target: the target's own too, if it was split from
-     * that. With none, its halo supplement is empty.
+     * Returns the batch's base tiles that may own cells within the halo of a target. They include the base tile that
+     * the target was split from, if any. If there are none, the target's supplement is empty.
      */
     public static Stream<Tile> sources(Dataset dataset, StoredBatch batch, Tile target, Halo halo, Tiling tiling) {
         Trixel base = tiling.baseOf(target).trixel();
@@ -108,8 +116,9 @@ public final class HaloExchange {
     }
 
     /**
-     * As {@link #gatherAll}, for a job. It fails with {@link ErrorCode#DATA_UNAVAILABLE} if the halo supplements are too large to hold
-     * together but are within the dataset's halo: repair is storing them, and another holder may have them.
+     * As {@link #gatherAll}, for a job. If the supplements are too large to hold together but lie within the dataset's
+     * halo, it fails with {@link ErrorCode#DATA_UNAVAILABLE}, so that the scan is retried: repair is storing them here,
+     * and another holder may have them already.
      */
     public Map<Tile, GatheredSupplements> gather(
             Dataset dataset, List<Target> targets, Halo halo, JobTrafficCounter jobTrafficCounter) {
@@ -127,7 +136,7 @@ public final class HaloExchange {
         }
     }
 
-    /** What a target's halo supplements are expected to take at most: the whole of every piece that they draw on. */
+    /** An upper estimate of the heap that a target's supplements take: the whole of every piece that they draw on. */
     public long maxHeapBytes(Dataset dataset, Target target, Halo halo) {
         Tiling tiling = catalog.tileMap().tiling();
         return target.batches().stream()
@@ -137,7 +146,10 @@ public final class HaloExchange {
                 .sum();
     }
 
-    /** The targets, whose tiles must differ, share their calls. One whose cells cannot be had does not fail the others. */
+    /**
+     * Gathers the supplements of several targets, whose tiles must differ, in shared calls. The result has an entry for
+     * every target. A target whose cells are unavailable is marked incomplete, and does not fail the others.
+     */
     public Map<Tile, GatheredSupplements> gatherAll(
             Dataset dataset, List<Target> targets, Halo halo, JobTrafficCounter jobTrafficCounter) {
         Map<Tile, GatheredSupplements> supplements = new HashMap<>();
@@ -150,25 +162,26 @@ public final class HaloExchange {
                         .flatMap(batch -> sources(dataset, batch, target.tile(), halo, tiling)
                                 .map(tile -> new Source(batch, tile, target.tile())))
                         .iterator()));
+        Function<Source, GatheredSupplements> gatheredFor = source -> requireNonNull(supplements.get(source.target()));
         MemoryAccount account = MemoryAccount.current();
         ScatterGather.Task<Source> task = (node, items, answers) ->
                 jobTrafficCounter.ask(node, PeersGrpc.getExtractMethod(), request(dataset, halo, items), frame -> {
                     for (Answer answer : frame.getHalo().getAnswersList()) {
                         answers.accept(answer.getItemsList(), () -> {
                             Source source = items.get(answer.getItems(0));
-                            supplements.get(source.target()).add(source.batch().id(), answer.getContent(), account);
+                            gatheredFor.apply(source).add(source.batch().id(), answer.getContent(), account);
                         });
                     }
                 });
-        Iterator<Source> needed = Iterators.filter(
-                sources, source -> supplements.get(source.target()).isWhole());
+        Iterator<Source> needed =
+                Iterators.filter(sources, source -> gatheredFor.apply(source).isWhole());
         Iterators.partition(needed, MAX_SOURCES_AT_ONCE)
-                .forEachRemaining(some -> askForAll(some, task, dataset, halo, jobTrafficCounter)
-                        .forEach(lacking -> supplements.get(lacking.target()).noteLacking(lacking.tile())));
+                .forEachRemaining(page -> askForAll(page, task, dataset, halo, jobTrafficCounter)
+                        .forEach(missing -> gatheredFor.apply(missing).noteLacking(missing.tile())));
         return supplements;
     }
 
-    /** Returns those that no node has. */
+    /** Returns the sources that no node has. */
     private List<Source> askForAll(
             List<Source> sources,
             ScatterGather.Task<Source> task,
@@ -204,7 +217,10 @@ public final class HaloExchange {
         return request.build();
     }
 
-    /** Answers for each source piece that this node can read; with no content if none of its cells are in reach. */
+    /**
+     * Serves {@code Extract}: answers for each source piece that this node can read. An answer has no content if none
+     * of the piece's cells are in reach.
+     */
     public void extract(Member caller, ExtractRequest request, Consumer<JobFrame> replies) {
         Consumer<JobFrame.Builder> out = new JobTrafficCounter(network).replyingTo(caller, replies);
         Dataset dataset = datasets.requireById(DatasetId.parse(request.getDataset()), CATALOG_TIMEOUT);
@@ -214,8 +230,8 @@ public final class HaloExchange {
                 .flatMap(target -> target.getSourcesList().stream()
                         .map(source -> new Extraction(ModelWire.decode(source), ModelWire.decode(target.getTile()))))
                 .toList();
-        ReplyBatcher<Answer> answers = new ReplyBatcher<>(some ->
-                out.accept(JobFrame.newBuilder().setHalo(Answers.newBuilder().addAllAnswers(some))));
+        ReplyBatcher<Answer> answers = new ReplyBatcher<>(ready ->
+                out.accept(JobFrame.newBuilder().setHalo(Answers.newBuilder().addAllAnswers(ready))));
         work.runEach(
                 items.size(),
                 item -> tryToExtract(items.get(item), dataset, halo, tiling),

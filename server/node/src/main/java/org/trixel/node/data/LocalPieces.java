@@ -18,7 +18,14 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 
-/** This node's pieces. One that is absent or damaged fails whoever needs it: it never reads as empty. */
+/**
+ * The pieces on this node's disk, as scans, ingests and repair use them: a layer over the {@link PieceStore} that adds
+ * checksum verification and a cache of piece headers. A piece that fails a checksum is discarded, and {@link #onLoss}
+ * listeners are told, so that repair fetches a good copy.
+ *
+ * <p>A piece that is absent or corrupt never reads as a piece without cells: the caller gets an exception or an empty
+ * {@link Optional}. Thread-safe.
+ */
 public final class LocalPieces {
     private static final Logger LOG = LoggerFactory.getLogger(LocalPieces.class);
 
@@ -40,7 +47,7 @@ public final class LocalPieces {
         });
     }
 
-    /** Calls back when a piece was found damaged, and is now absent. */
+    /** Registers a listener for when a piece is discarded as corrupt, or the store has had to rebuild its index. */
     public void onLoss(Runnable listener) {
         lossListeners.add(listener);
     }
@@ -57,7 +64,10 @@ public final class LocalPieces {
         }
     }
 
-    /** Verifies the header. Whoever meets damage further in must call {@link #verify}, so that it is repaired. */
+    /**
+     * Opens a piece and verifies its header. A caller that meets corruption further in must call {@link #verify}, so
+     * that the piece is repaired.
+     */
     public Piece open(PieceKey key) {
         return open(key, Piece::open);
     }
@@ -72,16 +82,20 @@ public final class LocalPieces {
         }
     }
 
-    /** As {@link #open}, but quicker if it was opened lately. Whoever then fails to read it must {@link #forget} it. */
+    /**
+     * As {@link #open}, but takes the header from the cache if the piece was opened recently. A caller that then fails
+     * to read the piece must {@link #forget} it.
+     */
     public Piece openKnown(PieceKey key, Function<PieceBytes, Piece> opener) {
         return known.open(key, _ -> open(key, opener));
     }
 
+    /** Drops a piece's header from the cache. */
     public void forget(PieceKey key) {
         known.forget(key);
     }
 
-    /** The piece's length, if it is here and passes every check. A damaged one is discarded. */
+    /** Returns the piece's length, if it is here and passes every check. A corrupt piece is discarded. */
     public Optional<Integer> verify(PieceKey key) {
         return unlessLost(
                 key,
@@ -112,17 +126,22 @@ public final class LocalPieces {
         }
     }
 
-    /** As {@link #readIntact}, for a piece that is kept: it is first charged to the current account. */
+    /** As {@link #readIntact}, but first charges the piece's length to the current {@link MemoryAccount}. */
     public Optional<byte[]> readCharged(PieceKey key) {
         return readCharged(key, Integer.MAX_VALUE);
     }
 
-    /** Likewise, but a longer piece is not read, and counts as absent. */
+    /**
+     * As {@link #readCharged(PieceKey)}, but a piece longer than {@code maxBytes} is not read, and counts as absent.
+     */
     public Optional<byte[]> readCharged(PieceKey key, int maxBytes) {
         return readIntact(key, maxBytes, length -> MemoryAccount.current().add(MemoryUse.PIECES, length));
     }
 
-    /** Works on a piece without reading all of it. Empty if it is absent, or damaged where it was read. */
+    /**
+     * Applies a function to a piece without reading all of it. Returns empty if the piece is absent, or corrupt where
+     * it was read.
+     */
     public <T> Optional<T> read(PieceKey key, Function<Piece, T> work) {
         return unlessLost(key, () -> store.open(key).map(Piece::open).map(work));
     }

@@ -8,8 +8,9 @@ import org.trixel.model.tile.PieceKey;
 import org.trixel.piece.Piece;
 
 /**
- * The places and headers of the pieces that were lately opened; no cells. A key always names the same cells, and every
- * block is checked as it is read. So an entry that is out of date may make a read fail, but never makes it wrong.
+ * Caches the disk locations and parsed headers of recently opened pieces, but none of their cells, so that a repeated
+ * scan skips the index look-up and the parsing. A key always names the same cells, and every block is checksummed as it
+ * is read. So a stale entry may make a read fail, but never makes it wrong. Thread-safe.
  */
 final class PieceHeaderCache {
     private static final long MAX_BYTES = Math.max(1 << 20, Runtime.getRuntime().maxMemory() / 24);
@@ -23,9 +24,9 @@ final class PieceHeaderCache {
             .build();
 
     Piece open(PieceKey key, Function<PieceKey, Piece> fromDisk) {
-        Piece known = pieces.getIfPresent(key);
-        if (known != null) {
-            return known.reopen();
+        Piece cached = pieces.getIfPresent(key);
+        if (cached != null) {
+            return cached.reopen();
         }
         Piece piece = fromDisk.apply(key);
         if (piece.isWhole()) {

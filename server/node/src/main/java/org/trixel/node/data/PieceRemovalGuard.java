@@ -6,8 +6,12 @@ import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.CatalogView;
 
 /**
- * Keeps the sweeping of spare pieces in step with the tile map. A tile that has left this node may come back, and a
- * piece that was judged spare before that must not vanish after the node has said that it has it. Thread-safe.
+ * Prevents a race between sweeping and repair when the tile map changes. The sweeper removes the pieces of tiles that
+ * have left this node, but a tile may come back. A piece that an older map made surplus must not vanish after repair
+ * has counted it as present, or after the node has given a receipt for it.
+ *
+ * <p>So each such removal runs under a lock, and only if the map that it was judged by is still current. Repair and
+ * {@code ReceiptService} take their map under the same lock. Thread-safe.
  */
 public final class PieceRemovalGuard {
     private final CatalogView catalog;
@@ -19,7 +23,10 @@ public final class PieceRemovalGuard {
         surveyed = catalog.tileMap();
     }
 
-    /** Runs a removal only if the map that it was judged by is the current one, and the survey knows of that map. */
+    /**
+     * Runs a removal only if the map that it was judged by is the current one, and the anti-entropy scan has taken that
+     * map. Returns whether it ran.
+     */
     public boolean runIfStill(TileMap judgedBy, Runnable removal) {
         return locked(() -> {
             boolean isCurrent = judgedBy.index() == surveyed.index()
@@ -36,7 +43,7 @@ public final class PieceRemovalGuard {
         return locked(catalog::tileMap);
     }
 
-    /** The same, for the survey, which thus meets every map by which anything is removed. */
+    /** As {@link #settledMap}, for the anti-entropy scan, which thus sees every map by which anything is removed. */
     public TileMap mapToSurvey() {
         return locked(() -> {
             surveyed = catalog.tileMap();
@@ -44,7 +51,10 @@ public final class PieceRemovalGuard {
         });
     }
 
-    /** The one that the survey took last. All that finds gaps must go by it, lest one be closed by a map that is skipped. */
+    /**
+     * The map that the anti-entropy scan took last. Every search for missing pieces must use it. Otherwise a newer map,
+     * which the scan then skips, could strike off a piece that is still missing.
+     */
     public TileMap surveyedMap() {
         return surveyed;
     }

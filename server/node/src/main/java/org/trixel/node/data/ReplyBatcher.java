@@ -5,9 +5,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Batches the parts of a reply, since sending a message costs more than reading a small piece does. For one thread. */
+/**
+ * Batches the small parts of a streamed reply into fewer messages, since sending a message costs more than reading a
+ * small piece does. The caller must {@link #flush} at the end. Not thread-safe.
+ */
 public final class ReplyBatcher<T extends MessageLite> {
-    /** No memory budget is charged for what waits here. */
+    /** Small, since no memory budget is charged for the parts that wait here. */
     private static final int MAX_WAITING_BYTES = 32 << 10;
 
     private final Consumer<List<T>> send;

@@ -10,8 +10,12 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.node.scheduler.PeriodicTask;
 
 /**
- * Keeps the federation in shape, from the node that leads the catalog. It remembers nothing that matters and the
- * catalog checks all that it proposes, so it may die at any moment, and two at once do no harm.
+ * The control loop for the whole federation: about once a second it runs each {@link MaintenancePlanner}, to split hot
+ * tiles, rebalance slots, switch finished changes over and collect garbage. Every node has one, but it acts only while
+ * its node leads the catalog.
+ *
+ * <p>It keeps no state that matters, and the catalog validates everything that it proposes. So it may die at any
+ * moment, and two that run at once during a change of leader do no harm.
  */
 public final class MaintenanceController implements AutoCloseable {
     public static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
@@ -21,7 +25,10 @@ public final class MaintenanceController implements AutoCloseable {
 
     private final PeriodicTask periodicTask;
 
-    /** The planners take turns, since each change to the map voids the proofs that another is gathering. */
+    /**
+     * Runs the planners one after another, since each change to the tile map voids the completeness proofs that another
+     * planner is collecting.
+     */
     public MaintenanceController(Catalog catalog, List<MaintenancePlanner> planners) {
         periodicTask = new PeriodicTask(
                 "maintenance-controller",

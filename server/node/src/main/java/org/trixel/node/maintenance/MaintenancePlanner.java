@@ -1,7 +1,10 @@
 package org.trixel.node.maintenance;
 
-/** One of the {@link MaintenanceController}'s concerns. It looks at the federation, and proposes to the catalog what is due. */
+/**
+ * One task of the {@link MaintenanceController}. It inspects the federation, and proposes to the catalog any change
+ * that is due.
+ */
 public interface MaintenancePlanner {
-    /** Called about once a second, by one thread, while this node leads. */
+    /** Called about once a second, by one thread, while this node leads the catalog. */
     void plan();
 }

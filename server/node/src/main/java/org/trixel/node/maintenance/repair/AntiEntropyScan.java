@@ -24,11 +24,22 @@ import org.trixel.node.data.PieceRemovalGuard;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
-/** Has every batch reviewed whose duties may have changed since the last time. One thread runs it. */
+/**
+ * The anti-entropy scan: finds the pieces that this node should have and does not, by walking the catalog's batches and
+ * passing each to a review against the disk ({@link MissingPieces}). {@link RepairService} runs it at start-up, after
+ * each change to the catalog, and after the loss of a piece.
+ *
+ * <p>It is incremental, and usually visits only the batches committed since the last scan, and those in newly split
+ * tiles. It starts from the beginning after a lost piece, a changed halo or a moved slot. One thread runs it; any
+ * thread may request or await a scan.
+ */
 final class AntiEntropyScan {
     private static final Duration POLL = Duration.ofMillis(20);
 
-    /** What a survey took for granted. If its losses or halos change, the next one starts from the beginning. */
+    /**
+     * The state that a scan assumed: the catalog's version and log index, the count of lost pieces, and each dataset's
+     * halo. If the losses or halos change, the next scan starts from the beginning.
+     */
     record Basis(long version, long index, long losses, Map<DatasetId, Halo> halos) {
         private boolean extendsTo(Basis later) {
             return losses == later.losses
@@ -44,7 +55,7 @@ final class AntiEntropyScan {
     private final Semaphore due = new Semaphore(1);
     private final AtomicLong losses = new AtomicLong();
 
-    /** How the tile map has changed since the last survey that came to an end. */
+    /** How the tile map has changed since the last scan that finished. */
     private final List<MapDifference> differences = new ArrayList<>();
 
     private TileMap map;
@@ -78,12 +89,13 @@ final class AntiEntropyScan {
         request();
     }
 
-    /** Returns whether, in time, a survey has come far enough and nothing has called it into question since. */
+    /**
+     * Waits for a finished scan that has come far enough, and that no later loss, halo or tile map has made stale.
+     * Returns false on a timeout.
+     */
     boolean await(Predicate<Basis> isEnough, Duration timeout) {
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
-        while (scannedMapIndex != catalog.tileMap().index()
-                || !isEnough.test(scanned)
-                || !scanned.extendsTo(basis())) {
+        while (scannedMapIndex != catalog.tileMap().index() || !isEnough.test(scanned) || !scanned.extendsTo(basis())) {
             if (idleTimeout.isOver()) {
                 return false;
             }
@@ -114,7 +126,7 @@ final class AntiEntropyScan {
         scannedMapIndex = map.index();
     }
 
-    /** A batch that is merged away meanwhile may be missed, but the one that replaces it has a later serial. */
+    /** A batch that is compacted away meanwhile may be missed, but the one that replaces it has a later serial. */
     private void reviewSplitTiles(long throughSerial) {
         List<Tile> split = differences.stream()
                 .flatMap(difference -> difference.splitTiles().stream())

@@ -3,7 +3,13 @@ package org.trixel.node.maintenance.repair;
 import java.util.LongSummaryStatistics;
 import org.trixel.protocol.rpc.NodeConnection;
 
-/** Flow control for one call that copies pieces: how many may be in the heap at once, and what to reserve for them. */
+/**
+ * The flow-control window of one {@code Copy} call, by which {@link PieceFetcher} bounds the memory that incoming
+ * pieces take.
+ *
+ * @param repliesAhead how many replies may have arrived and not yet been handled
+ * @param heapBytes the memory to reserve before the call
+ */
 record CopyWindow(int repliesAhead, long heapBytes) {
     static final int BYTES_PER_SYNC = 4 << 20;
 

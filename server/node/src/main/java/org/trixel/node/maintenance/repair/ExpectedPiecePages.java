@@ -9,11 +9,15 @@ import java.util.stream.Stream;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.DatasetId;
 
-/** Collects duties so that small batches share their calls, and hands them on a page at a time. For one thread. */
+/**
+ * Collects the missing pieces of successive batches into pages of bounded size, and hands each page to the code that
+ * fetches it. So small batches share their calls, and a huge batch is never in memory whole. The caller must
+ * {@link #flush} at the end. Not thread-safe.
+ */
 final class ExpectedPiecePages {
     static final int MAX_PIECES = 4096;
 
-    /** A duty keeps its batch's record alive, and one record may take megabytes. */
+    /** An expected piece keeps its batch's record alive, and one record may take megabytes. */
     static final long MAX_BATCH_BYTES = 16 << 20;
 
     private final Consumer<List<ExpectedPiece>> work;
@@ -22,7 +26,12 @@ final class ExpectedPiecePages {
     private final List<ExpectedPiece> page = new ArrayList<>();
     private long batchBytes;
 
-    /** @param afterBatch is told of each batch once, after the work on its last duty: one may fill many pages */
+    /**
+     * Creates an empty page.
+     *
+     * @param work is given each full page
+     * @param afterBatch is told of each batch once, after the work on its last piece: one batch may fill many pages
+     */
     ExpectedPiecePages(Consumer<List<ExpectedPiece>> work, BiConsumer<DatasetId, StoredBatch> afterBatch) {
         this.work = work;
         this.afterBatch = afterBatch;

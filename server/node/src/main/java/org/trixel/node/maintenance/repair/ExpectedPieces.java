@@ -24,7 +24,14 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.node.data.HaloExchange;
 import org.trixel.piece.cut.HaloSupplements;
 
-/** What a node should have on its disk, according to the catalog. */
+/**
+ * The desired state for repair: works out from the catalog and the tile map which pieces and halo supplements this node
+ * should have. For each batch, those are the ones whose tiles the node holds, or will hold after a pending split or
+ * move, and those of timeless tiles, which every node keeps. They are computed on demand as streams, since there may be
+ * many millions. Thread-safe.
+ *
+ * <p>A batch's <em>serial</em> is the index of the catalog's log entry that added it.
+ */
 final class ExpectedPieces {
     private static final int INGESTS_AT_ONCE = 256;
 
@@ -54,8 +61,8 @@ final class ExpectedPieces {
     }
 
     /**
-     * Of one dataset, replaced ones too. Those that are made meanwhile come last, since a merge may have taken the place
-     * of some that were still to come.
+     * Visits the batches of one dataset, replaced ones too. Batches that are added meanwhile come last, since a
+     * compaction may have replaced some that were still to be visited.
      */
     void forEachBatchOf(DatasetId dataset, Consumer<StoredBatch> action) {
         long listedThrough = catalog.index();
@@ -68,7 +75,7 @@ final class ExpectedPieces {
         });
     }
 
-    /** Those that have not been removed since. */
+    /** Visits the batches of one log entry that have not been removed since. */
     void forEachBatchAt(long serial, BiConsumer<DatasetId, StoredBatch> action) {
         catalog.ingestsAfter(serial - 1, 1).stream()
                 .filter(ingest -> ingest.serial() == serial)
@@ -83,7 +90,10 @@ final class ExpectedPieces {
         }
     }
 
-    /** By the dataset's halo as it is now. None if it was dropped, and no job reads it any more. */
+    /**
+     * Returns a batch's pieces, and its supplements for the dataset's current halo. There are none if the dataset was
+     * dropped, and no job reads it any more.
+     */
     Stream<ExpectedPiece> all(DatasetId id, StoredBatch batch) {
         return Stream.concat(pieces(id, batch), supplements(id, batch));
     }
@@ -127,7 +137,10 @@ final class ExpectedPieces {
                         .isPresent());
     }
 
-    /** Each once, in order. There may be millions, so repeats are told by the order rather than by a set. */
+    /**
+     * Returns each period once, in order. There may be millions, so repeats are detected by the order rather than by a
+     * set.
+     */
     private Stream<TimeRange> periodsReached(StoredBatch batch, Halo halo) {
         Tiling tiling = maps.get().tiling();
         AtomicLong lastEnd = new AtomicLong(Long.MIN_VALUE);
@@ -137,7 +150,8 @@ final class ExpectedPieces {
                 .filter(period -> lastEnd.getAndAccumulate(period.end(), Math::max) < period.end());
     }
 
-    private Stream<ExpectedPiece> onThisNode(Stream<Tile> baseTiles, Dataset dataset, StoredBatch batch, Halo supplement) {
+    private Stream<ExpectedPiece> onThisNode(
+            Stream<Tile> baseTiles, Dataset dataset, StoredBatch batch, Halo supplement) {
         OwnLeaves own = ownLeaves(maps.get());
         return baseTiles
                 .<OwnLeaves.Leaf>mapMulti((base, leaves) -> own.within(base).forEach(leaves))

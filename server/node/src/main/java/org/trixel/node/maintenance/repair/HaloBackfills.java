@@ -14,13 +14,14 @@ import org.trixel.model.tile.PieceKey;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /**
- * Finds the halo supplements that this node lacks for a wider halo. Clients decide how many backfills are asked for, and each holds
- * batch records that no budget charges, so a few run at once and the others wait.
+ * The backfill of a {@link HaloWidening} on one node: walks a dataset's stored batches, and finds the halo supplements
+ * that this node lacks for the wider halo. Clients decide how many widenings are asked for, and each walk holds batch
+ * records that no memory budget is charged for, so only a few run at once and the others queue. Thread-safe.
  */
 final class HaloBackfills {
     static final int MAX_RUNNING = 3;
 
-    /** How often one that waits asks whether it is still wanted. */
+    /** How often a queued backfill checks that its widening is still wanted. */
     private static final Duration RECHECK_PAUSE = Duration.ofSeconds(1);
 
     private final ExpectedPieces expectedPieces;
@@ -33,8 +34,8 @@ final class HaloBackfills {
     }
 
     /**
-     * Hands the halo supplements to {@code gather}, some at a time. Fails with {@link ErrorCode#CANCELLED} if the thread is
-     * interrupted, and with {@link ErrorCode#WIDENING_CANCELLED} once the halo is no longer wanted.
+     * Hands the missing supplements to {@code gather}, a page at a time. Fails with {@link ErrorCode#CANCELLED} if the
+     * thread is interrupted, and with {@link ErrorCode#WIDENING_CANCELLED} once the halo is no longer wanted.
      */
     void run(Dataset dataset, Halo halo, BooleanSupplier isWanted, Consumer<List<ExpectedPiece>> gather) {
         Runnable checkWanted = () -> {

@@ -28,11 +28,13 @@ import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Progress;
 
 /**
- * Widens a dataset's halo while jobs and ingests run: first for new ingests, then for the stored ones, and then for
- * jobs. A node that misses its turn builds its halo supplements later, and until then fetches them for each job that needs them.
+ * Serves {@code dataset alter}, which widens a dataset's halo while jobs and ingests run. It works like an online
+ * schema change, in three steps: a catalog entry makes new ingests use the wider halo; every node backfills halo
+ * supplements for the stored batches; and a second entry makes the halo usable by jobs. A node that misses the backfill
+ * builds its supplements later by repair, and until then fetches them for each job that needs them.
  *
- * <p>A request makes usable only the distance or time that it names. It never finishes what another one left pending, which
- * may have been mistyped; and if it names less than is pending, it cancels the rest.
+ * <p>A request makes usable only the distance or time that it names. It never finishes a widening that another request
+ * left pending, which may have been mistyped; and if it names less than is pending, it cancels the rest.
  */
 public final class HaloWidening {
     private static final Logger LOG = LoggerFactory.getLogger(HaloWidening.class);
@@ -53,7 +55,10 @@ public final class HaloWidening {
         this.repairService = repairService;
     }
 
-    /** Refuses a halo that costs too much. */
+    /**
+     * Refuses a halo that would store each cell too many times. With {@code force}, refuses only one that could not be
+     * stored at all.
+     */
     public void checkHalo(Dataset dataset, Halo halo, boolean force) {
         HaloCost cost =
                 new HaloCost(dataset.schema(), halo, catalog.view().federation().tiling());
@@ -95,7 +100,10 @@ public final class HaloWidening {
         return catalog.beginWidening(dataset, ingestHalo, timeout);
     }
 
-    /** A request takes back only what was pending when it was first made, and revives nothing that was cancelled since. */
+    /**
+     * Returns the halo for new ingests. A retried request cancels only what was pending when it was first made, and
+     * never revives a widening that was cancelled since.
+     */
     private static Halo nextIngestHalo(AlterRequest request, Dataset dataset) {
         Halo next = wanted(request, dataset, dataset.ingestHalo());
         if (!request.hasSeen()) {
@@ -125,7 +133,7 @@ public final class HaloWidening {
         }
     }
 
-    /** @param rest gives what the request leaves out */
+    /** Returns the halo that a request asks for, taking from {@code rest} the distance or time that it leaves out. */
     private static Halo wanted(AlterRequest request, Dataset dataset, Halo rest) {
         return request.getCancel()
                 ? dataset.halo()
@@ -150,7 +158,7 @@ public final class HaloWidening {
         }
     }
 
-    /** A halo whose halo supplements are too large to gather must not become usable, nor go on binding ingests. */
+    /** A halo whose supplements are too large to gather must not become usable, nor go on binding ingests. */
     private void backfillOrCancel(Dataset dataset, Halo halo, Consumer<Progress> replies, Duration timeout) {
         try {
             backfillAll(dataset, halo, replies);
@@ -200,6 +208,7 @@ public final class HaloWidening {
         }
     }
 
+    /** Serves {@code Backfill}: this node's part in one round of a widening that any node coordinates. */
     public Empty backfill(BackfillRequest request) {
         if (request.getRound() == 0) {
             catalog.sync(CATALOG_TIMEOUT);

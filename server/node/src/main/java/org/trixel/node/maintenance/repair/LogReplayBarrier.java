@@ -7,9 +7,9 @@ import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /**
- * Holds repair back while a node that has just started replays the catalog's log. It would otherwise survey every old tile
- * map in turn, and ask for pieces that are long gone. A replay that stands still, as it does without a catalog, holds
- * nothing back, and nor does one that never ends. Thread-safe.
+ * Holds repair back while a node that has just started replays the catalog's log. Repair would otherwise scan by every
+ * old tile map in turn, and ask for pieces that are long gone. The barrier also opens while the replay makes no
+ * progress, as when the catalog is unreachable, and after a time limit. Thread-safe.
  */
 final class LogReplayBarrier {
     static final Duration MAX_HOLD = Duration.ofMinutes(3);

@@ -17,18 +17,21 @@ import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.tile.PieceKey;
 
 /**
- * The batches of which this node lacks something. A wiped node may lack many millions of pieces, so only their number
- * and their slots are kept; which they are is worked out again when they are fetched. It may lack millions of batches too,
- * so only some are listed, and the others are summed up by ranges of the log. Thread-safe.
+ * Repair's backlog: records the batches of which this node lacks pieces or halo supplements. {@link AntiEntropyScan}
+ * fills it, {@link RepairService} works it off, and {@code status} and completeness proofs read its totals.
+ *
+ * <p>Its memory is bounded. A wiped node may lack many millions of pieces, so only their number and their slots are
+ * kept, and their keys are worked out again when they are fetched. It may lack millions of batches too, so only a
+ * limited number are listed one by one, and the others are summed by ranges of the catalog's log. Thread-safe.
  */
 public final class MissingPieces {
-    /** Each takes 200 bytes, and up to 1 KiB for its slots. */
+    /** Each listed batch takes 200 bytes, and up to 1 KiB for its slots. */
     static final int MAX_LISTED = 1 << 14;
 
     /** So 100 million entries of the log have 6,000 sums. */
     private static final int SERIALS_PER_RANGE = 1 << 14;
 
-    /** @param slots of the tile map, in which a piece is missing */
+    /** The number of missing pieces and supplements, and the tile map's slots in which a piece is missing. */
     public record Total(long pieces, BitSet slots) {}
 
     private record Place(long serial, int number) {
@@ -37,7 +40,10 @@ public final class MissingPieces {
         }
     }
 
-    /** What is "ahead" is lacked only by a pending change. It is not changed once it is in a map. */
+    /**
+     * Counts what one batch, or a range of batches, lacks. The pending counts are of pieces that only a pending split
+     * or move needs. It is not changed once it is in a map.
+     */
     private static final class Gap {
         private final BitSet slots = new BitSet(0);
         private final BitSet pendingSlots = new BitSet(0);
@@ -50,21 +56,24 @@ public final class MissingPieces {
             } else {
                 pieces++;
             }
-            // A halo supplement can be gathered again from any copies of its neighbours, so lacking one puts nothing at
+            // A supplement can be gathered again from any copies of its neighbours, so lacking one puts no data at
             // risk.
             if (!expected.isSupplement()) {
                 (expected.isPending() ? pendingSlots : slots).set(expected.slot());
             }
         }
 
-        Gap plus(Gap other) {
-            Gap sum = new Gap();
-            for (Gap part : List.of(this, other)) {
-                sum.slots.or(part.slots);
-                sum.pendingSlots.or(part.pendingSlots);
-                sum.pieces += part.pieces;
-                sum.pendingPieces += part.pendingPieces;
-            }
+        void addAll(Gap other) {
+slots.or(other.slots);
+pendingSlots.or(other.pendingSlots);
+pieces += other.pieces;
+pendingPieces += other.pendingPieces;
+}
+
+Gap plus(Gap other) {
+Gap sum = new Gap();
+sum.addAll(this);
+sum.addAll(other);
             return sum;
         }
 
@@ -83,8 +92,9 @@ public final class MissingPieces {
     private int listed;
 
     /**
-     * By the first serial of a range. A sum may be too high until its range is next walked, but never lacks a slot. Read
-     * it before the list, since a batch may move from here to there.
+     * The sums of the batches that are not listed, by the first serial of their range. A sum may be too high until its
+     * range is next walked, but never lacks a slot. Read this before {@link #gaps}, since a batch may move from here
+     * to there.
      */
     private final NavigableMap<Long, Gap> unlisted = new ConcurrentSkipListMap<>();
 
@@ -94,8 +104,8 @@ public final class MissingPieces {
     }
 
     /**
-     * Compares a batch with the disk, and tells whether anything is missing. One at a time, so that an older finding
-     * never replaces a newer one.
+     * Compares a batch with the disk, and returns whether anything is missing. Reviews run one at a time, so that an
+     * older finding never replaces a newer one.
      */
     synchronized boolean review(DatasetId dataset, StoredBatch batch) {
         Gap shortfall = gapOf(dataset, batch);
@@ -105,7 +115,9 @@ public final class MissingPieces {
         return !shortfall.isEmpty();
     }
 
-    /** Counts duties without listing them: with its halo supplements and split tiles, one batch can have tens of millions. */
+    /**
+     * Counts pieces without listing them: with its supplements and split tiles, one batch can have tens of millions.
+     */
     private Gap gapOf(DatasetId dataset, StoredBatch batch) {
         Gap shortfall = new Gap();
         expectedPieces
@@ -115,7 +127,7 @@ public final class MissingPieces {
         return shortfall;
     }
 
-    /** An empty gap strikes the batch off. False if there is no room. */
+    /** Lists a batch, or strikes it off if its shortfall is empty. Returns false if the list is full. */
     private synchronized boolean tryToList(Place position, Gap shortfall) {
         if (shortfall.isEmpty()) {
             listed -= gaps.remove(position) == null ? 0 : 1;
@@ -131,7 +143,7 @@ public final class MissingPieces {
         return unlisted.isEmpty() && gaps.isEmpty();
     }
 
-    /** The listed ones, oldest first, and then all the others in the ranges that lack something. */
+    /** Visits the listed batches, oldest first, and then all other batches in the ranges that lack something. */
     void forEachBatch(BiConsumer<DatasetId, StoredBatch> action) {
         forEachListed(action);
         for (long first : List.copyOf(unlisted.keySet())) {
@@ -149,21 +161,21 @@ public final class MissingPieces {
     }
 
     private synchronized void recount(long first) {
-        AtomicReference<Gap> sum = new AtomicReference<>(new Gap());
+        Gap sum = new Gap();
         forEachUnlisted(first, (dataset, batch) -> {
             Gap shortfall = gapOf(dataset, batch);
             if (!tryToList(Place.of(batch), shortfall)) {
-                sum.set(sum.get().plus(shortfall));
+                sum.addAll(shortfall);
             }
         });
-        unlisted.compute(first, (_, _) -> sum.get().isEmpty() ? null : sum.get());
+        unlisted.compute(first, (_, _) -> sum.isEmpty() ? null : sum);
     }
 
-    /** Forgets the gaps of batches that have been removed from the catalog. */
+    /** Also strikes off the batches that have been removed from the catalog. */
     private void forEachListed(BiConsumer<DatasetId, StoredBatch> action) {
-        // Those that are found meanwhile wait for the next round, so that this one ends.
+        // Batches that are listed meanwhile wait for the next round, so that this one ends.
         long last = Optional.ofNullable(gaps.lastEntry())
-                .map(shortfall -> shortfall.getKey().serial())
+                .map(entry -> entry.getKey().serial())
                 .orElse(-1L);
         for (Place next = gaps.ceilingKey(new Place(0, 0));
                 next != null && next.serial() <= last;
@@ -179,7 +191,7 @@ public final class MissingPieces {
         }
     }
 
-    /** Leaves out what only pending changes need. */
+    /** Leaves out the pieces that only pending splits and moves need. */
     Total total() {
         long pieces = 0;
         BitSet slots = new BitSet();
@@ -196,7 +208,7 @@ public final class MissingPieces {
                 .sum();
     }
 
-    /** At least the slots in which anything is missing of the batches up to a serial. */
+    /** Returns a superset of the slots that lack a piece of any batch up to a serial, pending pieces included. */
     BitSet slotsThrough(long serial) {
         BitSet slots = new BitSet();
         for (Gap shortfall : through(serial)) {

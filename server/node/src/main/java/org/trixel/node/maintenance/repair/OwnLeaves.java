@@ -9,14 +9,15 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 
 /**
- * The tiles that a node keeps within each base tile, by one map. Batches come roughly in order of time, and hundreds
- * share a period, so remembering the last few periods spares a survey nearly all its look-ups. Thread-safe.
+ * Caches, for one version of the tile map, which leaves of each base tile this node keeps. {@link ExpectedPieces} asks
+ * that for every tile of every batch. Batches come roughly in order of time, and hundreds share a period, so caching
+ * the last few periods saves an anti-entropy scan nearly all its look-ups. Thread-safe.
  */
 final class OwnLeaves {
-    /** Base tiles and their leaves together: one may have thousands. */
+    /** Counts base tiles and their leaves together, since one base tile may have thousands. */
     private static final int MAX_CACHED = 1 << 16;
 
-    /** @param isAhead whether only a pending change puts it on this node */
+    /** A tile that this node keeps. It is pending if only a pending split or move puts it here. */
     record Leaf(Tile tile, int slot, boolean isPending) {}
 
     private final Member self;

@@ -1,5 +1,7 @@
 package org.trixel.node.maintenance.repair;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.UnsafeByteOperations;
@@ -52,7 +54,16 @@ import org.trixel.protocol.v1.CutProto;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
 
-/** Brings pieces and halo supplements onto this node from the others, from its own site where it can, and serves theirs. */
+/**
+ * Re-replication: copies the pieces that {@link RepairService} found missing from other nodes ({@link PieceSources}),
+ * preferring this node's own site. It is both ends of the {@code Copy} call: {@link #fetch} pulls, and {@link #serve}
+ * answers other nodes, within the bandwidth budget for repair between sites.
+ *
+ * <p>A piece normally crosses to a site only once: the tile's first live holder there fetches it, and the other holder,
+ * its <em>site peer</em>, copies from that one. The piece of a tile that is being split is cut from its parent's piece
+ * by the node that serves it. A halo supplement that no holder can give is gathered anew by {@link HaloExchange}.
+ * Thread-safe.
+ */
 public final class PieceFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(PieceFetcher.class);
     private static final int SUPPLEMENTS_AT_ONCE = 4;
@@ -74,16 +85,19 @@ public final class PieceFetcher {
     private final CpuScheduler cpu;
     private final PieceTaskRunner work;
     private final Consumer<Tile> onUncuttable;
-    /** What this node is fetching from other sites now. A twin that started later must not fetch it too. */
+    /**
+     * The pieces that this node is fetching from other sites now. A site peer that asks for one is told to wait, so
+     * that it does not fetch it too.
+     */
     private final Set<PieceKey> crossSiteInFlight = ConcurrentHashMap.newKeySet();
 
     /**
-     * For the pieces and halo supplements on their way here. They wait for the senders' {@link PieceTaskRunner}, this node's too, so they
-     * cannot share its budget.
+     * Memory for the pieces and supplements on their way here. They wait for the sender's {@link PieceTaskRunner},
+     * which may be this node's own, so sharing its budget could deadlock.
      */
     private final MemoryBudget inboundMemory;
 
-    /** Finding that out takes seconds, and they are asked for again and again. */
+    /** The pieces that are too large to cut. Finding that out takes seconds, and they are asked for again and again. */
     private final Cache<PieceKey, Boolean> uncuttable =
             CacheBuilder.newBuilder().maximumSize(MAX_UNCUTTABLE_CACHED).build();
 
@@ -91,7 +105,11 @@ public final class PieceFetcher {
     private final AtomicLong bytesWithinSite = new AtomicLong();
     private final AtomicLong bytesCrossSite = new AtomicLong();
 
-    /** @param onUncuttable is told of a tile whose piece would be too large to cut from a larger tile's */
+    /**
+     * Creates the node's one fetcher.
+     *
+     * @param onUncuttable is told of a tile whose piece would be too large to cut from a larger tile's
+     */
     public PieceFetcher(
             PeerNetwork network,
             CatalogView catalog,
@@ -113,11 +131,11 @@ public final class PieceFetcher {
     }
 
     /**
-     * Stores those that can be had now, and leaves the rest. A halo supplement is gathered only if no holder gives a copy of it, since
-     * that takes a cut and a reply for each of its neighbours.
+     * Stores the wanted pieces that are available now, and leaves the rest for a later round. A supplement is gathered
+     * only if no holder gives a copy of it, since gathering takes a cut and a reply for each neighbouring tile.
      *
-     * @param waitsForTwins whether to leave it to a tile's first holder at this site to bring a piece across a link,
-     *     or to gather a halo supplement
+     * @param defersToSitePeer whether to leave it to a tile's first holder at this site to fetch a piece from another
+     *     site, or to gather a supplement
      */
     void fetch(List<ExpectedPiece> wanted, boolean defersToSitePeer) {
         if (!pieces.hasRoom()) {
@@ -127,15 +145,16 @@ public final class PieceFetcher {
         List<ExpectedPiece> left = copyAll(wanted, new PieceSources(network, catalog.tileMap(), mayCross));
         gather(
                 left.stream()
-                        .filter(expected ->
-                                expected.isSupplement() && mayCross.test(expected.key().tile()))
+                        .filter(expected -> expected.isSupplement()
+                                && mayCross.test(expected.key().tile()))
                         .toList(),
                 () -> {});
     }
 
     /**
-     * Stores those halo supplements of a widening whose round has come: see {@link SupplementDonors}. What its donor does not give is gathered.
-     * Fails with {@link ErrorCode#DATA_UNAVAILABLE} if it cannot tell whether one is too large.
+     * Stores the supplements of a widening whose round has come: see {@link SupplementDonors}. A supplement that its
+     * donor does not give is gathered. Fails with {@link ErrorCode#DATA_UNAVAILABLE} if it cannot tell whether one is
+     * too large.
      *
      * @param onOversized as for {@link #gather}
      */
@@ -151,7 +170,10 @@ public final class PieceFetcher {
         due.forEach(this::checkNotInDoubt);
     }
 
-    /** Only gathering a halo supplement of a large batch shows that it can be gathered, and a usable halo cannot be taken back. */
+    /**
+     * Fails if a supplement of a large batch is still missing. Only gathering it shows that it is within the size
+     * limit, and a halo that has become usable cannot be taken back.
+     */
     private void checkNotInDoubt(ExpectedPiece supplement) {
         if (supplement.batch().bytes() > HaloExchange.MAX_SUPPLEMENT_BYTES
                 && !pieces.has(supplement.key())
@@ -166,9 +188,8 @@ public final class PieceFetcher {
         }
     }
 
-    /** Returns those that no source gave. */
-    private List<ExpectedPiece> copyAll(
-            List<ExpectedPiece> wanted, ReplicaLocator<ExpectedPiece> sources) {
+    /** Returns the pieces that no source gave. */
+    private List<ExpectedPiece> copyAll(List<ExpectedPiece> wanted, ReplicaLocator<ExpectedPiece> sources) {
         return new ScatterGather<>(network, sources, this::copyFrom, new IdleTimeout(Duration.ZERO), () -> {})
                 .run(wanted);
     }
@@ -176,7 +197,8 @@ public final class PieceFetcher {
     /**
      * Makes halo supplements from the pieces that own their cells, as far as those can be had now.
      *
-     * @param onOversized is run for a halo supplement that is too large ever to be gathered; if it throws, the rest are left
+     * @param onOversized is run for a halo supplement that is too large ever to be gathered; if it throws, the rest are
+     *     left
      */
     void gather(List<ExpectedPiece> supplements, Runnable onOversized) {
         if (!pieces.hasRoom()) {
@@ -253,7 +275,9 @@ public final class PieceFetcher {
         pieces.put(unsynced);
     }
 
-    /** Whether this node is the one at its site to fetch a tile's pieces from afar, so that they cross only once. */
+    /**
+     * Whether this node is the one at its site to fetch a tile's pieces from other sites, so that they cross only once.
+     */
     private boolean fetchesForSite(Tile tile) {
         TileMap map = catalog.tileMap();
         return Stream.concat(map.holders(tile).stream(), map.moves().getOrDefault(map.slotOf(tile), List.of()).stream())
@@ -263,6 +287,7 @@ public final class PieceFetcher {
                 .equals(network.self());
     }
 
+    /** Adds the counts of copied pieces and bytes, since this node started, to its status. */
     public void report(NodeStatus.Builder status) {
         status.setRepairedPieces(copied.get())
                 .setRepairBytesWithinSite(bytesWithinSite.get())
@@ -278,7 +303,8 @@ public final class PieceFetcher {
         // A larger one's account grows.
         long expected = Math.min(2 * group.maxBytes(), MemoryBudget.MAINTENANCE_GUARANTEED_BYTES);
         try {
-            inboundMemory.withAccount(cpu.maintenance(), expected, account -> account.run(() -> buildSupplements(group)));
+            inboundMemory.withAccount(
+                    cpu.maintenance(), expected, account -> account.run(() -> buildSupplements(group)));
         } catch (TrixelException e) {
             List<SupplementGroup> tiles = group.tileByTile();
             if (tiles.size() > 1 && isPermanent(e)) {
@@ -297,7 +323,7 @@ public final class PieceFetcher {
         return failure.code().isRefusal() || failure.code() == ErrorCode.INTERNAL;
     }
 
-    /** As if it took the whole of every piece that it draws on. */
+    /** An upper bound on a supplement's size: the whole of every piece that it draws on. */
     private long maxSupplementBytes(ExpectedPiece supplement) {
         long sources = HaloExchange.sources(
                         supplement.dataset(),
@@ -314,7 +340,7 @@ public final class PieceFetcher {
                 exchange.gatherAll(group.dataset(), group.targets(), group.halo(), new JobTrafficCounter(network));
         List<PieceKey> whole = group.supplements().stream()
                 .map(ExpectedPiece::key)
-                .filter(key -> gathered.get(key.tile()).isWhole())
+                .filter(key -> requireNonNull(gathered.get(key.tile())).isWhole())
                 .toList();
         if (whole.size() < group.supplements().size()) {
             LOG.info(
@@ -328,11 +354,13 @@ public final class PieceFetcher {
                 cpu.maintenance(),
                 () -> account.run(() -> whole.forEach(key -> supplements.put(
                         key,
-                        HaloSupplements.join(gathered.get(key.tile()).parts().getOrDefault(key.batch(), List.of()))))));
+                        HaloSupplements.join(requireNonNull(gathered.get(key.tile()))
+                                .parts()
+                                .getOrDefault(key.batch(), List.of()))))));
         pieces.put(supplements);
     }
 
-    /** A tile that is being split from one of this node's has its piece cut from that one's. */
+    /** Cuts the piece of a child tile from this node's piece of a tile that is being split into it. */
     private Optional<byte[]> cut(PieceKey key, CutProto cut) {
         TileMap map = catalog.tileMap();
         if (uncuttable.getIfPresent(key) != null) {
@@ -362,15 +390,16 @@ public final class PieceFetcher {
         }
     }
 
+    /** Serves {@code Copy}: sends the requested pieces that this node has intact, or can cut from a larger tile's. */
     public void serve(Member caller, CopyRequest request, Consumer<CopiedPieces> replies) {
         boolean isSameSite = network.isAtThisSite(caller);
-        ReplyBatcher<CopiedPiece> copies = new ReplyBatcher<>(some -> {
+        ReplyBatcher<CopiedPiece> copies = new ReplyBatcher<>(ready -> {
             if (!isSameSite) {
                 long bytes =
-                        some.stream().mapToLong(copy -> copy.getPiece().size()).sum();
+                        ready.stream().mapToLong(copy -> copy.getPiece().size()).sum();
                 InterruptibleWaits.sleep(network.linkBudget().reserve(caller.site(), bytes));
             }
-            replies.accept(CopiedPieces.newBuilder().addAllPieces(some).build());
+            replies.accept(CopiedPieces.newBuilder().addAllPieces(ready).build());
         });
         work.runEach(
                 request.getKeysCount(),

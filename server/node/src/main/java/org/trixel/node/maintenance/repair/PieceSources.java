@@ -11,7 +11,9 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ReplicaLocator;
 
 /**
- * Where a missing piece may be had: from its tile's holders, or cut from a larger tile that is still being split.
+ * Lists the nodes from which {@link PieceFetcher} may copy a missing piece: its tile's current and future holders, and
+ * the handoff nodes that keep a hinted copy. For the child of a pending split it lists the holders of the parent tile,
+ * which cut the piece from theirs.
  *
  * @param mayCross whether this node may fetch a tile's pieces from other sites
  */

@@ -24,8 +24,19 @@ import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /**
- * Keeps this node's disk in step with the catalog, unaided: after it was down, was wiped or found damage. One thread
- * surveys what is missing, one fetches it, and one scrubs. Answers never depend on this; it only restores the copies.
+ * Anti-entropy repair for one node: keeps its disk in step with the catalog, unaided, after it was down, was wiped,
+ * found corruption, or was given tiles by a split or a move. Nobody pushes pieces to it; it pulls them, on three
+ * threads:
+ *
+ * <ol>
+ *   <li>{@link AntiEntropyScan} compares the {@link ExpectedPieces} with the disk, and records the difference in
+ *       {@link MissingPieces}.
+ *   <li>{@link PieceFetcher} copies the missing pieces from other nodes, round after round until none is left.
+ *   <li>{@link Scrubber} slowly reads every piece, to find corruption that no job has met.
+ * </ol>
+ *
+ * <p>Answers never depend on repair, which only restores copies. Its findings feed {@code status}, and the completeness
+ * proofs that a split or a move waits for.
  */
 public final class RepairService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RepairService.class);
@@ -41,12 +52,18 @@ public final class RepairService implements AutoCloseable {
     private final LogReplayBarrier replay;
     private final Semaphore fetchDue = new Semaphore(0);
 
-    /** While pieces keep coming, this node leaves to its twins the pieces that they will fetch from other sites. */
+    /**
+     * While pieces keep coming, this node leaves it to its site peer (a tile's other holder at this site) to fetch from
+     * other sites. After this long without progress it fetches them itself.
+     */
     private final IdleTimeout sitePeerTimeout = new IdleTimeout(Duration.ofSeconds(15));
 
     private final List<Thread> threads;
 
-    /** Being fetched. The gaps learn of them only when all have come, which may take minutes. */
+    /**
+     * The page that is being fetched. {@link MissingPieces} learns of it only when all of it has come, which may take
+     * minutes.
+     */
     private volatile List<ExpectedPiece> inFlight = List.of();
 
     public RepairService(
@@ -80,14 +97,14 @@ public final class RepairService implements AutoCloseable {
                 : Optional.empty();
     }
 
-    /** The slots in which it lacks something, as of a log entry; empty if it cannot tell in time. */
+    /** The slots in which this node lacks a piece, as of a log entry; empty if it cannot tell in time. */
     public Optional<BitSet> incompleteSlotsAt(long index, Duration timeout) {
         return antiEntropyScan.await(basis -> basis.index() >= index, timeout)
                 ? Optional.of(missingPieces.slotsThrough(index))
                 : Optional.empty();
     }
 
-    /** How many it lacks that only pending changes of the map need. */
+    /** How many pieces this node lacks that only pending splits and moves need. */
     public long piecesAwaited() {
         long reviewed = missingPieces.pendingPieces();
         return reviewed
@@ -97,8 +114,9 @@ public final class RepairService implements AutoCloseable {
     }
 
     /**
-     * Stores one round's halo supplements of a halo that is being widened, as far as their cells can be had now. Stops if the widening or
-     * the call is cancelled, and fails with {@link ErrorCode#LIMIT_EXCEEDED} if a halo supplement is too large to be gathered at all.
+     * Stores one round's supplements for a halo that is being widened, as far as their cells are available now. Stops
+     * if the widening or the call is cancelled, and fails with {@link ErrorCode#LIMIT_EXCEEDED} if a supplement is too
+     * large to be gathered at all.
      */
     public void backfill(String name, Halo halo, int round) {
         Dataset widened = catalog.view()

@@ -10,7 +10,11 @@ import org.trixel.node.data.LocalPieces;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.Stopwatch;
 
-/** Reads every piece now and then, slowly, so that rot is repaired before the other copies have rotted too. */
+/**
+ * Background scrubbing: reads every piece of this node and verifies its checksums, at a low rate, so that bit rot is
+ * repaired before the other copies have rotted too. A corrupt piece is discarded, and its batch reported to
+ * {@link RepairService}. Between passes it rests twenty times as long as the last pass took, from 20 seconds to a day.
+ */
 final class Scrubber {
     /** About a percent of a core, and a terabyte in three days. */
     private static final long BYTES_PER_SECOND = 4 << 20;
@@ -23,7 +27,7 @@ final class Scrubber {
     private static final int REST_TO_PASS_RATIO = 20;
     private static final Duration MIN_REST = Duration.ofSeconds(20);
     private static final Duration MAX_REST = Duration.ofDays(1);
-    /** A test raises it, so that nothing but its job can find damage. */
+    /** A test raises it, so that only the test's job can find corruption. */
     private static final Duration FIRST_REST =
             Duration.ofSeconds(Long.getLong("trixel.firstScrubSeconds", MIN_REST.toSeconds()));
 
@@ -55,7 +59,9 @@ final class Scrubber {
     }
 
     private void scrub(DatasetId dataset, StoredBatch batch) {
-        if (expectedPieces.all(dataset, batch).filter(expected -> !isIntact(expected)).count() > 0) {
+        // Counted rather than searched for, so that the pieces after a bad one are verified too.
+long absent = expectedPieces.all(dataset, batch).filter(expected -> !isIntact(expected)).count();
+if (absent > 0) {
             onAbsent.accept(dataset, batch);
         }
     }

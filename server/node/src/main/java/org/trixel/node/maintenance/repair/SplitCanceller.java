@@ -10,7 +10,11 @@ import org.trixel.catalog.placement.TileSplit;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
 
-/** Cancels a split whose child cannot be cut. Every holder would fail alike, so the first to find out does it. */
+/**
+ * Cancels a pending tile split when a child's piece would be too large to cut from its parent's. {@link PieceFetcher}
+ * finds that out while it serves the child's new holders. Every holder of the parent would fail alike, so the first to
+ * find out cancels the split.
+ */
 public record SplitCanceller(Catalog catalog) {
     private static final Logger LOG = LoggerFactory.getLogger(SplitCanceller.class);
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);

@@ -10,15 +10,16 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ReplicaLocator;
 
 /**
- * From whom this node copies a halo supplement during a widening. Gathering a halo supplement takes a cut of every neighbour, so a tile's holders
- * form a tree: one gathers it, one at each other site copies that, and the rest copy within their sites. Nodes that
- * disagree about the tree only gather more often.
+ * A broadcast tree for the halo supplements of a {@link HaloWidening}: names the <em>donor</em> from which this node
+ * copies each one. Gathering a supplement takes a cut of every neighbouring tile, so only one of a tile's holders
+ * gathers it (round 0), one holder at each other site copies from that one (round 1), and the rest copy within their
+ * sites (round 2). Each node works out the tree for itself; nodes that disagree only gather more often.
  */
 record SupplementDonors(PeerNetwork network, TileMap map) implements ReplicaLocator<ExpectedPiece> {
     /** The depth of the tree. A widening takes one round for each level. */
     static final int ROUNDS = 3;
 
-    /** The first in which this node's donor has the tile's halo supplements. */
+    /** The round in which this node stores a tile's supplements: the first in which its donor has them. */
     int roundOf(Tile tile) {
         return donorOf(tile).map(donor -> network.isAtThisSite(donor) ? 2 : 1).orElse(0);
     }

@@ -16,20 +16,21 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.node.data.HaloExchange;
 
 /**
- * Halo supplements of one dataset and halo that are gathered in the same calls, and stored with one sync. A call costs more than
- * cutting a small halo supplement does.
+ * Halo supplements of one dataset and halo that {@link PieceFetcher} gathers in the same calls, and stores with one
+ * sync. They are grouped because a call costs more than cutting a small supplement does.
  *
- * @param maxBytes what all of them are expected to take, at most
+ * @param maxBytes an upper estimate of their total size
  */
 record SupplementGroup(List<ExpectedPiece> supplements, long maxBytes) {
     /** Each may name a few hundred source tiles. */
     private static final int MAX_SUPPLEMENTS = 256;
 
-    /** Larger halo supplements gain nothing by sharing calls with other tiles', and are better gathered side by side. */
+    /**
+     * Larger halo supplements gain nothing by sharing calls with other tiles', and are better gathered side by side.
+     */
     private static final long MAX_BYTES_OF_SEVERAL_TILES = 2 << 20;
 
-    static List<SupplementGroup> of(
-            List<ExpectedPiece> supplements, ToLongFunction<ExpectedPiece> maxBytesOf) {
+    static List<SupplementGroup> of(List<ExpectedPiece> supplements, ToLongFunction<ExpectedPiece> maxBytesOf) {
         List<SupplementGroup> groups = new ArrayList<>();
         for (List<ExpectedPiece> alike : grouped(
                 supplements,
@@ -77,7 +78,8 @@ record SupplementGroup(List<ExpectedPiece> supplements, long maxBytes) {
     private boolean hasRoomFor(SupplementGroup next) {
         return supplements.size() + next.supplements.size() <= MAX_SUPPLEMENTS
                 && maxBytes + next.maxBytes <= MAX_BYTES_OF_SEVERAL_TILES
-                && !supplements.getLast()
+                && !supplements
+                        .getLast()
                         .key()
                         .tile()
                         .equals(next.supplements.getFirst().key().tile());

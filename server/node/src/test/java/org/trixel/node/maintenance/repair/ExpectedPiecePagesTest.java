@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.DatasetId;
+import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.node.data.SwathCatalog;
 
 class ExpectedPiecePagesTest {
+    private static final PieceKey KEY = new PieceKey(new BatchId(new UUID(0, 0), 0), SwathCatalog.TILE);
     /** The size of each page, and the name of each batch that is done with. */
     private final List<Object> events = new ArrayList<>();
 
@@ -50,7 +55,7 @@ class ExpectedPiecePagesTest {
         pages.add(
                 new DatasetId(name, 0),
                 batch,
-                Stream.generate(() -> new ExpectedPiece(null, batch, null, 0, false))
+                Stream.generate(() -> new ExpectedPiece(SwathCatalog.SWATH, batch, KEY, 0, false))
                         .limit(pieces));
     }
 }

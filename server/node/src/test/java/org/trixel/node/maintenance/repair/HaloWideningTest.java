@@ -50,6 +50,7 @@ class HaloWideningTest implements PeerNetwork {
     private HaloWidening widening;
 
     @BeforeEach
+    @SuppressWarnings("NullAway") // This test stands in for the nodes that backfill, so no RepairService is called.
     void start(@TempDir Path folder) {
         catalog = new RacedCatalog(folder, federation);
         Schema schema = new Schema(

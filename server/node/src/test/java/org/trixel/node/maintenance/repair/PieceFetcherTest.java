@@ -24,6 +24,7 @@ import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
+import org.trixel.node.data.HaloExchange;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.SamplePiece;
 import org.trixel.node.rpc.FakeNetwork;
@@ -63,7 +64,7 @@ class PieceFetcherTest {
                     new FakeNetwork(budget),
                     replica.view(),
                     new LocalPieces(store),
-                    null,
+                    mustNotGather(),
                     cpu,
                     new PieceTaskRunner(cpu, heap),
                     heap,
@@ -98,7 +99,7 @@ class PieceFetcherTest {
                     new FakeNetwork(new RepairRateLimiter(() -> 1e9)),
                     replica.view(),
                     new LocalPieces(store),
-                    null,
+                    mustNotGather(),
                     cpu,
                     new PieceTaskRunner(cpu, heap),
                     heap,
@@ -111,5 +112,10 @@ class PieceFetcherTest {
                 .flatExtracting(CopiedPieces::getPiecesList)
                 .extracting(CopiedPiece::getItem)
                 .containsExactly(1, 2, 1, 2);
+    }
+
+    @SuppressWarnings("NullAway") // Serving never gathers, and the test should fail if it did.
+    private static HaloExchange mustNotGather() {
+        return null;
     }
 }

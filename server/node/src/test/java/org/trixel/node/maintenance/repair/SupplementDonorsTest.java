@@ -2,6 +2,7 @@ package org.trixel.node.maintenance.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.grpc.MethodDescriptor;
 import java.util.List;
 import java.util.Set;
@@ -12,13 +13,16 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.view.StoredBatch;
 import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.Dataset;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
+import org.trixel.node.data.SamplePiece;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.wan.RepairRateLimiter;
 
@@ -43,9 +47,13 @@ class SupplementDonorsTest {
     @Test
     void everyLiveNodesDonorIsALiveHolderOfAnEarlierRound() {
         Set<Member> down = Set.of(NODES.get(0), NODES.get(1), NODES.get(7));
+        Dataset dataset = SamplePiece.dataset();
+        StoredBatch batch = Reflection.newProxy(StoredBatch.class, (_, _, _) -> {
+            throw new UnsupportedOperationException();
+        });
         for (Tile tile : TILES) {
-            ExpectedPiece supplement = new ExpectedPiece(
-                    null, null, new PieceKey(new BatchId(UUID.randomUUID(), 0), tile), 0, false);
+            ExpectedPiece supplement =
+                    new ExpectedPiece(dataset, batch, new PieceKey(new BatchId(UUID.randomUUID(), 0), tile), 0, false);
             // Not only holders: every node keeps timeless tiles, and those that are moving to it.
             NODES.stream().filter(node -> !down.contains(node)).forEach(node -> {
                 int round = donors(node, down).roundOf(tile);
