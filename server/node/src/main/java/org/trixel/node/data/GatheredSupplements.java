@@ -29,7 +29,7 @@ public final class GatheredSupplements {
     private final Halo halo;
     private final Map<BatchId, List<byte[]>> parts = new HashMap<>();
     private long bytes;
-    private @Nullable Tile lacking;
+    private @Nullable Tile missingSource;
 
     public GatheredSupplements(Dataset dataset, Tile target, Halo halo) {
         this.dataset = dataset;
@@ -54,8 +54,8 @@ public final class GatheredSupplements {
         parts.computeIfAbsent(batch, _ -> new ArrayList<>()).add(part.toByteArray());
     }
 
-    void noteLacking(Tile source) {
-        lacking = source;
+    void noteMissing(Tile source) {
+        missingSource = source;
     }
 
     /** The bytes that were charged to the memory account for the parts. */
@@ -64,8 +64,8 @@ public final class GatheredSupplements {
                 + BYTES_PER_PART * parts.values().stream().mapToLong(List::size).sum();
     }
 
-    public boolean isWhole() {
-        return lacking == null;
+    public boolean isComplete() {
+        return missingSource == null;
     }
 
     /**
@@ -73,9 +73,9 @@ public final class GatheredSupplements {
      * have answered.
      */
     public Map<BatchId, List<byte[]>> parts() {
-        if (lacking != null) {
+        if (missingSource != null) {
             throw new TrixelException(
-                    ErrorCode.DATA_UNAVAILABLE, "No node has %s, for the halo of %s.", lacking, target);
+                    ErrorCode.DATA_UNAVAILABLE, "No node has %s, for the halo of %s.", missingSource, target);
         }
         return parts;
     }

@@ -108,7 +108,7 @@ public final class HaloExchange {
     }
 
     /** A step's bounds may reach far from the period that owns it. Nothing else reaches further than the halo. */
-    private static boolean mayGive(Dataset dataset, Tile source, Tile target, Halo halo) {
+    private static boolean mayContribute(Dataset dataset, Tile source, Tile target, Halo halo) {
         return !target.contains(source)
                 && HaloSupplements.areNeighbours(dataset, source.trixel(), target.trixel(), halo)
                 && (dataset.schema().timing() == Schema.Timing.BOUNDED
@@ -174,10 +174,10 @@ public final class HaloExchange {
                     }
                 });
         Iterator<Source> needed =
-                Iterators.filter(sources, source -> gatheredFor.apply(source).isWhole());
+                Iterators.filter(sources, source -> gatheredFor.apply(source).isComplete());
         Iterators.partition(needed, MAX_SOURCES_AT_ONCE)
                 .forEachRemaining(page -> askForAll(page, task, dataset, halo, jobTrafficCounter)
-                        .forEach(missing -> gatheredFor.apply(missing).noteLacking(missing.tile())));
+                        .forEach(missing -> gatheredFor.apply(missing).noteMissing(missing.tile())));
         return supplements;
     }
 
@@ -195,7 +195,7 @@ public final class HaloExchange {
                 .dividedBy(source ->
                         catalog
                                 .tileMap()
-                                .leaves(source.tile(), tile -> mayGive(dataset, tile, source.target(), halo))
+                                .leaves(source.tile(), tile -> mayContribute(dataset, tile, source.target(), halo))
                                 .stream()
                                 .map(leaf -> new Source(source.batch(), leaf, source.target()))
                                 .toList())

@@ -33,7 +33,7 @@ public final class LocalPieces {
     private static final int MAX_BYTES_VERIFIED_WHOLE = 1 << 20;
 
     private final PieceStore store;
-    private final PieceHeaderCache known = new PieceHeaderCache();
+    private final PieceHeaderCache headerCache = new PieceHeaderCache();
     private final List<Runnable> lossListeners = new CopyOnWriteArrayList<>();
 
     public LocalPieces(PieceStore store) {
@@ -41,7 +41,7 @@ public final class LocalPieces {
         store.listen(new PieceStore.Listener() {
             @Override
             public void rebuilt() {
-                known.forgetAll();
+                headerCache.forgetAll();
                 lossListeners.forEach(Runnable::run);
             }
         });
@@ -60,7 +60,7 @@ public final class LocalPieces {
     public void put(Map<PieceKey, byte[]> pieces) {
         if (!pieces.isEmpty()) {
             store.put(pieces);
-            pieces.keySet().forEach(known::forget);
+            pieces.keySet().forEach(headerCache::forget);
         }
     }
 
@@ -77,7 +77,7 @@ public final class LocalPieces {
             return opener.apply(store.open(key)
                     .orElseThrow(() -> new TrixelException(ErrorCode.DATA_UNAVAILABLE, "This node lacks %s.", key)));
         } catch (TrixelException e) {
-            discardIfDamaged(key, e);
+            discardIfCorrupt(key, e);
             throw e;
         }
     }
@@ -86,13 +86,13 @@ public final class LocalPieces {
      * As {@link #open}, but takes the header from the cache if the piece was opened recently. A caller that then fails
      * to read the piece must {@link #forget} it.
      */
-    public Piece openKnown(PieceKey key, Function<PieceBytes, Piece> opener) {
-        return known.open(key, _ -> open(key, opener));
+    public Piece openCached(PieceKey key, Function<PieceBytes, Piece> opener) {
+        return headerCache.open(key, _ -> open(key, opener));
     }
 
     /** Drops a piece's header from the cache. */
     public void forget(PieceKey key) {
-        known.forget(key);
+        headerCache.forget(key);
     }
 
     /** Returns the piece's length, if it is here and passes every check. A corrupt piece is discarded. */
@@ -119,7 +119,7 @@ public final class LocalPieces {
             bytes.ifPresent(Piece::verify);
             return bytes;
         } catch (TrixelException e) {
-            if (!discardIfDamaged(key, e)) {
+            if (!discardIfCorrupt(key, e)) {
                 throw e;
             }
             return Optional.empty();
@@ -150,7 +150,7 @@ public final class LocalPieces {
         try {
             return reading.get();
         } catch (TrixelException e) {
-            if (e.code() != ErrorCode.DATA_UNAVAILABLE && !discardIfDamaged(key, e)) {
+            if (e.code() != ErrorCode.DATA_UNAVAILABLE && !discardIfCorrupt(key, e)) {
                 throw e;
             }
             return Optional.empty();
@@ -166,13 +166,13 @@ public final class LocalPieces {
         return store.bytesStored();
     }
 
-    private boolean discardIfDamaged(PieceKey key, TrixelException failure) {
+    private boolean discardIfCorrupt(PieceKey key, TrixelException failure) {
         if (failure.code() != ErrorCode.CORRUPT_DATA || Thread.currentThread().isInterrupted()) {
             return false;
         }
         LOG.warn("Discarding {}, to copy it again: {}", key, failure.getMessage());
         store.discard(key);
-        known.forget(key);
+        headerCache.forget(key);
         lossListeners.forEach(Runnable::run);
         return true;
     }

@@ -16,20 +16,20 @@ import org.trixel.catalog.view.CatalogView;
 public final class PieceRemovalGuard {
     private final CatalogView catalog;
     private final ReentrantLock lock = new ReentrantLock();
-    private volatile TileMap surveyed;
+    private volatile TileMap lastScanned;
 
     public PieceRemovalGuard(CatalogView catalog) {
         this.catalog = catalog;
-        surveyed = catalog.tileMap();
+        lastScanned = catalog.tileMap();
     }
 
     /**
      * Runs a removal only if the map that it was judged by is the current one, and the anti-entropy scan has taken that
      * map. Returns whether it ran.
      */
-    public boolean runIfStill(TileMap judgedBy, Runnable removal) {
+    public boolean runIfMapIsCurrent(TileMap judgedBy, Runnable removal) {
         return locked(() -> {
-            boolean isCurrent = judgedBy.index() == surveyed.index()
+            boolean isCurrent = judgedBy.index() == lastScanned.index()
                     && judgedBy.index() == catalog.tileMap().index();
             if (isCurrent) {
                 removal.run();
@@ -44,10 +44,10 @@ public final class PieceRemovalGuard {
     }
 
     /** As {@link #settledMap}, for the anti-entropy scan, which thus sees every map by which anything is removed. */
-    public TileMap mapToSurvey() {
+    public TileMap mapForAntiEntropyScan() {
         return locked(() -> {
-            surveyed = catalog.tileMap();
-            return surveyed;
+            lastScanned = catalog.tileMap();
+            return lastScanned;
         });
     }
 
@@ -55,8 +55,8 @@ public final class PieceRemovalGuard {
      * The map that the anti-entropy scan took last. Every search for missing pieces must use it. Otherwise a newer map,
      * which the scan then skips, could strike off a piece that is still missing.
      */
-    public TileMap surveyedMap() {
-        return surveyed;
+    public TileMap lastScannedMap() {
+        return lastScanned;
     }
 
     private <T> T locked(Supplier<T> work) {

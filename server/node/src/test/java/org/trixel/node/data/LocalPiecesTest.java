@@ -51,18 +51,18 @@ class LocalPiecesTest {
         try (PieceStore store = DiskPieceStore.open(folder)) {
             LocalPieces pieces = new LocalPieces(store);
             pieces.put(Map.of(KEY, SamplePiece.bytes()));
-            pieces.openKnown(KEY, Piece::open);
+            pieces.openCached(KEY, Piece::open);
             store.remove(List.of(KEY));
-            pieces.openKnown(KEY, Piece::open);
+            pieces.openCached(KEY, Piece::open);
             pieces.forget(KEY);
-            assertThatThrownBy(() -> pieces.openKnown(KEY, Piece::open)).hasMessageContaining("lacks");
+            assertThatThrownBy(() -> pieces.openCached(KEY, Piece::open)).hasMessageContaining("lacks");
 
             byte[] damaged = SamplePiece.bytes().clone();
             damaged[damaged.length - 1] ^= 1;
             pieces.put(Map.of(KEY, damaged));
-            pieces.openKnown(KEY, Piece::open);
+            pieces.openCached(KEY, Piece::open);
             assertThat(pieces.readIntact(KEY)).isEmpty();
-            assertThatThrownBy(() -> pieces.openKnown(KEY, Piece::open)).hasMessageContaining("lacks");
+            assertThatThrownBy(() -> pieces.openCached(KEY, Piece::open)).hasMessageContaining("lacks");
         }
     }
 }

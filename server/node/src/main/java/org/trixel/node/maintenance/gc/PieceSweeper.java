@@ -258,7 +258,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
             return;
         }
         // A widening that has begun since the halos were noted may have stored some of these.
-        if (!differFromNoted(currentHalos()) && removals.runIfStill(map, () -> store.remove(keys))) {
+        if (!differFromNoted(currentHalos()) && removals.runIfMapIsCurrent(map, () -> store.remove(keys))) {
             LOG.info("Removed {} pieces that are no longer needed here", keys.size());
         } else {
             keys.forEach(key -> markDue(key.batch().ingest()));

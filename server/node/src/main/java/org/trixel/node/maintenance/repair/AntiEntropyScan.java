@@ -73,7 +73,7 @@ final class AntiEntropyScan {
         this.expectedPieces = expectedPieces;
         this.removals = removals;
         this.review = review;
-        map = removals.mapToSurvey();
+        map = removals.mapForAntiEntropyScan();
     }
 
     Semaphore due() {
@@ -109,7 +109,7 @@ final class AntiEntropyScan {
         // In this order, so that the map is no older than the index.
         Basis basis = basis();
         TileMap before = map;
-        map = removals.mapToSurvey();
+        map = removals.mapForAntiEntropyScan();
         MapDifference difference = map.differenceFor(self, before);
         if (!difference.isEmpty()) {
             differences.add(difference);

@@ -9,7 +9,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.trixel.catalog.view.StoredBatch;
@@ -34,9 +33,9 @@ public final class MissingPieces {
     /** The number of missing pieces and supplements, and the tile map's slots in which a piece is missing. */
     public record Total(long pieces, BitSet slots) {}
 
-    private record Place(long serial, int number) {
-        static Place of(StoredBatch batch) {
-            return new Place(batch.serial(), batch.id().number());
+    private record BatchPosition(long serial, int number) {
+        static BatchPosition of(StoredBatch batch) {
+            return new BatchPosition(batch.serial(), batch.id().number());
         }
     }
 
@@ -44,7 +43,7 @@ public final class MissingPieces {
      * Counts what one batch, or a range of batches, lacks. The pending counts are of pieces that only a pending split
      * or move needs. It is not changed once it is in a map.
      */
-    private static final class Gap {
+    private static final class Shortfall {
         private final BitSet slots = new BitSet(0);
         private final BitSet pendingSlots = new BitSet(0);
         private long pieces;
@@ -63,17 +62,17 @@ public final class MissingPieces {
             }
         }
 
-        void addAll(Gap other) {
-slots.or(other.slots);
-pendingSlots.or(other.pendingSlots);
-pieces += other.pieces;
-pendingPieces += other.pendingPieces;
-}
+        void addAll(Shortfall other) {
+            slots.or(other.slots);
+            pendingSlots.or(other.pendingSlots);
+            pieces += other.pieces;
+            pendingPieces += other.pendingPieces;
+        }
 
-Gap plus(Gap other) {
-Gap sum = new Gap();
-sum.addAll(this);
-sum.addAll(other);
+        Shortfall plus(Shortfall other) {
+            Shortfall sum = new Shortfall();
+            sum.addAll(this);
+            sum.addAll(other);
             return sum;
         }
 
@@ -85,18 +84,18 @@ sum.addAll(other);
     private final ExpectedPieces expectedPieces;
     private final Predicate<PieceKey> isHere;
 
-    private final NavigableMap<Place, Gap> gaps =
-            new ConcurrentSkipListMap<>(Comparator.comparingLong(Place::serial).thenComparingInt(Place::number));
+    private final NavigableMap<BatchPosition, Shortfall> listed = new ConcurrentSkipListMap<>(
+            Comparator.comparingLong(BatchPosition::serial).thenComparingInt(BatchPosition::number));
 
-    /** The size of {@link #gaps}, which that map would have to count. */
-    private int listed;
+    /** The size of {@link #listed}, which that map would have to count. */
+    private int listedCount;
 
     /**
      * The sums of the batches that are not listed, by the first serial of their range. A sum may be too high until its
-     * range is next walked, but never lacks a slot. Read this before {@link #gaps}, since a batch may move from here
+     * range is next walked, but never lacks a slot. Read this before {@link #listed}, since a batch may move from here
      * to there.
      */
-    private final NavigableMap<Long, Gap> unlisted = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, Shortfall> unlisted = new ConcurrentSkipListMap<>();
 
     MissingPieces(ExpectedPieces expectedPieces, Predicate<PieceKey> isHere) {
         this.expectedPieces = expectedPieces;
@@ -108,9 +107,9 @@ sum.addAll(other);
      * older finding never replaces a newer one.
      */
     synchronized boolean review(DatasetId dataset, StoredBatch batch) {
-        Gap shortfall = gapOf(dataset, batch);
-        if (!tryToList(Place.of(batch), shortfall)) {
-            unlisted.merge(batch.serial() - batch.serial() % SERIALS_PER_RANGE, shortfall, Gap::plus);
+        Shortfall shortfall = shortfallOf(dataset, batch);
+        if (!tryToList(BatchPosition.of(batch), shortfall)) {
+            unlisted.merge(batch.serial() - batch.serial() % SERIALS_PER_RANGE, shortfall, Shortfall::plus);
         }
         return !shortfall.isEmpty();
     }
@@ -118,8 +117,8 @@ sum.addAll(other);
     /**
      * Counts pieces without listing them: with its supplements and split tiles, one batch can have tens of millions.
      */
-    private Gap gapOf(DatasetId dataset, StoredBatch batch) {
-        Gap shortfall = new Gap();
+    private Shortfall shortfallOf(DatasetId dataset, StoredBatch batch) {
+        Shortfall shortfall = new Shortfall();
         expectedPieces
                 .all(dataset, batch)
                 .filter(expected -> !isHere.test(expected.key()))
@@ -128,11 +127,11 @@ sum.addAll(other);
     }
 
     /** Lists a batch, or strikes it off if its shortfall is empty. Returns false if the list is full. */
-    private synchronized boolean tryToList(Place position, Gap shortfall) {
+    private synchronized boolean tryToList(BatchPosition position, Shortfall shortfall) {
         if (shortfall.isEmpty()) {
-            listed -= gaps.remove(position) == null ? 0 : 1;
-        } else if (listed < MAX_LISTED || gaps.containsKey(position)) {
-            listed += gaps.put(position, shortfall) == null ? 1 : 0;
+            listedCount -= listed.remove(position) == null ? 0 : 1;
+        } else if (listedCount < MAX_LISTED || listed.containsKey(position)) {
+            listedCount += listed.put(position, shortfall) == null ? 1 : 0;
         } else {
             return false;
         }
@@ -140,7 +139,7 @@ sum.addAll(other);
     }
 
     boolean isEmpty() {
-        return unlisted.isEmpty() && gaps.isEmpty();
+        return unlisted.isEmpty() && listed.isEmpty();
     }
 
     /** Visits the listed batches, oldest first, and then all other batches in the ranges that lack something. */
@@ -154,17 +153,17 @@ sum.addAll(other);
 
     private void forEachUnlisted(long first, BiConsumer<DatasetId, StoredBatch> action) {
         expectedPieces.forEachBatchBetween(first, first + SERIALS_PER_RANGE - 1, (dataset, batch) -> {
-            if (!gaps.containsKey(Place.of(batch))) {
+            if (!listed.containsKey(BatchPosition.of(batch))) {
                 action.accept(dataset, batch);
             }
         });
     }
 
     private synchronized void recount(long first) {
-        Gap sum = new Gap();
+        Shortfall sum = new Shortfall();
         forEachUnlisted(first, (dataset, batch) -> {
-            Gap shortfall = gapOf(dataset, batch);
-            if (!tryToList(Place.of(batch), shortfall)) {
+            Shortfall shortfall = shortfallOf(dataset, batch);
+            if (!tryToList(BatchPosition.of(batch), shortfall)) {
                 sum.addAll(shortfall);
             }
         });
@@ -174,20 +173,20 @@ sum.addAll(other);
     /** Also strikes off the batches that have been removed from the catalog. */
     private void forEachListed(BiConsumer<DatasetId, StoredBatch> action) {
         // Batches that are listed meanwhile wait for the next round, so that this one ends.
-        long last = Optional.ofNullable(gaps.lastEntry())
+        long last = Optional.ofNullable(listed.lastEntry())
                 .map(entry -> entry.getKey().serial())
                 .orElse(-1L);
-        for (Place next = gaps.ceilingKey(new Place(0, 0));
+        for (BatchPosition next = listed.ceilingKey(new BatchPosition(0, 0));
                 next != null && next.serial() <= last;
-                next = gaps.ceilingKey(new Place(next.serial() + 1, 0))) {
-            Set<Place> unseen = new HashSet<>(
-                    gaps.subMap(next, new Place(next.serial() + 1, 0)).keySet());
+                next = listed.ceilingKey(new BatchPosition(next.serial() + 1, 0))) {
+            Set<BatchPosition> unseen = new HashSet<>(
+                    listed.subMap(next, new BatchPosition(next.serial() + 1, 0)).keySet());
             expectedPieces.forEachBatchAt(next.serial(), (dataset, batch) -> {
-                if (unseen.remove(Place.of(batch))) {
+                if (unseen.remove(BatchPosition.of(batch))) {
                     action.accept(dataset, batch);
                 }
             });
-            unseen.forEach(position -> tryToList(position, new Gap()));
+            unseen.forEach(position -> tryToList(position, new Shortfall()));
         }
     }
 
@@ -195,7 +194,7 @@ sum.addAll(other);
     Total total() {
         long pieces = 0;
         BitSet slots = new BitSet();
-        for (Gap shortfall : through(Long.MAX_VALUE)) {
+        for (Shortfall shortfall : through(Long.MAX_VALUE)) {
             pieces += shortfall.pieces;
             slots.or(shortfall.slots);
         }
@@ -211,16 +210,17 @@ sum.addAll(other);
     /** Returns a superset of the slots that lack a piece of any batch up to a serial, pending pieces included. */
     BitSet slotsThrough(long serial) {
         BitSet slots = new BitSet();
-        for (Gap shortfall : through(serial)) {
+        for (Shortfall shortfall : through(serial)) {
             slots.or(shortfall.slots);
             slots.or(shortfall.pendingSlots);
         }
         return slots;
     }
 
-    private List<Gap> through(long serial) {
-        List<Gap> all = new ArrayList<>(unlisted.headMap(serial, true).values());
-        all.addAll(gaps.headMap(new Place(serial, Integer.MAX_VALUE), true).values());
+    private List<Shortfall> through(long serial) {
+        List<Shortfall> all = new ArrayList<>(unlisted.headMap(serial, true).values());
+        all.addAll(listed.headMap(new BatchPosition(serial, Integer.MAX_VALUE), true)
+                .values());
         return all;
     }
 }

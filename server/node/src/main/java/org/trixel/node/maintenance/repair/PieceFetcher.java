@@ -340,7 +340,7 @@ public final class PieceFetcher {
                 exchange.gatherAll(group.dataset(), group.targets(), group.halo(), new JobTrafficCounter(network));
         List<PieceKey> whole = group.supplements().stream()
                 .map(ExpectedPiece::key)
-                .filter(key -> requireNonNull(gathered.get(key.tile())).isWhole())
+                .filter(key -> requireNonNull(gathered.get(key.tile())).isComplete())
                 .toList();
         if (whole.size() < group.supplements().size()) {
             LOG.info(

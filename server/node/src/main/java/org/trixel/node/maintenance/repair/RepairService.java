@@ -76,7 +76,7 @@ public final class RepairService implements AutoCloseable {
         this.catalog = catalog;
         this.pieces = pieces;
         this.pieceFetcher = pieceFetcher;
-        expectedPieces = new ExpectedPieces(self, catalog.view(), removals::surveyedMap);
+        expectedPieces = new ExpectedPieces(self, catalog.view(), removals::lastScannedMap);
         missingPieces = new MissingPieces(expectedPieces, pieces::has);
         backfills = new HaloBackfills(expectedPieces, pieces::has);
         antiEntropyScan = new AntiEntropyScan(self, catalog.view(), expectedPieces, removals, this::review);

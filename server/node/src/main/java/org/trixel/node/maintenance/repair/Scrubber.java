@@ -60,8 +60,11 @@ final class Scrubber {
 
     private void scrub(DatasetId dataset, StoredBatch batch) {
         // Counted rather than searched for, so that the pieces after a bad one are verified too.
-long absent = expectedPieces.all(dataset, batch).filter(expected -> !isIntact(expected)).count();
-if (absent > 0) {
+        long absent = expectedPieces
+                .all(dataset, batch)
+                .filter(expected -> !isIntact(expected))
+                .count();
+        if (absent > 0) {
             onAbsent.accept(dataset, batch);
         }
     }

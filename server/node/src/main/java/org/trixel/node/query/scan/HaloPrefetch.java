@@ -42,7 +42,7 @@ final class HaloPrefetch {
     /** @param upcoming is advanced only while there is room */
     GatheredSupplements take(Target wanted, Iterator<Target> upcoming) {
         GatheredSupplements known = fetched.remove(Key.of(wanted));
-        if (known != null && known.isWhole()) {
+        if (known != null && known.isComplete()) {
             return known;
         }
         fetched.clear();

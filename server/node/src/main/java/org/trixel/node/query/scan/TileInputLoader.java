@@ -226,6 +226,6 @@ final class TileInputLoader {
 
     private Piece open(PieceKey key, Dataset dataset, Wanted wanted) {
         opened.add(key);
-        return pieces.openKnown(key, bytes -> Piece.openWithin(bytes, dataset, wanted.places()));
+        return pieces.openCached(key, bytes -> Piece.openWithin(bytes, dataset, wanted.places()));
     }
 }

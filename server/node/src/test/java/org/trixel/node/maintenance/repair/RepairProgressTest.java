@@ -64,7 +64,7 @@ import org.trixel.protocol.v1.PeersGrpc;
 
 /** Repair on a node whose parent budget has nothing to lend, and beside sources that fail. */
 @Timeout(120)
-class RefillProgressTest {
+class RepairProgressTest {
     private static final Halo WIDER = new Halo(1000, 0);
     private static final TimeRange PERIOD = Tiling.DEFAULT.bucketOf(0);
     private static final BatchId BATCH = new BatchId(UUID.randomUUID(), 0);

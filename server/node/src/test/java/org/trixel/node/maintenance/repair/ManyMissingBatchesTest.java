@@ -17,7 +17,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.node.data.SwathCatalog;
 
 /** A node lacks more batches than are listed. The one that is left over is alone in its slot. */
-class ManyGapsTest {
+class ManyMissingBatchesTest {
     private static final Tile LAST = new Tile(new Trixel(129), TILE.period());
 
     private final Set<BatchId> here = new HashSet<>();
