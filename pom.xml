@@ -27,6 +27,7 @@
     <module>core/protocol</module>
     <module>core/ingest</module>
     <module>server/catalog</module>
+    <module>testing/fixtures</module>
     <module>server/disk</module>
     <module>server/node</module>
     <module>clients/java</module>
@@ -122,6 +123,11 @@
       <dependency>
         <groupId>org.trixel</groupId>
         <artifactId>trixel-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.trixel</groupId>
+        <artifactId>trixel-fixtures</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

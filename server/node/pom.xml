@@ -39,6 +39,11 @@
     </dependency>
     <dependency>
       <groupId>org.trixel</groupId>
+      <artifactId>trixel-fixtures</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
       <artifactId>trixel-testing</artifactId>
       <scope>test</scope>
     </dependency>

@@ -23,6 +23,10 @@
     </dependency>
     <dependency>
       <groupId>org.trixel</groupId>
+      <artifactId>trixel-fixtures</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
       <artifactId>trixel-synthetic</artifactId>
     </dependency>
     <dependency>
@@ -32,7 +36,7 @@
   </dependencies>
 
   <build>
-    <!-- ./trixel puts this jar after trixel.jar, which names every library that it needs. -->
+    <!-- ./trixel puts this jar after trixel.jar, which names every library that it needs but trixel-fixtures. -->
     <finalName>trixel-bench</finalName>
   </build>
 </project>

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.trixel.catalog.LoneCatalog;
 import org.trixel.catalog.Samples;
 import org.trixel.catalog.placement.TileSplit;
 import org.trixel.catalog.state.commands.JobCommands;
@@ -124,18 +123,9 @@ class EntryLimitsTest {
     @ParameterizedTest
     @ValueSource(ints = {5, 60})
     void theLargestGlobalIngestThatTheLogTakesIsCommittedAndReplaced(int nodesAtSite, @TempDir Path folder) {
-        Federation federation = Samples.federation(nodesAtSite, nodesAtSite, nodesAtSite);
-        try (LoneCatalog catalog = new LoneCatalog(folder, federation)) {
-            federation
-                    .members()
-                    .forEach(node -> catalog.write(
-                            Command.newBuilder()
-                                    .setRegister(Registration.newBuilder()
-                                            .setNode(node.name())
-                                            .setDisk(UUID.randomUUID().toString()))
-                                    .build(),
-                            Duration.ZERO));
-            catalog.create(UUID.randomUUID(), Samples.RAIN, Duration.ZERO);
+        try (TestLog large = new TestLog(folder, Samples.federation(nodesAtSite, nodesAtSite, nodesAtSite))) {
+// Receipts name their disks, so these have ids of 36 characters, which is longer than real ones.
+large.federation.members().forEach(node -> large.register(node.name(), UUID.randomUUID().toString(), 0, 0));
             IngestManifest.Builder manifest = Samples.manifest(Samples.RAIN);
             for (int bytes = 0, first = 0; bytes < ProposalCodec.MAX_BYTES * 0.97; first += 20) {
                 TimeRange times = new TimeRange(first * HOUR, (first + 19) * HOUR + 1);
@@ -143,15 +133,15 @@ class EntryLimitsTest {
                         .flatMap(bucket -> Trixel.all(2).stream().map(trixel -> new Tile(trixel, bucket)))
                         .toList();
                 LongStream.range(first, first + 20).forEach(hour -> manifest.addSteps(hour * HOUR));
-                BatchManifest batch = Samples.batch(catalog.view(), times, tiles, IntStream.range(first, first + 20))
+                BatchManifest batch = Samples.batch(large.view, times, tiles, IntStream.range(first, first + 20))
                         .build();
                 manifest.addBatches(batch);
                 bytes += batch.getSerializedSize() + 20 * 7;
             }
 
-            assertThat(catalog.commit(manifest.build(), Duration.ZERO)).isEqualTo(1);
-            manifest.setIngest(UUID.randomUUID().toString()).setSeenVersion(1);
-            assertThat(catalog.commit(manifest.build(), Duration.ZERO)).isEqualTo(2);
+            assertThat(large.commit(manifest)).isEqualTo(1);
+            manifest.setIngest(UUID.randomUUID().toString());
+            assertThat(large.commit(manifest)).isEqualTo(2);
         }
     }
 

@@ -25,7 +25,7 @@ import org.trixel.protocol.v1.IngestManifest;
 
 /** A replica that is fed by hand, with no Raft. It starts with every disk registered and the sample datasets. */
 public final class TestLog implements AutoCloseable {
-    public final Federation federation = Samples.federation(5, 5, 5);
+    public final Federation federation;
     final KeyValueStore store;
     public final CatalogReplica replica;
     public final CatalogView view;
@@ -34,6 +34,11 @@ public final class TestLog implements AutoCloseable {
     public long leaderMillis;
 
     public TestLog(Path folder) {
+ this(folder, Samples.federation(5, 5, 5));
+}
+
+TestLog(Path folder, Federation federation) {
+this.federation = federation;
         store = new RocksStore(folder.resolve("state"));
         replica = new CatalogReplica(store, federation, 100, () -> {});
         view = replica.view();

@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import org.trixel.catalog.LoneCatalog;
+import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.mesh.Trixel;
@@ -43,8 +43,8 @@ public final class SwathCatalog {
 
     private SwathCatalog() {}
 
-    public static LoneCatalog open(Path folder) {
-        LoneCatalog catalog = new LoneCatalog(folder, new Federation(List.of(A1), Tiling.DEFAULT));
+    public static UnreplicatedCatalog open(Path folder) {
+        UnreplicatedCatalog catalog = new UnreplicatedCatalog(folder, new Federation(List.of(A1), Tiling.DEFAULT));
         Registration.Builder disk = Registration.newBuilder().setNode(A1.name()).setDisk("disk");
         catalog.write(Command.newBuilder().setRegister(disk).build(), Duration.ZERO);
         catalog.create(UUID.randomUUID(), SWATH, Duration.ZERO);
@@ -52,7 +52,7 @@ public final class SwathCatalog {
     }
 
     /** One ingest. Each batch has a granule of one cell. */
-    public static void ingest(LoneCatalog catalog, Tile tile, int batches) {
+    public static void ingest(UnreplicatedCatalog catalog, Tile tile, int batches) {
         IngestManifest.Builder manifest = IngestManifest.newBuilder()
                 .setIngest(UUID.randomUUID().toString())
                 .setDataset(SWATH.id().toString())

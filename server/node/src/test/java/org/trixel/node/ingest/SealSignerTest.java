@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.LoneCatalog;
+import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
@@ -108,7 +108,7 @@ class SealSignerTest {
         ParentBudget heap = new ParentBudget(1 << 30, () -> 0);
         ParentBudget.Lease allThatIsShared =
                 heap.newChild(ParentBudget.Role.WORKER, 0).newLease();
-        try (LoneCatalog catalog = SwathCatalog.open(folder)) {
+        try (UnreplicatedCatalog catalog = SwathCatalog.open(folder)) {
             catalog.create(
                     UUID.randomUUID(),
                     new Dataset(DATASET.name(), SwathCatalog.SWATH.schema(), Halo.NONE, Map.of()),

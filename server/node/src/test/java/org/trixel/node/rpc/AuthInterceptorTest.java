@@ -27,7 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.LoneCatalog;
+import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.disk.DiskPieceStore;
 import org.trixel.disk.PieceStore;
@@ -116,7 +116,7 @@ class AuthInterceptorTest {
         FakeNetwork network = new FakeNetwork();
         CrashGuard guard = new CrashGuard(ActiveJobTable.inMemory());
         new CrashGossip(network, List::of, guard).route(routes);
-        try (LoneCatalog catalog = new LoneCatalog(
+        try (UnreplicatedCatalog catalog = new UnreplicatedCatalog(
                         folder.resolve("catalog"), new Federation(List.of(network.self()), Tiling.DEFAULT));
                 PieceStore store = DiskPieceStore.open(folder.resolve("pieces"))) {
             new NodeServices(

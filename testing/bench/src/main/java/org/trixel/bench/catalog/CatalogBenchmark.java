@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.trixel.bench.catalog.SmallJobs.Kind;
-import org.trixel.catalog.LoneCatalog;
+import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.model.federation.Federation;
 import org.trixel.protocol.rpc.Stopwatch;
 
@@ -44,7 +44,7 @@ public record CatalogBenchmark(Path folder, long ingests, boolean keepsState) {
             SmallJobs jobs = new SmallJobs(feeds, new Random(2));
             List<CatalogReport.PlanTimes> planning = new ArrayList<>();
             Stopwatch opening = new Stopwatch();
-            try (LoneCatalog opened = new LoneCatalog(catalog, federation)) {
+            try (UnreplicatedCatalog opened = new UnreplicatedCatalog(catalog, federation)) {
                 double seconds = opening.elapsed().toMillis() / 1e3;
                 long splits = opened.view().tileMap().splits().count();
                 state = new CatalogReport.State(opened.view().version(), splits, sizeOf(catalog), seconds);
@@ -105,7 +105,7 @@ public record CatalogBenchmark(Path folder, long ingests, boolean keepsState) {
                     new CatalogHistory(copy, federation.members().getFirst(), jobs.feeds())) {
                 history.compact(jobs.grid());
             }
-            try (LoneCatalog opened = new LoneCatalog(copy, federation)) {
+            try (UnreplicatedCatalog opened = new UnreplicatedCatalog(copy, federation)) {
                 PlanningTimer planning = new PlanningTimer(opened);
                 // First, since after this one all its batches are cached.
                 CatalogReport.PlanTimes whole = planning.time("whole series, compacted", jobs, Kind.WHOLE_SERIES, 1);

@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.LongStream;
-import org.trixel.catalog.LoneCatalog;
+import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.TileSplit;
 import org.trixel.catalog.state.limits.ProposalCodec;
@@ -54,7 +54,7 @@ final class CatalogHistory implements AutoCloseable {
 
     private record Ingest(DatasetFeed feed, long time) {}
 
-    private final LoneCatalog catalog;
+    private final UnreplicatedCatalog catalog;
     private final List<DatasetFeed> feeds;
     private final Receipt signature;
     private final Random random = new Random(1);
@@ -62,7 +62,7 @@ final class CatalogHistory implements AutoCloseable {
 
     /** Goes on from the state in the folder, if there is one. */
     CatalogHistory(Path folder, Member node, List<DatasetFeed> feeds) {
-        this.catalog = new LoneCatalog(folder, new Federation(List.of(node), DatasetFeed.TILING));
+        this.catalog = new UnreplicatedCatalog(folder, new Federation(List.of(node), DatasetFeed.TILING));
         this.feeds = feeds;
         this.signature = Receipt.newBuilder()
                 .setNode(node.name())

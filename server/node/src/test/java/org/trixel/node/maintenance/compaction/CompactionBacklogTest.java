@@ -6,7 +6,7 @@ import static org.trixel.node.data.SwathCatalog.TILE;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.LoneCatalog;
+import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.node.data.SwathCatalog;
 import org.trixel.protocol.v1.CompactionSettings;
@@ -14,7 +14,7 @@ import org.trixel.protocol.v1.CompactionSettings;
 class CompactionBacklogTest {
     @Test
     void aCrowdedBucketIsLookedAtInParts(@TempDir Path folder) {
-        try (LoneCatalog catalog = SwathCatalog.open(folder)) {
+        try (UnreplicatedCatalog catalog = SwathCatalog.open(folder)) {
             SwathCatalog.ingest(catalog, TILE, 15_000);
             CompactionBacklog backlog = new CompactionBacklog(catalog.view());
             CompactionBacklog.Due due =

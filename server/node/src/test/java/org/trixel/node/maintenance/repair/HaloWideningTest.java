@@ -15,7 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.LoneCatalog;
+import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
@@ -253,7 +253,7 @@ class HaloWideningTest implements PeerNetwork {
         throw new UnsupportedOperationException();
     }
 
-    private static final class RacedCatalog extends LoneCatalog {
+    private static final class RacedCatalog extends UnreplicatedCatalog {
         private Runnable beforeNextWidening = () -> {};
 
         RacedCatalog(Path folder, Federation federation) {

@@ -9,7 +9,7 @@ import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.LoneCatalog;
+import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.tile.BatchId;
@@ -24,7 +24,7 @@ class ManyMissingBatchesTest {
 
     @Test
     void batchesThatAreNotListedAreCountedAndFetched(@TempDir Path folder) {
-        try (LoneCatalog catalog = SwathCatalog.open(folder)) {
+        try (UnreplicatedCatalog catalog = SwathCatalog.open(folder)) {
             SwathCatalog.ingest(catalog, TILE, MissingPieces.MAX_LISTED);
             SwathCatalog.ingest(catalog, LAST, 1);
             CatalogView view = catalog.view();

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.LoneCatalog;
+import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.disk.DiskPieceStore;
 import org.trixel.disk.PieceStore;
@@ -76,14 +76,14 @@ class RepairProgressTest {
     private final CpuScheduler cpu = new CpuScheduler(1);
     private final PieceTaskRunner work = new PieceTaskRunner(cpu, fullParent);
     private Predicate<PieceKey> isUnreadable = _ -> false;
-    private LoneCatalog catalog;
+    private UnreplicatedCatalog catalog;
     private PieceStore store;
     private HaloExchange exchange;
     private PieceFetcher pieceFetcher;
 
     @BeforeEach
     void open(@TempDir Path folder) {
-        catalog = new LoneCatalog(folder.resolve("catalog"), new Federation(List.of(A1, A2), Tiling.DEFAULT));
+        catalog = new UnreplicatedCatalog(folder.resolve("catalog"), new Federation(List.of(A1, A2), Tiling.DEFAULT));
         catalog.create(UUID.randomUUID(), DATASET, Duration.ZERO);
         store = DiskPieceStore.open(folder.resolve("pieces"));
         exchange =

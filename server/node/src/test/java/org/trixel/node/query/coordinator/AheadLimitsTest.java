@@ -18,7 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.LoneCatalog;
+import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
@@ -67,13 +67,13 @@ class AheadLimitsTest {
     @TempDir
     Path folder;
 
-    private LoneCatalog catalog;
+    private UnreplicatedCatalog catalog;
     private JobPlanner plans;
     private JobAdmission admission;
 
     @BeforeEach
     void start() {
-        catalog = new LoneCatalog(folder.resolve("catalog"), new Federation(List.of(A1), Tiling.DEFAULT));
+        catalog = new UnreplicatedCatalog(folder.resolve("catalog"), new Federation(List.of(A1), Tiling.DEFAULT));
         Schema schema = new Schema(
                 new Geometry.Swath(),
                 Schema.Timing.INSTANTS,

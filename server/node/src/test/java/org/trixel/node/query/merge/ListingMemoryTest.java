@@ -10,7 +10,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.LoneCatalog;
+import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.data.DatasetLookup;
@@ -31,7 +31,7 @@ class ListingMemoryTest {
     /** Sixty jobs that each listed 50 MB of batch records, outside any budget, stopped a node of 1 GiB. */
     @Test
     void theBatchesBehindAChunksTilesAreChargedToItsMerge(@TempDir Path folder) {
-        try (LoneCatalog catalog = SwathCatalog.open(folder);
+        try (UnreplicatedCatalog catalog = SwathCatalog.open(folder);
                 CpuScheduler cpu = new CpuScheduler(1)) {
             SwathCatalog.ingest(catalog, TILE, 10_000);
             ParentBudget heap = ParentBudget.ofThisHeap(() -> 0);

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.LoneCatalog;
+import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.job.Job;
 import org.trixel.job.JobSpec;
 import org.trixel.mesh.Trixel;
@@ -40,7 +40,7 @@ class BatchPagingTest {
             new MemoryAccount(LIMIT_BYTES, bytes -> bytes, new CacheAllowance(new AtomicLong()));
     private final List<Tile> tiles = new ArrayList<>();
     private final CpuScheduler cpu = new CpuScheduler(1);
-    private LoneCatalog catalog;
+    private UnreplicatedCatalog catalog;
     private JobPlan plan;
 
     @BeforeEach

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.catalog.LoneCatalog;
+import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.data.SwathCatalog;
@@ -21,7 +21,7 @@ class PlanCacheTest {
     /** A plan keeps its datasets alive once they have been dropped, and is not weighed by them. */
     @Test
     void aCachedPlanGivesWayBeforeMemoryRunsOut(@TempDir Path folder) {
-        try (LoneCatalog catalog = SwathCatalog.open(folder);
+        try (UnreplicatedCatalog catalog = SwathCatalog.open(folder);
                 CpuScheduler cpu = new CpuScheduler(1)) {
             PlanMemory memory = new PlanMemory(cpu, JobMemory.within(ParentBudget.ofThisHeap(() -> 0)));
             JobPlanner plans = new JobPlanner(catalog, new DatasetLookup(catalog), Tiling.DEFAULT, memory);
