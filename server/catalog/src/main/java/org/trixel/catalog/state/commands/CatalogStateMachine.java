@@ -144,8 +144,9 @@ public final class CatalogStateMachine {
         return lagging.stream().filter(seats::contains).toList();
     }
 
-    private static Outcome unchanged(Head head, TileMap map, PendingWrites traces, @Nullable RuntimeException refusal) {
-        return new Outcome(head, map, traces, Set.of(), Optional.empty(), Command.KindCase.KIND_NOT_SET, 0, refusal);
+    /** The outcome of an entry that has no command, or whose command was refused. */
+    private static Outcome unchanged(Head head, TileMap map, PendingWrites refusalRecord, @Nullable RuntimeException refusal) {
+        return new Outcome(head, map, refusalRecord, Set.of(), Optional.empty(), Command.KindCase.KIND_NOT_SET, 0, refusal);
     }
 
     private static Head advance(Head before, Entry entry) {

@@ -183,23 +183,25 @@ record TileMapCommands(StateTransition transition) {
                 .chargeSteps((long) move.getHoldersCount()
                         * map.federation().members().size());
         List<Member> holders = TileMapTable.holdersOf(move, map.federation());
-        checkNoneIs(holders, map.federation()::hasLeft, "has left");
+        
         checkArgument(move.getSlot() >= 0 && move.getSlot() < TileMap.SLOTS, "there is no slot %s", move.getSlot());
+        checkNewHoldersActive(map, move.getSlot(), holders);
         checkArgument(!map.moves().containsKey(move.getSlot()), "slot %s is moving already", move.getSlot());
         checkArgument(
                 Set.copyOf(holders).size() == holders.size()
                         && transition.copyRule().isMet(holders),
                 "the holders %s break the copy rule",
                 holders);
-        // A drain does not change the map's index, so the move may have been planned without knowing of it.
-        List<Member> present = map.holdersOfSlot(move.getSlot());
-        checkNoneIs(holders, node -> !map.federation().isActive(node) && !present.contains(node), "is draining");
         return holders;
     }
 
-    private static void checkNoneIs(List<Member> holders, Predicate<Member> unfit, String why) {
-        if (holders.stream().anyMatch(unfit)) {
-            throw new TrixelException(ErrorCode.STALE_MAP, "One of the nodes %s %s by now.", holders, why);
+    /** Draining or leaving does not change the map's index, so a move may have been planned without knowing of it. */
+    private static void checkNewHoldersActive(TileMap map, int slot, List<Member> holders) {
+        for (Member node : holders) {
+            if (!map.federation().isActive(node) && !map.holdersOfSlot(slot).contains(node)) {
+                String why = map.federation().hasLeft(node) ? "has left" : "is draining";
+                throw new TrixelException(ErrorCode.STALE_MAP, "Node %s %s by now.", node, why);
+            }
         }
     }
 

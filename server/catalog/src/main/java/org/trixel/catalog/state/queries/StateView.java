@@ -463,8 +463,8 @@ public final class StateView implements CatalogView {
             List<StoredBatch> found = new ArrayList<>(places.size());
             long heapBytes = FIXED_ANSWER_BYTES;
             for (Place place : places) {
-                // Records that outgrow the cache are parsed anew for each tile, by callers that may not look up
-                // between.
+                // If the batches do not fit the cache, each tile's search parses them again. That can take long, and
+                // the caller may not check for cancellation between tiles.
                 TrixelException.throwIfInterrupted();
                 LoadedBatch batch = load(place);
                 found.add(batch);
