@@ -36,24 +36,24 @@ import org.trixel.protocol.v1.Pong;
 /** The nodes that a client knows. It stays with one while that answers, and moves on when it does not. Thread-safe. */
 final class FailoverNodes implements AutoCloseable {
     /** How long one node may wait for the catalog or for copies, at first and at most: it may be the one cut off. */
-    private static final Duration FIRST_TRY = Duration.ofSeconds(4);
+    private static final Duration MIN_TRY = Duration.ofSeconds(4);
 
     private static final Duration MAX_TRY = Duration.ofSeconds(10);
     /** How long the first choice may take to answer a ping before the next is asked too. */
-    private static final Duration HEAD_START = Duration.ofMillis(600);
+    private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(600);
 
-    private static final Duration MAX_HEAD_START = Duration.ofMillis(2500);
+    private static final Duration MAX_HEDGE_DELAY = Duration.ofMillis(2500);
 
-    private static final Duration PAUSE = Duration.ofMillis(200);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
     /** After this long elsewhere, the first nodes listed get another turn, since they are likely the nearest. */
-    private static final Duration MAX_AWAY = Duration.ofMinutes(1);
+    private static final Duration FAILBACK_AFTER = Duration.ofMinutes(1);
 
     /**
      * A node that is lost later than this into a call has wasted the request's time, in its queue or by freezing. Quicker
      * failures count against the timeout, or they could go on for ever.
      */
-    private static final Duration WASTED = Duration.ofSeconds(2);
+    private static final Duration SLOW_FAILURE = Duration.ofSeconds(2);
 
     private final List<URI> urls;
     private final Dialer dialer;
@@ -65,7 +65,7 @@ final class FailoverNodes implements AutoCloseable {
     private volatile double currentStretch = 1;
     private int current;
     private String currentSite = "";
-    private String shunnedSite = "";
+    private String avoidedSite = "";
     private boolean currentAnswers;
     private boolean hasSearched;
 
@@ -116,7 +116,7 @@ final class FailoverNodes implements AutoCloseable {
                         method,
                         millis -> request.make(millis, seenVersion.get()),
                         isFirstTry ? timeout : idleTimeout.left());
-                saw(reply.getVersion());
+                noteVersion(reply.getVersion());
                 return reply;
             } catch (TrixelException e) {
                 if (isFirstTry) {
@@ -126,19 +126,19 @@ final class FailoverNodes implements AutoCloseable {
                 if (e.code() != ErrorCode.WRITE_CONFLICT || idleTimeout.isOver()) {
                     throw e;
                 }
-                saw(call(ClientsGrpc.getPingMethod(), _ -> Empty.getDefaultInstance(), idleTimeout.left())
+                noteVersion(call(ClientsGrpc.getPingMethod(), _ -> Empty.getDefaultInstance(), idleTimeout.left())
                         .getVersion());
             }
         }
     }
 
     /** Notes a version that a node has told of. */
-    void saw(long version) {
+    void noteVersion(long version) {
         seenVersion.accumulateAndGet(version, Math::max);
     }
 
     /** As {@link #call}, but the first try may go to one of the {@link ParcelRoundRobin}. */
-    <Q, R> R callInTurn(MethodDescriptor<Q, R> method, LongFunction<Q> request, Duration timeout) {
+    <Q, R> R callRoundRobin(MethodDescriptor<Q, R> method, LongFunction<Q> request, Duration timeout) {
         OptionalInt neighbour = nextNeighbour();
         if (neighbour.isPresent()) {
             try {
@@ -170,7 +170,7 @@ final class FailoverNodes implements AutoCloseable {
         double stretch = currentStretch;
         long millis = Math.clamp(
                 idleTimeout.waited().toMillis(),
-                LocalHealth.stretch(FIRST_TRY, stretch).toMillis(),
+                LocalHealth.stretch(MIN_TRY, stretch).toMillis(),
                 LocalHealth.stretch(MAX_TRY, stretch).toMillis());
         return Math.clamp(idleTimeout.left().toMillis(), 1, millis);
     }
@@ -194,24 +194,25 @@ final class FailoverNodes implements AutoCloseable {
                 if (!mayDifferElsewhere(e.code())) {
                     throw e;
                 }
-                mostTelling = mostTelling == null || saysMore(e, mostTelling, tried.elapsed()) ? e : mostTelling;
+                mostTelling =
+                        mostTelling == null || isMoreInformative(e, mostTelling, tried.elapsed()) ? e : mostTelling;
                 if (node >= 0
                         && e.code() == ErrorCode.NODE_UNREACHABLE
-                        && tried.elapsed().compareTo(WASTED) > 0) {
+                        && tried.elapsed().compareTo(SLOW_FAILURE) > 0) {
                     idleTimeout.progressed();
                 }
                 if (idleTimeout.isOver()) {
                     throw mostTelling;
                 }
-                leave(node, e.code());
-                InterruptibleWaits.sleep(PAUSE);
+                failOver(node, e.code());
+                InterruptibleWaits.sleep(RETRY_PAUSE);
             }
         }
     }
 
     /** The last try may leave the catalog only a moment to answer in. That must not hide that the queues were full. */
-    private static boolean saysMore(TrixelException latest, TrixelException earlier, Duration tried) {
-        boolean wasHurried = latest.code() == ErrorCode.CATALOG_UNAVAILABLE && tried.compareTo(WASTED) < 0;
+    private static boolean isMoreInformative(TrixelException latest, TrixelException earlier, Duration tried) {
+        boolean wasHurried = latest.code() == ErrorCode.CATALOG_UNAVAILABLE && tried.compareTo(SLOW_FAILURE) < 0;
         return latest.code() != ErrorCode.NODE_UNREACHABLE && !(wasHurried && earlier.code() == ErrorCode.OVERLOADED);
     }
 
@@ -233,13 +234,13 @@ final class FailoverNodes implements AutoCloseable {
     private int choose() {
         choosing.lock();
         try {
-            if (current != 0 && sinceChosen.elapsed().compareTo(MAX_AWAY) > 0) {
+            if (current != 0 && sinceChosen.elapsed().compareTo(FAILBACK_AFTER) > 0) {
                 current = 0;
                 currentAnswers = false;
-                shunnedSite = "";
+                avoidedSite = "";
             }
             if (!currentAnswers) {
-                Pinged chosen = hasSearched ? firstToAnswer() : firstSearch();
+                PingOutcome chosen = hasSearched ? firstToAnswer() : firstSearch();
                 if (chosen.node() != current && currentSite.isEmpty()) {
                     // A cold client's first handshake is slow by itself. That must not send its work to a far site.
                     chosen = firstToAnswer();
@@ -247,7 +248,7 @@ final class FailoverNodes implements AutoCloseable {
                 current = chosen.node();
                 currentSite = chosen.pong().getSite();
                 currentStretch = chosen.pong().getTimeoutStretch();
-                saw(chosen.pong().getVersion());
+                noteVersion(chosen.pong().getVersion());
                 sinceChosen.restart();
                 currentAnswers = true;
             }
@@ -258,26 +259,26 @@ final class FailoverNodes implements AutoCloseable {
     }
 
     /** On a busy machine a cold JVM may spend the pings' deadlines on its own start. That says nothing of the nodes. */
-    private Pinged firstSearch() {
+    private PingOutcome firstSearch() {
         hasSearched = true;
         Stopwatch searched = new Stopwatch();
         try {
             return firstToAnswer();
         } catch (TrixelException e) {
-            if (e.code() != ErrorCode.NODE_UNREACHABLE || searched.elapsed().compareTo(WASTED) < 0) {
+            if (e.code() != ErrorCode.NODE_UNREACHABLE || searched.elapsed().compareTo(SLOW_FAILURE) < 0) {
                 throw e;
             }
             return firstToAnswer();
         }
     }
 
-    private void leave(int node, ErrorCode reason) {
+    private void failOver(int node, ErrorCode reason) {
         choosing.lock();
         try {
             if (node == current && currentAnswers) {
                 // A node that answers but cannot reach the others is likely cut off along with its whole site.
                 boolean isNodesOwn = reason == ErrorCode.NODE_UNREACHABLE || reason == ErrorCode.OVERLOADED;
-                shunnedSite = isNodesOwn ? shunnedSite : currentSite;
+                avoidedSite = isNodesOwn ? avoidedSite : currentSite;
                 current = (current + 1) % urls.size();
                 currentAnswers = false;
             }
@@ -286,29 +287,29 @@ final class FailoverNodes implements AutoCloseable {
         }
     }
 
-    private record Pinged(
+    private record PingOutcome(
             int node, @Nullable Pong pong, @Nullable Throwable failure) {}
 
     /** Asks in the order listed, ever more at once while they are silent. Prefers a node that has caught up. */
-    private Pinged firstToAnswer() {
-        BlockingQueue<Pinged> outcomes = new LinkedBlockingQueue<>();
-        List<Pinged> passedOver = new ArrayList<>();
+    private PingOutcome firstToAnswer() {
+        BlockingQueue<PingOutcome> outcomes = new LinkedBlockingQueue<>();
+        List<PingOutcome> passedOver = new ArrayList<>();
         int asked = 0;
         int more = 1;
-        Duration headStart = headStart();
+        Duration hedgeDelay = hedgeDelay();
         while (passedOver.size() < urls.size()) {
             for (int last = Math.min(urls.size(), asked + more); asked < last; asked++) {
                 int node = (current + asked) % urls.size();
                 var _ = connection(node)
                         .ping()
-                        .whenComplete((pong, failure) -> outcomes.add(new Pinged(node, pong, failure)));
+                        .whenComplete((pong, failure) -> outcomes.add(new PingOutcome(node, pong, failure)));
             }
-            Pinged outcome = InterruptibleWaits.poll(outcomes, headStart);
+            PingOutcome outcome = InterruptibleWaits.poll(outcomes, hedgeDelay);
             more = outcome == null ? 2 * asked : 1;
             if (outcome != null
                     && outcome.pong() != null
                     && outcome.pong().getReady()
-                    && !outcome.pong().getSite().equals(shunnedSite)) {
+                    && !outcome.pong().getSite().equals(avoidedSite)) {
                 return outcome;
             } else if (outcome != null) {
                 passedOver.add(outcome);
@@ -324,15 +325,16 @@ final class FailoverNodes implements AutoCloseable {
      * A cold JVM's first handshake takes about as long as loading TLS did. On a busy machine that is seconds, and asking
      * more nodes meanwhile would only add handshakes.
      */
-    private Duration headStart() {
+    private Duration hedgeDelay() {
         Stopwatch loading = new Stopwatch();
         var _ = connection(current);
         return Comparators.min(
-                MAX_HEAD_START, Comparators.max(HEAD_START, loading.elapsed().multipliedBy(2)));
+                MAX_HEDGE_DELAY,
+                Comparators.max(MIN_HEDGE_DELAY, loading.elapsed().multipliedBy(2)));
     }
 
-    private TrixelException noneAnswered(List<Pinged> outcomes) {
-        for (Pinged outcome : outcomes) {
+    private TrixelException noneAnswered(List<PingOutcome> outcomes) {
+        for (PingOutcome outcome : outcomes) {
             if (outcome.failure() instanceof TrixelException e && e.code().isRefusal()) {
                 return e;
             }

@@ -21,7 +21,7 @@ final class IngestProgress {
         double cellsBefore = cellsRead;
         double cells =
                 (double) source.rows() * source.columns() * source.units().size();
-        return new WatchedSource(source, fraction -> read(file + fraction, cellsBefore + fraction * cells));
+        return new ProgressReportingSource(source, fraction -> read(file + fraction, cellsBefore + fraction * cells));
     }
 
     synchronized void stored(double cells) {

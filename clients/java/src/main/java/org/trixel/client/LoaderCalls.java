@@ -37,7 +37,7 @@ final class LoaderCalls implements IngestCalls {
         LongFunction<ReplicateRequest> request =
                 millis -> parcel.toBuilder().setTimeoutMillis(millis).build();
         Receipts receipts = parcel.getSerializedSize() >= IngestPipeline.PARCEL_BYTES
-                ? nodes.callInTurn(ClientsGrpc.getReplicateMethod(), request, timeout)
+                ? nodes.callRoundRobin(ClientsGrpc.getReplicateMethod(), request, timeout)
                 : nodes.call(ClientsGrpc.getReplicateMethod(), request, timeout);
         seals.add(receipts.getSeal());
         return receipts;

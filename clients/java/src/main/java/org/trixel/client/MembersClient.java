@@ -1,6 +1,6 @@
 package org.trixel.client;
 
-import static org.trixel.client.DrainWatch.slotsOf;
+import static org.trixel.client.DrainProgress.slotsOf;
 
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +29,7 @@ public final class MembersClient {
     }
 
     /** Returns at once. Data follows in the background. */
-    public List<NodeStatus> weigh(List<String> names, double weight) {
+    public List<NodeStatus> setWeight(List<String> names, double weight) {
         return call(names, MembersRequest.newBuilder().setWeight(weight));
     }
 
@@ -46,7 +46,7 @@ public final class MembersClient {
     /** Returns when nothing depends on the nodes. If this fails or is interrupted, the drain goes on. */
     public List<NodeStatus> drain(List<String> names, ProgressListener progress) {
         MemberList now = ask(names, MembersRequest.newBuilder().setDraining(true));
-        DrainWatch watch = new DrainWatch(now);
+        DrainProgress drainProgress = new DrainProgress(now);
         long atFirst = Math.max(1, slotsOf(now));
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
         Duration pause = Duration.ofMillis(MIN_POLL_MILLIS);
@@ -58,7 +58,7 @@ public final class MembersClient {
             pause = Duration.ofMillis(Math.clamp(3 * asking.elapsed().toMillis(), MIN_POLL_MILLIS, MAX_POLL_MILLIS));
             checkStillDraining(now.getNodesList());
             progress.reached(Math.max(0, 1 - (double) slotsOf(now) / atFirst));
-            if (watch.hasAdvancedTo(now)) {
+            if (drainProgress.hasAdvancedTo(now)) {
                 idleTimeout.progressed();
             } else if (idleTimeout.isOver()) {
                 throw stalled(now);

@@ -16,16 +16,16 @@ final class ParcelRoundRobin {
     /** A short ingest would not repay the handshakes. */
     private static final int TURNS_ALONE = 4;
 
-    private static final int MOST = 5;
+    private static final int MAX_NEIGHBOURS = 5;
 
     /** Lists usually go site by site, so only this many places before and after the client's own node are looked at. */
-    private static final int FARTHEST = 8;
+    private static final int MAX_LIST_DISTANCE = 8;
 
     private final int listed;
     private final IntFunction<CompletableFuture<Pong>> ping;
     private final Map<Integer, String> sitesOfReadyNodes = new TreeMap<>();
     private long turns;
-    private long looks;
+    private long probes;
 
     ParcelRoundRobin(int listed, IntFunction<CompletableFuture<Pong>> ping) {
         this.listed = listed;
@@ -36,10 +36,10 @@ final class ParcelRoundRobin {
     synchronized OptionalInt next(int own, String site) {
         List<Integer> near = sitesOfReadyNodes.keySet().stream()
                 .filter(node -> node != own && sitesOfReadyNodes.get(node).equals(site))
-                .limit(MOST)
+                .limit(MAX_NEIGHBOURS)
                 .toList();
-        if (++turns > TURNS_ALONE && near.size() < MOST) {
-            look(own);
+        if (++turns > TURNS_ALONE && near.size() < MAX_NEIGHBOURS) {
+            probe(own);
         }
         int turn = (int) (turns % (near.size() + 1));
         return turn == near.size() ? OptionalInt.empty() : OptionalInt.of(near.get(turn));
@@ -50,9 +50,9 @@ final class ParcelRoundRobin {
         sitesOfReadyNodes.remove(node);
     }
 
-    private void look(int own) {
-        int distance = 1 + (int) (looks / 2 % FARTHEST);
-        int node = Math.floorMod(looks++ % 2 == 0 ? own + distance : own - distance, listed);
+    private void probe(int own) {
+        int distance = 1 + (int) (probes / 2 % MAX_LIST_DISTANCE);
+        int node = Math.floorMod(probes++ % 2 == 0 ? own + distance : own - distance, listed);
         if (node != own && !sitesOfReadyNodes.containsKey(node)) {
             var _ = ping.apply(node).thenAccept(pong -> answered(node, pong));
         }

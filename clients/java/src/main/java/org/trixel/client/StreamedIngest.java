@@ -90,7 +90,7 @@ final class StreamedIngest implements IngestAttempts.Attempt {
             }
         });
         IngestReply.Committed outcome = outcomes.getLast();
-        nodes.saw(outcome.getVersion());
+        nodes.noteVersion(outcome.getVersion());
         return new IngestReport(outcome.getVersion(), staged.getCells(), staged.getDropped(), outcome.getReplaced());
     }
 
@@ -104,7 +104,8 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     }
 
     private void send(DuplexCall<IngestRequest, IngestReply> call, CellSource source, int file) {
-        SlabWriter writer = new SlabWriter(new WatchedSource(source, part -> reached((file + part) / files.size())));
+        SlabWriter writer =
+                new SlabWriter(new ProgressReportingSource(source, part -> reached((file + part) / files.size())));
         call.send(IngestRequest.newBuilder().setSource(writer.header()).build());
         writer.forEachSlab(
                 slab -> call.send(IngestRequest.newBuilder().setSlab(slab).build()));

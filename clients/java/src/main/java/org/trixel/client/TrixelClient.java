@@ -21,10 +21,10 @@ import org.trixel.model.time.RetentionPolicy;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.ClientDialer;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
-import org.trixel.protocol.rpc.SocketThreads;
 import org.trixel.protocol.security.ClientTokens;
 import org.trixel.protocol.security.TlsContexts;
 import org.trixel.protocol.v1.AlterRequest;
@@ -60,7 +60,7 @@ public final class TrixelClient implements AutoCloseable {
     public TrixelClient(List<String> urls, ClientTokens tokens, Duration timeout) {
         this(
                 urls,
-                new SocketThreads(TlsContexts.forClient(tokens)),
+                new ClientDialer(TlsContexts.forClient(tokens)),
                 timeout,
                 tokens.loaderToken().isPresent());
     }
@@ -334,7 +334,7 @@ public final class TrixelClient implements AutoCloseable {
                 ClientsGrpc.getDescribeDatasetsMethod(),
                 millis -> request.setTimeoutMillis(millis).build(),
                 timeout);
-        nodes.saw(list.getVersion());
+        nodes.noteVersion(list.getVersion());
         return list;
     }
 

@@ -30,7 +30,7 @@ class FailoverNodesTest {
     @Test
     void aSlowFirstHandshakeDoesNotCostTheFirstNodeItsPlace() {
         CompletableFuture<Boolean> farAnswered = new CompletableFuture<>();
-        Dialer dialer = (host, _) -> new ScriptedLine(request -> {
+        Dialer dialer = (host, _) -> new ScriptedChannel(request -> {
             if (host.equals("far")) {
                 farAnswered.complete(true);
             } else if (!farAnswered.isDone()) {
@@ -54,7 +54,7 @@ class FailoverNodesTest {
         Duration timeout = Duration.ofSeconds(2);
         Dialer dialer = (_, _) -> {
             InterruptibleWaits.sleep(timeout);
-            return new ScriptedLine(_ -> Pong.newBuilder().setReady(true).build());
+            return new ScriptedChannel(_ -> Pong.newBuilder().setReady(true).build());
         };
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
@@ -66,7 +66,7 @@ class FailoverNodesTest {
 
     @Test
     void aNodeThatSaysItIsStarvedGetsALongerTryButNotBeyondTheTimeout() {
-        Dialer dialer = (_, _) -> new ScriptedLine(
+        Dialer dialer = (_, _) -> new ScriptedChannel(
                 _ -> Pong.newBuilder().setReady(true).setTimeoutStretch(2).build());
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
             IdleTimeout idleTimeout = new IdleTimeout(Duration.ofMinutes(1));
@@ -81,7 +81,7 @@ class FailoverNodesTest {
     @Test
     void aColdClientWhoseFirstPingsAllRanOutSearchesOnceMore() {
         AtomicInteger pings = new AtomicInteger();
-        Dialer dialer = (_, _) -> new ScriptedLine(_ -> {
+        Dialer dialer = (_, _) -> new ScriptedChannel(_ -> {
             if (pings.incrementAndGet() == 1) {
                 InterruptibleWaits.sleep(Duration.ofMillis(2100));
                 throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Deadline exceeded");
@@ -98,7 +98,7 @@ class FailoverNodesTest {
     @Test
     void aLongIngestsParcelsGoToNeighboursButNeverFarAndAreNotLostWithOne() {
         Set<String> dead = ConcurrentHashMap.newKeySet();
-        Dialer dialer = (host, _) -> new ScriptedLine(request -> {
+        Dialer dialer = (host, _) -> new ScriptedChannel(request -> {
             if (dead.contains(host)) {
                 throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Connection reset");
             }
@@ -110,7 +110,7 @@ class FailoverNodesTest {
                     : Receipts.newBuilder().addFullNodes(host).build();
         });
         try (FailoverNodes nodes = new FailoverNodes(List.of("a1:1", "a2:1", "b1:1", "b2:1", "a3:1"), dialer)) {
-            Supplier<String> entry = () -> nodes.callInTurn(
+            Supplier<String> entry = () -> nodes.callRoundRobin(
                             ClientsGrpc.getReplicateMethod(),
                             _ -> ReplicateRequest.getDefaultInstance(),
                             Duration.ofMinutes(1))
@@ -130,8 +130,8 @@ class FailoverNodesTest {
     @Test
     void aRequestThatWasQueuedAtNodesWhichThenDiedGoesOnAtTheNext() {
         AtomicInteger tries = new AtomicInteger();
-        Dialer dialer =
-                (_, _) -> new ScriptedLine(_ -> Pong.newBuilder().setReady(true).build());
+        Dialer dialer = (_, _) ->
+                new ScriptedChannel(_ -> Pong.newBuilder().setReady(true).build());
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1", "b:1", "c:1"), dialer)) {
             nodes.withFailover(new IdleTimeout(Duration.ofSeconds(1)), _ -> {
                 if (tries.incrementAndGet() <= 2) {
@@ -145,8 +145,8 @@ class FailoverNodesTest {
 
     @Test
     void overloadIsNotBlamedOnACatalogThatTheLastTryLeftNoTime() {
-        Dialer dialer =
-                (_, _) -> new ScriptedLine(_ -> Pong.newBuilder().setReady(true).build());
+        Dialer dialer = (_, _) ->
+                new ScriptedChannel(_ -> Pong.newBuilder().setReady(true).build());
         AtomicInteger tries = new AtomicInteger();
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
             assertThatThrownBy(() -> nodes.withFailover(new IdleTimeout(Duration.ofMillis(700)), _ -> {
@@ -160,8 +160,8 @@ class FailoverNodesTest {
 
     @Test
     void aRequestEndsThoughEveryNodeAnswersPingsAndDropsCalls() {
-        Dialer dialer =
-                (_, _) -> new ScriptedLine(_ -> Pong.newBuilder().setReady(true).build());
+        Dialer dialer = (_, _) ->
+                new ScriptedChannel(_ -> Pong.newBuilder().setReady(true).build());
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1", "b:1"), dialer)) {
             assertThatThrownBy(() -> nodes.withFailover(new IdleTimeout(Duration.ofMillis(500)), _ -> {
                         throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Connection reset");

@@ -107,7 +107,7 @@ class IngestAttemptsTest {
                 List.of(new IngestUnit.Granule("g")),
                 new CellPositions(new int[1], new int[1], new long[1]),
                 List.of(List.of(new LayerValues.Doubles(new double[1], Packing.NONE))));
-        Dialer dialer = (_, _) -> new ScriptedLine(this::answer);
+        Dialer dialer = (_, _) -> new ScriptedChannel(this::answer);
         try (TrixelClient client = new TrixelClient(List.of("node:1"), dialer, Duration.ofSeconds(30))) {
             return client.ingest("track", List.of(_ -> file), ProgressListener.NONE);
         }

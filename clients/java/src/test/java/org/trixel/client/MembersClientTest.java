@@ -45,7 +45,7 @@ class MembersClientTest {
     /** Its last slot moves after these reports. The timeout is shorter than one poll, so each must show progress. */
     private static List<NodeStatus> drain(LongStream piecesAwaited) {
         Iterator<Long> reports = piecesAwaited.iterator();
-        Dialer dialer = (_, _) -> new ScriptedLine(request -> request instanceof MembersRequest
+        Dialer dialer = (_, _) -> new ScriptedChannel(request -> request instanceof MembersRequest
                 ? report(reports)
                 : Pong.newBuilder().setReady(true).build());
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {

@@ -47,7 +47,7 @@ class TileMapClientTest {
 
     private static MapReply leavesToSplitByOneLevel(Duration timeout, Stream<MapReply> maps) {
         Iterator<MapReply> replies = maps.iterator();
-        Dialer dialer = (_, _) -> new ScriptedLine(request -> request instanceof MapRequest
+        Dialer dialer = (_, _) -> new ScriptedChannel(request -> request instanceof MapRequest
                 ? replies.next()
                 : Pong.newBuilder().setReady(true).build());
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {

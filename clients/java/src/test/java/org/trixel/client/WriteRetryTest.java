@@ -42,7 +42,7 @@ class WriteRetryTest {
 
     private long delete(Duration timeout) {
         try (TrixelClient client =
-                new TrixelClient(List.of("node:1"), (_, _) -> new ScriptedLine(this::answer), timeout)) {
+                new TrixelClient(List.of("node:1"), (_, _) -> new ScriptedChannel(this::answer), timeout)) {
             return client.deleteGranule("track", "orbit");
         }
     }

@@ -11,7 +11,7 @@ record AngularReach(int microdegrees, double sine, double chordSquared) {
             1 / (Distance.EARTH_RADIUS_MILLIMETRES * Microdegrees.RADIANS);
 
     static AngularReach of(long millimetres) {
-        int angle = (int) (Math.min(millimetres, Distance.LONGEST) * MICRODEGREES_PER_MILLIMETRE + 2);
+        int angle = (int) (Math.min(millimetres, Distance.MAX_MILLIMETRES) * MICRODEGREES_PER_MILLIMETRE + 2);
         if (angle >= Microdegrees.HALF_TURN) {
             return new AngularReach(angle, 2, 5);
         }

@@ -8,7 +8,7 @@ public final class Distance {
     public static final double EARTH_RADIUS_MILLIMETRES = 6_371_008_800.0;
 
     /** From any position to its antipode. */
-    public static final long LONGEST = (long) Math.rint(Math.PI * EARTH_RADIUS_MILLIMETRES);
+    public static final long MAX_MILLIMETRES = (long) Math.rint(Math.PI * EARTH_RADIUS_MILLIMETRES);
 
     private Distance() {}
 

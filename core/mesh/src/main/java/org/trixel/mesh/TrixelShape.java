@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 /** What covers need to know of a trixel. Coarse shapes are computed once and shared by all threads. */
 final class TrixelShape {
     /** The finest level of base tiles. All shapes down to it take some 30 MB, but only those asked for are made. */
-    private static final int FINEST_KEPT = 6;
+    private static final int MAX_CACHED_LEVEL = 6;
 
     private static final int RECENT_BITS = 12;
 
@@ -83,8 +83,8 @@ final class TrixelShape {
 
     TrixelShape child(int digit) {
         long id = 4 * triangle.id() + digit;
-        TrixelShape[] kept = level < FINEST_KEPT ? children : RECENT;
-        int place = level < FINEST_KEPT ? digit : (int) (id * 0x9E3779B97F4A7C15L >>> -RECENT_BITS);
+        TrixelShape[] kept = level < MAX_CACHED_LEVEL ? children : RECENT;
+        int place = level < MAX_CACHED_LEVEL ? digit : (int) (id * 0x9E3779B97F4A7C15L >>> -RECENT_BITS);
         TrixelShape child = kept[place];
         if (child == null || child.triangle.id() != id) {
             child = new TrixelShape(triangle.child(digit), level + 1);

@@ -15,7 +15,7 @@ class DistanceTest {
         assertThat(Distance.millimetres(0, 179_999_999, 0, -180_000_000)).isEqualTo(111);
         assertThat(Distance.millimetres(90_000_000, 5, 90_000_000, -77_000_000)).isZero();
         assertThat(Distance.millimetres(30_000_000, 0, -30_000_000, -180_000_000))
-                .isEqualTo(Distance.LONGEST);
+                .isEqualTo(Distance.MAX_MILLIMETRES);
         assertThat(Distance.ofKilometres(0.0000025)).isEqualTo(2);
     }
 

@@ -254,7 +254,7 @@ final class TestFederation implements AutoCloseable {
 
     /** What a node says of itself, wherever it runs. All defaults if it does not answer. */
     Description describe(String name) {
-        try (Dialer.Line channel = TestNode.connect(federation.member(name), TestNode.credentials(root))) {
+        try (Dialer.CloseableChannel channel = TestNode.connect(federation.member(name), TestNode.credentials(root))) {
             return CatalogPeerGrpc.newBlockingStub(channel)
                     .withDeadlineAfter(Duration.ofSeconds(5))
                     .describe(

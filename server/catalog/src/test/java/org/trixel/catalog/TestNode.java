@@ -48,7 +48,7 @@ final class TestNode implements AutoCloseable {
     /** How many surveys of other nodes have asked this one. */
     final AtomicLong timesSurveyed = new AtomicLong();
 
-    private final Map<Member, Dialer.Line> channels = new HashMap<>();
+    private final Map<Member, Dialer.CloseableChannel> channels = new HashMap<>();
     private final Server server;
     private volatile Optional<Consumer<ServerCall<?, ?>>> diversion = Optional.empty();
 
@@ -69,7 +69,7 @@ final class TestNode implements AutoCloseable {
                     () -> {},
                     fatal::complete);
         } catch (RuntimeException e) {
-            channels.values().forEach(Dialer.Line::close);
+            channels.values().forEach(Dialer.CloseableChannel::close);
             throw e;
         }
         server = NettyServerBuilder.forAddress(
@@ -141,14 +141,14 @@ final class TestNode implements AutoCloseable {
                 root.resolve("seal.key"));
     }
 
-    static Dialer.Line connect(Member member, NodeCredentials credentials) throws IOException {
+    static Dialer.CloseableChannel connect(Member member, NodeCredentials credentials) throws IOException {
         return Dialer.with(TlsContexts.forPeer(credentials)).dial(member.host(), member.port());
     }
 
     @Override
     public void close() throws InterruptedException {
         server.shutdownNow().awaitTermination();
-        channels.values().forEach(Dialer.Line::close);
+        channels.values().forEach(Dialer.CloseableChannel::close);
         catalog.close();
     }
 }

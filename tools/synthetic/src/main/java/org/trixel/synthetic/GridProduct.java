@@ -156,14 +156,14 @@ public final class GridProduct implements SyntheticProduct {
 
         @Override
         public LayerValues read(int unit, int layer, int firstRow, int rowCount) {
-            float[] block = spares.give(rowCount * grid.columns());
+            float[] block = spares.obtain(rowCount * grid.columns());
             fill(block, made, steps[unit], firstRow, new RowRange(0, grid.columns()));
             return new LayerValues.Floats(block, Packing.NONE);
         }
 
         @Override
         public void recycle(LayerValues values) {
-            spares.take(values);
+            spares.recycle(values);
         }
 
         @Override

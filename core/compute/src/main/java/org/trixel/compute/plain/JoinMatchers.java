@@ -56,7 +56,7 @@ public final class JoinMatchers {
     public static Box reachAround(Box driving, Join join) {
         long millimetres = reachMillimetres(join);
         if (join.dataset().schema().geometry() instanceof RectilinearGrid grid) {
-            millimetres = Math.max(millimetres, GridExtents.of(grid).largestRadiusMillimetres());
+            millimetres = Math.max(millimetres, GridExtents.of(grid).maxRadiusMillimetres());
         }
         return TrixelCover.around(driving, millimetres);
     }
@@ -64,7 +64,7 @@ public final class JoinMatchers {
     /** A trixel's longest edge is under 1.6 times its shortest, which is a quarter turn halved at each level. */
     private static long reachMillimetres(Join join) {
         return join.match() instanceof Match.InTrixel(int level, var _)
-                ? Distance.LONGEST >> level
+                ? Distance.MAX_MILLIMETRES >> level
                 : join.reach().millimetres();
     }
 

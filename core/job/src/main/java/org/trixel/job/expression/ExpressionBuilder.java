@@ -23,7 +23,7 @@ import org.trixel.model.work.YieldPoint;
 /** Turns one formula into an {@link Expression}. */
 final class ExpressionBuilder {
     private static final int MAX_NODES = 10_000;
-    private static final int DEEPEST_NODE = 500;
+    private static final int MAX_DEPTH = 500;
     private static final Map<String, BinaryOperator> OPERATORS = Map.of(
             "+", BinaryOperator.ADD,
             "-", BinaryOperator.SUBTRACT,
@@ -191,10 +191,10 @@ final class ExpressionBuilder {
     }
 
     private void countNodes(Expression expression, int depth) {
-        if (++nodes > MAX_NODES || depth > DEEPEST_NODE) {
+        if (++nodes > MAX_NODES || depth > MAX_DEPTH) {
             throw field.refusal(
                     "the formula has more than %,d steps, or more than %d in a row. Simplify it.",
-                    MAX_NODES, DEEPEST_NODE);
+                    MAX_NODES, MAX_DEPTH);
         }
         for (Expression operand : expression.operands()) {
             countNodes(operand, depth + 1);

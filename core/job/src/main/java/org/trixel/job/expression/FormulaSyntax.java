@@ -19,7 +19,7 @@ import org.trixel.model.work.YieldPoint;
 /** Runs the generated parser, and refuses a formula at its first mistake. */
 final class FormulaSyntax extends BaseErrorListener {
     /** A pair of brackets takes about eight rules. */
-    private static final int DEEPEST_RULE = 900;
+    private static final int MAX_RULE_DEPTH = 900;
 
     /** Its node of the parse tree, with its lists and a token. */
     private static final int BYTES_PER_RULE = 200;
@@ -46,7 +46,7 @@ final class FormulaSyntax extends BaseErrorListener {
                     MemoryAccount.current().raiseTo(MemoryUse.PARSING, BYTES_PER_RULE * rules);
                     YieldPoint.offer();
                 }
-                if (context.depth() > DEEPEST_RULE) {
+                if (context.depth() > MAX_RULE_DEPTH) {
                     throw field.refusal("the formula is nested too deeply. Simplify it.");
                 }
             }

@@ -35,10 +35,10 @@ final class ChunkList extends AbstractList<Chunk> implements RandomAccess {
                 : 0;
 
         long spaceCount = grouping.space().count();
-        int most = grouping.groupsPerChunk();
-        if (grouping.space() instanceof SpaceGroups.Degrees degrees && spaceCount > most) {
-            this.stretchLength = (long) degrees.columns() * Math.max(1, most / degrees.columns());
-            this.partLength = Math.min(stretchLength, most);
+        int maxGroups = grouping.groupsPerChunk();
+        if (grouping.space() instanceof SpaceGroups.Degrees degrees && spaceCount > maxGroups) {
+            this.stretchLength = (long) degrees.columns() * Math.max(1, maxGroups / degrees.columns());
+            this.partLength = Math.min(stretchLength, maxGroups);
         } else {
             this.stretchLength = spaceCount;
             this.partLength = spaceCount;

@@ -17,7 +17,7 @@ import org.trixel.model.time.TimeRange;
 
 /** Reads a job's {@code time}, {@code region} and {@code group}. */
 public final class GroupReader {
-    private static final int MAX_CHUNK = 1 << 18;
+    private static final int MAX_GROUPS_PER_CHUNK = 1 << 18;
 
     /** The cost of a group up to which chunks have their largest size. A count costs 1. */
     private static final int ORDINARY_COST = 6;
@@ -137,7 +137,7 @@ public final class GroupReader {
         int cost = Math.max(
                 formulas.entries().size(),
                 formulas.aggregates().stream().mapToInt(GroupReader::cost).sum());
-        return Math.min(MAX_CHUNK * ORDINARY_COST / cost, MAX_CHUNK);
+        return Math.min(MAX_GROUPS_PER_CHUNK * ORDINARY_COST / cost, MAX_GROUPS_PER_CHUNK);
     }
 
     /** Roughly how much state a group needs, in counts. */

@@ -13,8 +13,8 @@ import org.trixel.model.work.YieldPoint;
 
 /** Reads one join of a job's text, and checks that it suits the two datasets. */
 public final class JoinReader {
-    private static final int FARTHEST_KILOMETRES = 1_000_000_000;
-    private static final int FARTHEST_CELLS = 1_000_000_000;
+    private static final int MAX_KILOMETRES = 1_000_000_000;
+    private static final int MAX_CELLS = 1_000_000_000;
 
     private final JobField field;
     private final Dataset driver;
@@ -64,7 +64,7 @@ public final class JoinReader {
             case "offset" -> {
                 allow("rows", "columns");
                 checkGridIsShared();
-                yield new Match.Offset(cells("rows", -FARTHEST_CELLS), cells("columns", -FARTHEST_CELLS));
+                yield new Match.Offset(cells("rows", -MAX_CELLS), cells("columns", -MAX_CELLS));
             }
             default -> throw new IllegalArgumentException("Not a match: " + kind);
         };
@@ -78,13 +78,13 @@ public final class JoinReader {
 
     private long millimetres() {
         JobField km = field.get("km").required("Say how far to look, as in 'km: 25'.");
-        return Distance.ofKilometres(km.number(0, FARTHEST_KILOMETRES));
+        return Distance.ofKilometres(km.number(0, MAX_KILOMETRES));
     }
 
-    private int cells(String key, int least) {
+    private int cells(String key, int min) {
         return field.get(key)
                 .required("Give both 'rows' and 'columns'; either may be 0.")
-                .wholeNumber(least, FARTHEST_CELLS);
+                .wholeNumber(min, MAX_CELLS);
     }
 
     private Reduce reduce() {

@@ -90,16 +90,16 @@ public final class JobField {
         return Double.parseDouble(text());
     }
 
-    public double number(int least, int greatest) {
+    public double number(int min, int max) {
         double number = number();
-        if (number < least || number > greatest) {
-            throw refusal("expected a number from %d to %d, but found %s.", least, greatest, describe());
+        if (number < min || number > max) {
+            throw refusal("expected a number from %d to %d, but found %s.", min, max, describe());
         }
         return number;
     }
 
-    public int wholeNumber(int least, int greatest) {
-        double number = number(least, greatest);
+    public int wholeNumber(int min, int max) {
+        double number = number(min, max);
         if (number != Math.rint(number)) {
             throw refusal("expected a whole number, but found %s.", describe());
         }

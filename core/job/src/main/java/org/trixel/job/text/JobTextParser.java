@@ -22,7 +22,7 @@ import org.trixel.model.work.YieldPoint;
 /** Reads YAML or JSON into {@link JobField}s, in bounded time and memory whatever the text. */
 public final class JobTextParser {
     private static final int MAX_TEXT = 256 * 1024;
-    private static final int DEEPEST_NESTING = 8;
+    private static final int MAX_NESTING = 8;
     private static final int BYTES_PER_FIELD = 200;
     private static final JsonFactory JSON = new JsonFactory();
     private static final YAMLFactory YAML = new YAMLFactory();
@@ -72,7 +72,7 @@ public final class JobTextParser {
         MemoryAccount.current().add(MemoryUse.TEXT, BYTES_PER_FIELD + 2L * path.length());
         YieldPoint.offer();
         JobField absent = new JobField(path, null);
-        if (depth > DEEPEST_NESTING) {
+        if (depth > MAX_NESTING) {
             throw absent.refusal("this is nested more deeply than any part of a job. Check the indentation.");
         }
         if (parser instanceof YAMLParser yaml && yaml.isCurrentAlias()) {

@@ -7,12 +7,12 @@ import java.util.Iterator;
 /** A few arrays that a source has been given back. The processor's cache holds them, as it would no new one. */
 public final class FloatArrayPool {
     private static final int MAX_KEPT = 8;
-    private static final int LONGEST_KEPT = 1 << 20;
+    private static final int MAX_KEPT_LENGTH = 1 << 20;
 
     private final Deque<float[]> spares = new ArrayDeque<>();
 
-    public void take(LayerValues values) {
-        if (values instanceof LayerValues.Floats floats && floats.length() <= LONGEST_KEPT) {
+    public void recycle(LayerValues values) {
+        if (values instanceof LayerValues.Floats floats && floats.length() <= MAX_KEPT_LENGTH) {
             spares.addFirst(floats.stored());
             if (spares.size() > MAX_KEPT) {
                 spares.removeLast();
@@ -21,7 +21,7 @@ public final class FloatArrayPool {
     }
 
     /** An array with any content: the last that was taken of this length, or else a new one. */
-    public float[] give(int length) {
+    public float[] obtain(int length) {
         for (Iterator<float[]> all = spares.iterator(); all.hasNext(); ) {
             float[] spare = all.next();
             if (spare.length == length) {

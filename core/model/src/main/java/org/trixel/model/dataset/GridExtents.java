@@ -28,7 +28,7 @@ public final class GridExtents {
     private final IntervalLookup rowIntervals;
     private final IntervalLookup columnIntervals;
     private final boolean wraps;
-    private final long largestRadiusMillimetres;
+    private final long maxRadiusMillimetres;
 
     GridExtents(RectilinearGrid grid) {
         int first = grid.longitude(0);
@@ -52,7 +52,7 @@ public final class GridExtents {
         }
         rowIntervals = new IntervalLookup(rowEdges);
         columnIntervals = new IntervalLookup(columnEdges);
-        largestRadiusMillimetres = largestRadius();
+        maxRadiusMillimetres = findMaxRadius();
     }
 
     /** Computed once for each grid object. */
@@ -95,14 +95,14 @@ public final class GridExtents {
 
     /** Numbers the rows from a box's south to its north, both included; empty unless they are evenly spaced. */
     public Optional<EvenIntervals> rowsUnder(Box box) {
-        return rowIntervals.rulerOver(2 * box.south(), 2 * box.north());
+        return rowIntervals.evenIntervalsOver(2 * box.south(), 2 * box.north());
     }
 
     /** Likewise for the columns. The box must not cross the antimeridian. */
     public Optional<EvenIntervals> columnsUnder(Box box) {
         int west = columnEdges[0] + Math.floorMod(2 * box.west() - columnEdges[0], 2 * FULL_TURN);
         return columnIntervals
-                .rulerOver(west, west + 2 * (box.width() - 1))
+                .evenIntervalsOver(west, west + 2 * (box.width() - 1))
                 .map(evenIntervals -> new EvenIntervals(
                         evenIntervals.origin() - west / 2 + box.west(), evenIntervals.size(), evenIntervals.first()));
     }
@@ -128,8 +128,8 @@ public final class GridExtents {
     }
 
     /** No point of a cell's extent is farther than this from its centre. */
-    public long largestRadiusMillimetres() {
-        return largestRadiusMillimetres;
+    public long maxRadiusMillimetres() {
+        return maxRadiusMillimetres;
     }
 
     /** The distance to the farthest partner of any cell, under a {@code window} of so many rows and columns. */
@@ -142,7 +142,7 @@ public final class GridExtents {
         return new GridReach(latitudes, longitudes, wraps).ofOffset(rows, columns);
     }
 
-    private long largestRadius() {
+    private long findMaxRadius() {
         int halfWidth = 0;
         for (int column = 0; column < longitudes.length; column++) {
             int centre = 2 * longitudes[column];
@@ -151,7 +151,7 @@ public final class GridExtents {
         }
         if (halfWidth > QUARTER_TURN) {
             // Only in so wide a cell need the farthest point not be a corner.
-            return Distance.LONGEST;
+            return Distance.MAX_MILLIMETRES;
         }
         long largest = 0;
         for (int row = 0; row < latitudes.length; row++) {

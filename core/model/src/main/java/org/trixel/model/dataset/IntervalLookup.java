@@ -45,7 +45,7 @@ final class IntervalLookup {
     }
 
     /** For whole microdegrees, if the edges are in halves. Empty unless both ends lie in evenly spaced intervals. */
-    Optional<EvenIntervals> rulerOver(int from, int to) {
+    Optional<EvenIntervals> evenIntervalsOver(int from, int to) {
         if (!isEven || from < edges[1] || to >= edges[last] || (edges[2] - edges[1]) % 2 != 0) {
             return Optional.empty();
         }

@@ -13,11 +13,11 @@ import org.trixel.model.tile.Tiling;
  * The nodes at one moment, and the tiling. The configurations give the initial members; the catalog knows the present ones.
  *
  * @param members in the order in which they joined; draining ones too
- * @param standings by name, where it is not the default
- * @param gone those that have left. Old records still name them, so their names are never used again.
+ * @param settingsByName by name, where it is not the default
+ * @param formerMembers those that have left. Old records still name them, so their names are never used again.
  */
 public record Federation(
-        List<Member> members, Tiling tiling, Map<String, MemberSettings> standings, List<Member> gone) {
+        List<Member> members, Tiling tiling, Map<String, MemberSettings> settingsByName, List<Member> formerMembers) {
     public Federation(List<Member> initialMembers, Tiling tiling) {
         this(initialMembers, tiling, Map.of(), List.of());
     }
@@ -33,7 +33,7 @@ public record Federation(
 
     /** Finds those that have left too. */
     public Optional<Member> find(String name) {
-        return Stream.concat(members.stream(), gone.stream())
+        return Stream.concat(members.stream(), formerMembers.stream())
                 .filter(member -> member.name().equals(name))
                 .findFirst();
     }
@@ -45,21 +45,21 @@ public record Federation(
                         () -> new TrixelException(ErrorCode.BAD_ARGUMENT, "The federation has no node '%s'.", name));
     }
 
-    public MemberSettings standing(Member member) {
-        return standings.getOrDefault(member.name(), MemberSettings.DEFAULT);
+    public MemberSettings settingsOf(Member member) {
+        return settingsByName.getOrDefault(member.name(), MemberSettings.DEFAULT);
     }
 
     public double weight(Member member) {
-        return standing(member).weight();
+        return settingsOf(member).weight();
     }
 
     /** Whether it neither drains nor has left. */
     public boolean isActive(Member member) {
-        return !standing(member).draining() && !hasLeft(member);
+        return !settingsOf(member).draining() && !hasLeft(member);
     }
 
     public boolean hasLeft(Member member) {
-        return gone.contains(member);
+        return formerMembers.contains(member);
     }
 
     public List<Member> active() {
@@ -68,20 +68,20 @@ public record Federation(
 
     /** Adds a member, or changes its standing. */
     public Federation with(Member member, MemberSettings memberSettings) {
-        Map<String, MemberSettings> changed = new HashMap<>(standings);
+        Map<String, MemberSettings> changed = new HashMap<>(settingsByName);
         changed.compute(member.name(), (_, _) -> memberSettings.equals(MemberSettings.DEFAULT) ? null : memberSettings);
         return new Federation(
                 Stream.concat(members.stream(), Stream.of(member)).distinct().toList(),
                 tiling,
                 Map.copyOf(changed),
-                gone);
+                formerMembers);
     }
 
     public Federation without(Member member) {
         return new Federation(
                 members.stream().filter(other -> !other.equals(member)).toList(),
                 tiling,
-                with(member, MemberSettings.DEFAULT).standings,
-                Stream.concat(gone.stream(), Stream.of(member)).toList());
+                with(member, MemberSettings.DEFAULT).settingsByName,
+                Stream.concat(formerMembers.stream(), Stream.of(member)).toList());
     }
 }

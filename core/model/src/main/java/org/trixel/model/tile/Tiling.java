@@ -12,14 +12,14 @@ import org.trixel.model.time.TimeRange;
 public record Tiling(int level, long bucketMillis) {
     public static final Tiling DEFAULT = new Tiling(2, 4 * Calendar.DAY_MILLIS);
 
-    private static final int FINEST_LEVEL = 6;
+    private static final int MAX_LEVEL = 6;
 
     public Tiling {
-        if (level < 0 || level > FINEST_LEVEL || bucketMillis < Calendar.HOUR_MILLIS) {
+        if (level < 0 || level > MAX_LEVEL || bucketMillis < Calendar.HOUR_MILLIS) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "Tiles need a level from 0 to %d and a bucket of at least 1h, not level %d and %s.",
-                    FINEST_LEVEL,
+                    MAX_LEVEL,
                     level,
                     Durations.format(bucketMillis));
         }

@@ -71,7 +71,7 @@ class GridExtentsTest {
                 assertThat(extents.extent(row, column).contains(latitude, longitude))
                         .isTrue();
                 assertThat(Distance.millimetres(latitude, longitude, grid.latitude(row), grid.longitude(column)))
-                        .isLessThanOrEqualTo(extents.largestRadiusMillimetres());
+                        .isLessThanOrEqualTo(extents.maxRadiusMillimetres());
             }
         }
     }

@@ -86,7 +86,7 @@ final class GridEdgeFilter {
                     return extent.west() + extent.width();
                 }));
         haloSine = sineOf(halo.millimetres());
-        reachSine = Math.max(haloSine, sineOf(extents.largestRadiusMillimetres()));
+        reachSine = Math.max(haloSine, sineOf(extents.maxRadiusMillimetres()));
     }
 
     Border borderOf(Trixel trixel) {

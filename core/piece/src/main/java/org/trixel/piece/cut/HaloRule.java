@@ -30,7 +30,7 @@ public record HaloRule(Halo halo) {
         // ingest.
         return reaches(trixel, latitude, longitude)
                 || (TrixelCover.mayTouch(trixel, extents.extent(row, column))
-                        && TrixelCover.mayBeWithin(trixel, latitude, longitude, extents.largestRadiusMillimetres()));
+                        && TrixelCover.mayBeWithin(trixel, latitude, longitude, extents.maxRadiusMillimetres()));
     }
 
     /** False only if no cell in the box reaches the trixel. For a rectilinear grid, the box must hold the extents. */

@@ -54,7 +54,7 @@ public final class HaloSupplements {
 
     private static long millimetres(Dataset dataset, Halo halo) {
         return dataset.schema().geometry() instanceof RectilinearGrid grid
-                ? Math.max(halo.millimetres(), GridExtents.of(grid).largestRadiusMillimetres())
+                ? Math.max(halo.millimetres(), GridExtents.of(grid).maxRadiusMillimetres())
                 : halo.millimetres();
     }
 

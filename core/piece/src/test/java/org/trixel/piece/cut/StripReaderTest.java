@@ -65,7 +65,7 @@ class StripReaderTest {
                 (_, method, arguments) -> switch (method.getName()) {
                     case "read" -> read((int) arguments[2]);
                     case "recycle" -> {
-                        spares.take((LayerValues) arguments[0]);
+                        spares.recycle((LayerValues) arguments[0]);
                         yield null;
                     }
                     case "columns" -> COLUMNS;
@@ -78,7 +78,7 @@ class StripReaderTest {
         if (row == damagedRow) {
             throw new TrixelException(ErrorCode.BAD_FILE, "Damaged.");
         }
-        float[] values = spares.give(COLUMNS);
+        float[] values = spares.obtain(COLUMNS);
         Arrays.fill(values, row);
         return new LayerValues.Floats(values, Packing.NONE);
     }

@@ -94,12 +94,12 @@ public final class ConnectionLimit {
     }
 
     private Evictable victim() {
-        int most = sources.entrySet().stream()
+        int maxCount = sources.entrySet().stream()
                 .mapToInt(Multiset.Entry::getCount)
                 .max()
                 .orElseThrow();
         List<Evictable> candidates = oldestFirst.stream()
-                .filter(connection -> sources.count(connection.source()) == most)
+                .filter(connection -> sources.count(connection.source()) == maxCount)
                 .toList();
         return candidates.stream().filter(Evictable::isIdle).findFirst().orElse(candidates.getFirst());
     }

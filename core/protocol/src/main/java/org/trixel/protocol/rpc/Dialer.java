@@ -8,12 +8,12 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 public interface Dialer extends AutoCloseable {
 
     /** One socket, which connects whenever a call needs it. */
-    abstract class Line extends Channel implements AutoCloseable {
+    abstract class CloseableChannel extends Channel implements AutoCloseable {
         @Override
         public abstract void close();
     }
 
-    Line dial(String host, int port);
+    CloseableChannel dial(String host, int port);
 
     /** By which calls over these sockets stretch their timeouts. Simulated sockets never wait for a processor. */
     default LocalHealth health() {
@@ -24,7 +24,7 @@ public interface Dialer extends AutoCloseable {
     static Dialer with(ChannelCredentials credentials) {
         return new Dialer() {
             @Override
-            public Line dial(String host, int port) {
+            public CloseableChannel dial(String host, int port) {
                 return new EagerChannel(NettyChannelBuilder.forAddress(host, port, credentials));
             }
 

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * go on refusing for minutes after a node is back. A failed channel is replaced, since {@code enterIdle} races with
  * calls that are starting.
  */
-final class EagerChannel extends Dialer.Line {
+final class EagerChannel extends Dialer.CloseableChannel {
     private static final Logger LOG = LoggerFactory.getLogger(EagerChannel.class);
     private static final Duration MAX_CONNECT = Duration.ofSeconds(12);
 

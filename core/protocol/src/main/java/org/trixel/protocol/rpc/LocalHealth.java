@@ -23,7 +23,7 @@ public final class LocalHealth {
 
     private static final int MAX_SAMPLES_AVERAGED = 32;
 
-    private static final class Process {
+    private static final class ProcessHolder {
         static final LocalHealth HEALTH = new LocalHealth();
 
         static {
@@ -39,7 +39,7 @@ public final class LocalHealth {
 
     /** Begins to watch this process's timers at the first call. */
     public static LocalHealth ofProcess() {
-        return Process.HEALTH;
+        return ProcessHolder.HEALTH;
     }
 
     public boolean isStarved() {

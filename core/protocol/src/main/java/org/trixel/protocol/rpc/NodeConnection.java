@@ -35,26 +35,26 @@ public final class NodeConnection implements AutoCloseable {
     private static final Duration PING_DEADLINE = Duration.ofMillis(2500);
 
     private final String node;
-    private final Dialer.Line calls;
+    private final Dialer.CloseableChannel calls;
     /** Pings have their own socket, so that they do not queue behind megabytes on a slow link. */
-    private final Dialer.Line pings;
+    private final Dialer.CloseableChannel pings;
 
-    private final Runnable onDoubt;
-    private final PingBackoff pace = new PingBackoff();
+    private final Runnable onSuspicion;
+    private final PingBackoff pingBackoff = new PingBackoff();
     private final LocalHealth health;
 
     private volatile long lastHeardNanos = System.nanoTime() - PING_DEADLINE.toNanos();
     private @Nullable CompletableFuture<Pong> ping;
 
-    /** @param onDoubt told when the node is slow to answer a ping, before it is given up on */
-    public NodeConnection(String node, String host, int port, Dialer dialer, Runnable onDoubt) {
-        this(node, host, port, dialer, onDoubt, dialer.health());
+    /** @param onSuspicion told when the node is slow to answer a ping, before it is given up on */
+    public NodeConnection(String node, String host, int port, Dialer dialer, Runnable onSuspicion) {
+        this(node, host, port, dialer, onSuspicion, dialer.health());
     }
 
-    NodeConnection(String node, String host, int port, Dialer dialer, Runnable onDoubt, LocalHealth health) {
+    NodeConnection(String node, String host, int port, Dialer dialer, Runnable onSuspicion, LocalHealth health) {
         this.node = node;
         this.health = health;
-        this.onDoubt = onDoubt;
+        this.onSuspicion = onSuspicion;
         calls = dialer.dial(host, port);
         pings = dialer.dial(host, port);
     }
@@ -77,10 +77,10 @@ public final class NodeConnection implements AutoCloseable {
             Channel channel, MethodDescriptor<Q, R> method, Q request, int repliesAhead, Consumer<R> replies) {
         // Starting a call serialises its request, which a cancelled loop must not do for node after node.
         TrixelException.throwIfInterrupted();
-        exchange(new Exchange<>(channel, method, request, repliesAhead), replies, new Watch());
+        exchange(new StreamingCall<>(channel, method, request, repliesAhead), replies, new LivenessCheck());
     }
 
-    private <Q, R> void exchange(Exchange<Q, R> exchange, Consumer<R> replies, Runnable whenQuiet) {
+    private <Q, R> void exchange(StreamingCall<Q, R> exchange, Consumer<R> replies, Runnable whenQuiet) {
         try {
             exchange.drain(replies, whenQuiet);
         } finally {
@@ -90,7 +90,7 @@ public final class NodeConnection implements AutoCloseable {
 
     /** Begins a call that streams both ways. */
     public <Q, R> DuplexCall<Q, R> open(MethodDescriptor<Q, R> method) {
-        return new DuplexCall<>(node, calls.newCall(method, CallOptions.DEFAULT), new Watch());
+        return new DuplexCall<>(node, calls.newCall(method, CallOptions.DEFAULT), new LivenessCheck());
     }
 
     /** Shares a ping that is under way. Fails with a {@link TrixelException} within a few seconds. */
@@ -111,13 +111,13 @@ public final class NodeConnection implements AutoCloseable {
     private void sendPing(CompletableFuture<Pong> answer) {
         Stopwatch roundTrip = new Stopwatch();
         try {
-            Exchange<Empty, Pong> call =
-                    new Exchange<>(pings, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), REPLIES_AHEAD);
+            StreamingCall<Empty, Pong> call =
+                    new StreamingCall<>(pings, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), REPLIES_AHEAD);
             exchange(call, answer::complete, () -> {
                 giveUpIfOverdue(roundTrip.elapsed());
-                onDoubt.run();
+                onSuspicion.run();
             });
-            pace.answeredIn(roundTrip.elapsed());
+            pingBackoff.answeredIn(roundTrip.elapsed());
         } catch (RuntimeException e) {
             answer.completeExceptionally(e);
         }
@@ -137,13 +137,13 @@ public final class NodeConnection implements AutoCloseable {
     }
 
     /** Runs each time a call has been quiet for a while. */
-    private final class Watch implements Runnable {
+    private final class LivenessCheck implements Runnable {
         private @Nullable CompletableFuture<Pong> asked;
 
         @Override
         public void run() {
             long silentNanos = System.nanoTime() - lastHeardNanos;
-            if (silentNanos < pace.toleratedSilence().toNanos()) {
+            if (silentNanos < pingBackoff.toleratedSilence().toNanos()) {
                 return;
             }
             if (asked != null && asked.isCompletedExceptionally() && silentNanos > PING_DEADLINE.toNanos()) {
@@ -154,7 +154,7 @@ public final class NodeConnection implements AutoCloseable {
     }
 
     /** One call, whose events are passed from gRPC's threads to the caller's. */
-    private final class Exchange<Q, R> extends ClientCall.Listener<R> {
+    private final class StreamingCall<Q, R> extends ClientCall.Listener<R> {
         private sealed interface Event<R> {}
 
         private record Reply<R>(R message) implements Event<R> {}
@@ -167,7 +167,7 @@ public final class NodeConnection implements AutoCloseable {
         /** Cancelling or asking for more would then only wake the socket's thread. */
         private volatile boolean hasEnded;
 
-        Exchange(Channel channel, MethodDescriptor<Q, R> method, Q request, int repliesAhead) {
+        StreamingCall(Channel channel, MethodDescriptor<Q, R> method, Q request, int repliesAhead) {
             // Replies are only queued, which needs no thread in between.
             call = channel.newCall(method, CallOptions.DEFAULT.withExecutor(MoreExecutors.directExecutor()));
             call.start(this, new Metadata());

@@ -19,7 +19,7 @@ class EagerChannelTest {
     @Timeout(90)
     void aHandshakeThatIsNeverAnsweredDoesNotHoldCallsForEver() throws IOException {
         try (ServerSocket mute = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
-                Dialer.Line line =
+                Dialer.CloseableChannel line =
                         Dialer.with(InsecureChannelCredentials.create()).dial("127.0.0.1", mute.getLocalPort())) {
             assertThatThrownBy(() -> ClientCalls.blockingUnaryCall(
                             line, ClientsGrpc.getPingMethod(), CallOptions.DEFAULT, Empty.getDefaultInstance()))

@@ -36,7 +36,7 @@ public final class MemberWriter {
             updateMembers = Command.UpdateMembers.newBuilder().setRegistryIndex(seen.index());
             for (Member member : members) {
                 updateMembers.addMembers(MemberRegistry.encode(
-                        member, change.apply(seen.federation().standing(member))));
+                        member, change.apply(seen.federation().settingsOf(member))));
             }
         } while (log.write(Command.newBuilder().setUpdateMembers(updateMembers).build(), timeout)
                 == MemberCommands.OUTDATED);

@@ -87,7 +87,7 @@ public record MembersService(PeerNetwork network, Catalog catalog, CompletenessC
         return Stream.of(
                         federation.find(name).stream().toList(),
                         federation.membersAt(name),
-                        federation.gone().stream()
+                        federation.formerMembers().stream()
                                 .filter(node -> node.site().equals(name))
                                 .toList())
                 .filter(nodes -> !nodes.isEmpty())

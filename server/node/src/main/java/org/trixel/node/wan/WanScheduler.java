@@ -45,7 +45,7 @@ public final class WanScheduler implements GrpcNetwork.Lanes, AutoCloseable {
     private final LocalLatency lag;
     private final Map<String, WanLink> links = new ConcurrentHashMap<>();
     private final List<RoundTripProbe> probes = new CopyOnWriteArrayList<>();
-    private final Map<Socket, Dialer.Line> sockets = new ConcurrentHashMap<>();
+    private final Map<Socket, Dialer.CloseableChannel> sockets = new ConcurrentHashMap<>();
 
     public WanScheduler(Supplier<Federation> federation, Member self, Dialer dialer) {
         this.federation = federation;
@@ -141,6 +141,6 @@ public final class WanScheduler implements GrpcNetwork.Lanes, AutoCloseable {
     public void close() {
         probes.forEach(RoundTripProbe::close);
         toSelf.close();
-        sockets.values().forEach(Dialer.Line::close);
+        sockets.values().forEach(Dialer.CloseableChannel::close);
     }
 }

@@ -34,10 +34,10 @@ import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.v1.CompletenessProof;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.MergeSource;
-import org.trixel.protocol.v1.Proof;
 import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.TileSetProto;
 
@@ -107,7 +107,7 @@ final class CatalogHistory implements AutoCloseable {
             catalog.tileMapWriter().begin(catalog.view().tileMap(), Map.of(), splits, NO_WAIT);
             ProofSet proofs = ProofSet.newBuilder()
                     .setLogIndex(catalog.view().index())
-                    .addProofs(Proof.newBuilder().setSignature(signature))
+                    .addProofs(CompletenessProof.newBuilder().setSignature(signature))
                     .build();
             catalog.tileMapWriter().switchOver(List.of(), splits, proofs, NO_WAIT);
             checkState(catalog.view().tileMap().pendingSplits().isEmpty(), "The splits were not switched");

@@ -73,7 +73,7 @@ public final class Sockets {
     }
 
     public Dialer dialerOf(Host caller) {
-        return (address, _) -> new Dialer.Line() {
+        return (address, _) -> new Dialer.CloseableChannel() {
             @Override
             public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
                 return new Call<>(Sockets.this, caller, listeners.get(address), method, options);

@@ -18,7 +18,7 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
-import org.trixel.protocol.v1.Proof;
+import org.trixel.protocol.v1.CompletenessProof;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.machine.Machine;
 import org.trixel.simulation.oracle.Copies.Part;
@@ -69,7 +69,8 @@ public final class DiskAudit {
             checkSwitch(batches, entry.getSwitchOver().getProofs());
         }
         if (entry.hasLeave()
-                && catalog.federation().gone().size() > map.federation().gone().size()) {
+                && catalog.federation().formerMembers().size()
+                        > map.federation().formerMembers().size()) {
             batches.stream()
                     .filter(batch ->
                             batch.serial() <= entry.getLeave().getProofs().getLogIndex())
@@ -136,7 +137,7 @@ public final class DiskAudit {
     }
 
     /** The rule has slack, which would hide one false proof. */
-    private void checkProof(Proof proof, List<Part> proven) {
+    private void checkProof(CompletenessProof proof, List<Part> proven) {
         Machine machine = cluster.machine(proof.getSignature().getNode());
         BitSet incomplete = BitSet.valueOf(proof.getIncompleteSlots().toByteArray());
         for (Part part : proven) {

@@ -67,7 +67,7 @@ final class Roster {
         until(
                 "weighing",
                 () -> roll().weight(node.member()) == weight,
-                () -> ask("weighing", node, members -> members.weigh(namesOf(node), weight)));
+                () -> ask("weighing", node, members -> members.setWeight(namesOf(node), weight)));
     }
 
     private void replaceDead(Machine node) {

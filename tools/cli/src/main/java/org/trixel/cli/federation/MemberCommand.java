@@ -86,7 +86,7 @@ public final class MemberCommand {
             answer(
                     request(
                             "Setting the weight",
-                            (client, _) -> client.members().weigh(List.of(name), weight)),
+                            (client, _) -> client.members().setWeight(List.of(name), weight)),
                     "weight %s. 'trixel status' shows how far rebalancing has come.".formatted(weight));
         }
     }

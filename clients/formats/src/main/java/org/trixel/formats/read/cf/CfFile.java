@@ -111,7 +111,7 @@ public final class CfFile {
     }
 
     public void recycle(LayerValues values) {
-        cache.spares().take(values);
+        cache.spares().recycle(values);
     }
 
     public int chunkRows(int layer) {

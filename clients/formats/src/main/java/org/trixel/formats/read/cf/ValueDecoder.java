@@ -78,8 +78,9 @@ final class ValueDecoder {
         int count = stored.length / type.bytes();
         return switch (missing) {
             case MissingValues.Floats rule when type == NumberType.FLOAT64 -> doubles(numbers, count, rule);
-            case MissingValues.Floats rule -> floats(numbers, spares.give(count), rule);
-            case MissingValues.Integers rule when type.bytes() <= 2 -> shortIntegers(numbers, spares.give(count), rule);
+            case MissingValues.Floats rule -> floats(numbers, spares.obtain(count), rule);
+            case MissingValues.Integers rule
+            when type.bytes() <= 2 -> shortIntegers(numbers, spares.obtain(count), rule);
             case MissingValues.Integers rule -> longIntegers(numbers, count, rule);
         };
     }

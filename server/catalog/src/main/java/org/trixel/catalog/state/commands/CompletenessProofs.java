@@ -12,7 +12,7 @@ import org.trixel.catalog.state.tables.DiskTable;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.v1.ProofSet;
 import org.trixel.model.federation.Member;
-import org.trixel.protocol.v1.Proof;
+import org.trixel.protocol.v1.CompletenessProof;
 
 /** Which nodes are known to have all that they should in which slots, of the batches made up to some log entry. */
 public final class CompletenessProofs {
@@ -20,9 +20,9 @@ public final class CompletenessProofs {
     private final Map<String, BitSet> incomplete = new HashMap<>();
 
     /** Takes each proof at its word. */
-    public CompletenessProofs(Collection<Proof> proofs, CopyRule copyRule) {
+    public CompletenessProofs(Collection<CompletenessProof> proofs, CopyRule copyRule) {
         this.copyRule = copyRule;
-        for (Proof proof : proofs) {
+        for (CompletenessProof proof : proofs) {
             incomplete.put(
                     proof.getSignature().getNode(),
                     BitSet.valueOf(proof.getIncompleteSlots().toByteArray()));

@@ -35,7 +35,7 @@ public record MemberCommands(StateTransition transition, MemberRegistry memberRe
         if (federation.members().contains(newcomer)) {
             return 0;
         }
-        if (federation.members().size() + federation.gone().size() >= MAX_NODES_EVER) {
+        if (federation.members().size() + federation.formerMembers().size() >= MAX_NODES_EVER) {
             throw refusal("The federation has had %d nodes, which is the limit.", MAX_NODES_EVER);
         }
         if (federation.find(newcomer.name()).isPresent()) {

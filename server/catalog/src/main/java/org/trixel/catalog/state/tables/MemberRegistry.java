@@ -28,8 +28,8 @@ public record MemberRegistry(long index, Federation federation, SeatPlan seats) 
         MemberRegistryRecord.Builder record = MemberRegistryRecord.newBuilder()
                 .setIndex(transition.head().getIndex())
                 .putAllSeatsBySite(seats.seatsBySite());
-        federation.members().forEach(member -> record.addMembers(encode(member, federation.standing(member))));
-        federation.gone().forEach(member -> record.addGone(encode(member, MemberSettings.DEFAULT)));
+        federation.members().forEach(member -> record.addMembers(encode(member, federation.settingsOf(member))));
+        federation.formerMembers().forEach(member -> record.addGone(encode(member, MemberSettings.DEFAULT)));
         transition.pendingWrites().put(CatalogTable.MEMBERS.key, record.build());
     }
 

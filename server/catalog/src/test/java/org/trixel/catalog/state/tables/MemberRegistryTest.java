@@ -128,7 +128,7 @@ class MemberRegistryTest {
         leave(A6, proofs());
         leave(A6, proofs());
 
-        assertThat(log.view.federation().gone()).containsExactly(A6);
+        assertThat(log.view.federation().formerMembers()).containsExactly(A6);
         assertRefused(() -> memberWriter.join(A6, 1, WAIT), "once had");
         assertRefused(() -> tileMapWriter.begin(log.view.tileMap(), Map.of(0, next), List.of(), WAIT), "has left");
     }

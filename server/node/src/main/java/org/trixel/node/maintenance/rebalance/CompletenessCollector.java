@@ -13,8 +13,8 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.CompletenessProof;
 import org.trixel.protocol.v1.PeersGrpc;
-import org.trixel.protocol.v1.Proof;
 import org.trixel.protocol.v1.ProveReply;
 import org.trixel.protocol.v1.ProveRequest;
 
@@ -37,7 +37,7 @@ public record CompletenessCollector(PeerNetwork network, Catalog catalog) {
                 ProveRequest.newBuilder().setLogIndex(catalog.view().index()).build();
         Map<Member, ProveReply> replies = new ConcurrentHashMap<>();
         TaskGroup.forEach(nodes, node -> ask(node, request).ifPresent(reply -> replies.put(node, reply)));
-        List<Proof> proofs = nodes.stream()
+        List<CompletenessProof> proofs = nodes.stream()
                 .map(node -> replies.getOrDefault(node, ProveReply.getDefaultInstance()))
                 .filter(ProveReply::hasProof)
                 .map(ProveReply::getProof)

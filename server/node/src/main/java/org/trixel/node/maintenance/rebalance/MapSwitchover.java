@@ -18,7 +18,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.node.maintenance.MaintenanceController;
 import org.trixel.node.maintenance.MaintenancePlanner;
 import org.trixel.protocol.rpc.Stopwatch;
-import org.trixel.protocol.v1.Proof;
+import org.trixel.protocol.v1.CompletenessProof;
 import org.trixel.protocol.v1.Receipt;
 
 /** Switches the tile map's pending changes once their new places are filled, and cancels those that cannot be. */
@@ -78,10 +78,10 @@ public final class MapSwitchover implements MaintenancePlanner {
 
     /** Those that would fall short even if every node that is not long gone had all that it should. */
     private void cancelHopeless(TileMap map, Set<Member> concerned) {
-        List<Proof> hoped = concerned.stream()
+        List<CompletenessProof> hoped = concerned.stream()
                 .filter(node -> !absences.containsKey(node)
                         || absences.get(node).elapsed().compareTo(MAX_ABSENCE) < 0)
-                .map(node -> Proof.newBuilder()
+                .map(node -> CompletenessProof.newBuilder()
                         .setSignature(Receipt.newBuilder().setNode(node.name()))
                         .build())
                 .toList();

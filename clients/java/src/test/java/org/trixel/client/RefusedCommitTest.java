@@ -38,7 +38,7 @@ import org.trixel.protocol.v1.ReplicateRequest;
 import org.trixel.testing.fixtures.ArraySource;
 
 /** The federation refuses the first commit that it hears of, while an earlier try at it may still be under way. */
-class UploadTest {
+class RefusedCommitTest {
     private static final Schema SCHEMA = new Schema(
             new Geometry.Swath(), Schema.Timing.INSTANTS, Calendar.STANDARD, List.of(new Variable("v", "", List.of())));
 
@@ -75,7 +75,7 @@ class UploadTest {
                 List.of(new IngestUnit.Granule("g")),
                 new CellPositions(new int[1], new int[1], new long[1]),
                 List.of(List.of(new LayerValues.Doubles(new double[1], Packing.NONE))));
-        Dialer dialer = (_, _) -> new ScriptedLine(this::answer);
+        Dialer dialer = (_, _) -> new ScriptedChannel(this::answer);
         try (TrixelClient client = new TrixelClient(List.of("node:1"), dialer, Duration.ofMillis(100))) {
             return client.ingest("track", List.of(_ -> file), ProgressListener.NONE);
         }

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * A client's own threads for its sockets. gRPC's shared ones linger after the last channel has closed, and a JVM that
  * is asked to exit waits 300 ms for any thread that sits in a system call.
  */
-public final class SocketThreads implements Dialer {
+public final class ClientDialer implements Dialer {
     /** One for calls and one for pings. */
     private static final int THREADS = 2;
 
@@ -27,12 +27,12 @@ public final class SocketThreads implements Dialer {
 
     private final ChannelCredentials credentials;
 
-    public SocketThreads(ChannelCredentials credentials) {
+    public ClientDialer(ChannelCredentials credentials) {
         this.credentials = credentials;
     }
 
     @Override
-    public Line dial(String host, int port) {
+    public CloseableChannel dial(String host, int port) {
         return new EagerChannel(NettyChannelBuilder.forAddress(host, port, credentials)
                 // Replies are only queued for their callers, which needs no thread in between.
                 .directExecutor()

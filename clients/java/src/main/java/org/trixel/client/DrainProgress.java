@@ -6,15 +6,15 @@ import org.trixel.protocol.v1.MemberList;
 import org.trixel.protocol.v1.NodeStatus;
 
 /** Tells whether a drain advances. In a large archive, one slot may take hours to move. */
-final class DrainWatch {
+final class DrainProgress {
     /** By receiver, under the present map. Only a new low counts, since ingests feed a stuck drain's receivers for ever. */
-    private final Map<String, Long> fewestAwaited = new HashMap<>();
+    private final Map<String, Long> minAwaited = new HashMap<>();
 
     private MemberList last;
 
-    DrainWatch(MemberList first) {
+    DrainProgress(MemberList first) {
         last = first;
-        fewestAwaited.putAll(first.getPiecesAwaitedMap());
+        minAwaited.putAll(first.getPiecesAwaitedMap());
     }
 
     static long slotsOf(MemberList draining) {
@@ -23,12 +23,12 @@ final class DrainWatch {
 
     boolean hasAdvancedTo(MemberList now) {
         if (now.getMapIndex() != last.getMapIndex()) {
-            fewestAwaited.clear();
+            minAwaited.clear();
         }
         boolean advanced = slotsOf(now) < slotsOf(last)
                 || now.getPiecesAwaitedMap().entrySet().stream()
-                        .anyMatch(awaited -> awaited.getValue() < fewestAwaited.getOrDefault(awaited.getKey(), 0L));
-        now.getPiecesAwaitedMap().forEach((node, pieces) -> fewestAwaited.merge(node, pieces, Math::min));
+                        .anyMatch(awaited -> awaited.getValue() < minAwaited.getOrDefault(awaited.getKey(), 0L));
+        now.getPiecesAwaitedMap().forEach((node, pieces) -> minAwaited.merge(node, pieces, Math::min));
         last = now;
         return advanced;
     }

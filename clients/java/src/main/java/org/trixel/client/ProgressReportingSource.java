@@ -9,13 +9,13 @@ import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Schema;
 
 /** Reports how much of a file has been read. */
-final class WatchedSource implements CellSource {
+final class ProgressReportingSource implements CellSource {
     private final CellSource source;
     private final ProgressListener progress;
     private final double rowsInAll;
     private long rowsRead;
 
-    WatchedSource(CellSource source, ProgressListener progress) {
+    ProgressReportingSource(CellSource source, ProgressListener progress) {
         this.source = source;
         this.progress = progress;
         rowsInAll =

@@ -12,10 +12,10 @@ import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.RpcFailures;
 
 /** A socket to a node whose answers the test gives. */
-final class ScriptedLine extends Dialer.Line {
+final class ScriptedChannel extends Dialer.CloseableChannel {
     private final Function<Object, Object> answers;
 
-    ScriptedLine(Function<Object, Object> answers) {
+    ScriptedChannel(Function<Object, Object> answers) {
         this.answers = answers;
     }
 
