@@ -27,7 +27,7 @@
     <module>core/protocol</module>
     <module>core/ingest</module>
     <module>server/catalog</module>
-    <module>testing/fixtures</module>
+    <module>testing/catalog</module>
     <module>server/disk</module>
     <module>server/node</module>
     <module>clients/java</module>
@@ -132,7 +132,7 @@
       </dependency>
       <dependency>
         <groupId>org.trixel</groupId>
-        <artifactId>trixel-fixtures</artifactId>
+        <artifactId>trixel-catalog-fixtures</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

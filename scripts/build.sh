@@ -29,7 +29,7 @@ ensure_build() {
         with_lock build compile
     done
     # The product comes first, since a start-up cache serves only class paths that begin with the one it was made on.
-    bench_class_path=$build/trixel.jar:$build/trixel-bench.jar:$build/trixel-fixtures.jar
+    bench_class_path=$build/trixel.jar:$build/trixel-bench.jar:$build/trixel-catalog-fixtures.jar
     # A start-up cache is good for one JDK and for jars with the same path and time.
     local fit
     fit=$({ cat "$JAVA_HOME/release" && date -r "$build/trixel.jar" +%s && echo "$build"; } | digest)
@@ -58,7 +58,8 @@ compile() {
         fail "The build failed. Its log is $log."
     fi
     prepare_libraries "$work/tools/cli/target/launcher/lib" >&2
-    mv "$work"/testing/{bench/target/trixel-bench,fixtures/target/trixel-fixtures}.jar "$work/tools/cli/target/launcher"
+    mv "$work"/testing/{bench/target/trixel-bench,catalog/target/trixel-catalog-fixtures}.jar \
+        "$work/tools/cli/target/launcher"
     [[ -d $build ]] || mv "$work/tools/cli/target/launcher" "$build"
     rm -rf "$work"
     remove_old_builds

@@ -49,7 +49,7 @@
     </dependency>
     <dependency>
       <groupId>org.trixel</groupId>
-      <artifactId>trixel-fixtures</artifactId>
+      <artifactId>trixel-catalog-fixtures</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

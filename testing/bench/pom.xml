@@ -23,7 +23,7 @@
     </dependency>
     <dependency>
       <groupId>org.trixel</groupId>
-      <artifactId>trixel-fixtures</artifactId>
+      <artifactId>trixel-catalog-fixtures</artifactId>
     </dependency>
     <dependency>
       <groupId>org.trixel</groupId>
@@ -36,7 +36,7 @@
   </dependencies>
 
   <build>
-    <!-- ./trixel puts this jar after trixel.jar, which names every library that it needs but trixel-fixtures. -->
+    <!-- ./trixel puts this jar after trixel.jar, which names every library that it needs but the fixtures. -->
     <finalName>trixel-bench</finalName>
   </build>
 </project>

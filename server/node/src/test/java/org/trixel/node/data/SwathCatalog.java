@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.mesh.Trixel;
@@ -26,6 +25,7 @@ import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.TileSetProto;
+import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /** The catalog of a lone node, with a swath that is given many batches but no pieces. */
 public final class SwathCatalog {

@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
@@ -42,6 +41,7 @@ import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.Seal;
 import org.trixel.protocol.v1.SealStatement;
 import org.trixel.testing.RandomSearch;
+import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /** A global batch of 32 steps on 15 nodes. Seals that a loader alters are tried in {@code testing/e2e/hostile}. */
 class SealSignerTest {

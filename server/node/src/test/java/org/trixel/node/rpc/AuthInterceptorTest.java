@@ -27,7 +27,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.disk.DiskPieceStore;
 import org.trixel.disk.PieceStore;
@@ -65,6 +64,7 @@ import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.ReplicateRequest;
 import org.trixel.protocol.v1.SealList;
+import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /** Who may call what, over real sockets and TLS. */
 class AuthInterceptorTest {

@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.trixel.bench.catalog.SmallJobs.Kind;
-import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.model.federation.Federation;
 import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /**
  * The catalog of a large archive, without any of its cells: how large it is, how fast jobs are planned on it, and what

@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.LongStream;
-import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.TileSplit;
 import org.trixel.catalog.state.limits.ProposalCodec;
@@ -40,6 +39,7 @@ import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.MergeSource;
 import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.TileSetProto;
+import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /**
  * Plays decades of an archive into a catalog, through its ordinary commands. To spare checking 180 receipts for each

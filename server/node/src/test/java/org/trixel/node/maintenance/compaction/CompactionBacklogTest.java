@@ -6,10 +6,10 @@ import static org.trixel.node.data.SwathCatalog.TILE;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.node.data.SwathCatalog;
 import org.trixel.protocol.v1.CompactionSettings;
+import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 class CompactionBacklogTest {
     @Test

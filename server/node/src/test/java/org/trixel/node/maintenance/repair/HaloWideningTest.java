@@ -15,7 +15,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
@@ -34,6 +33,7 @@ import org.trixel.node.wan.RepairRateLimiter;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.AlterRequest;
 import org.trixel.protocol.v1.BackfillRequest;
+import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 class HaloWideningTest implements PeerNetwork {
     private static final Duration WAIT = Duration.ofSeconds(10);

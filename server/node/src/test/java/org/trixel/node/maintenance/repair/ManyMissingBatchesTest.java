@@ -9,12 +9,12 @@ import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.data.SwathCatalog;
+import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /** A node lacks more batches than are listed. The one that is left over is alone in its slot. */
 class ManyMissingBatchesTest {

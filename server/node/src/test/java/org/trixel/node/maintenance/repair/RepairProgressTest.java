@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.disk.DiskPieceStore;
 import org.trixel.disk.PieceStore;
@@ -61,6 +60,7 @@ import org.trixel.protocol.v1.CopiedPiece;
 import org.trixel.protocol.v1.CopiedPieces;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /** Repair on a node whose parent budget has nothing to lend, and beside sources that fail. */
 @Timeout(120)

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
@@ -45,6 +44,7 @@ import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.SubmitRequest;
+import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /** Nobody can cancel the work that is done ahead for a submitted job, so it must limit itself. */
 @Timeout(120)

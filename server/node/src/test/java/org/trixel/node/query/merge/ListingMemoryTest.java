@@ -10,7 +10,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.data.DatasetLookup;
@@ -25,6 +24,7 @@ import org.trixel.node.scheduler.memory.MemoryBudget;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.MergeRequest;
+import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 @Timeout(120)
 class ListingMemoryTest {

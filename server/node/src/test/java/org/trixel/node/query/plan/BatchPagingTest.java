@@ -13,7 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.job.Job;
 import org.trixel.job.JobSpec;
 import org.trixel.mesh.Trixel;
@@ -28,6 +27,7 @@ import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.JobMemory;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.protocol.v1.JobRecord;
+import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /** A swath's batches together take several times the memory that its job is given. */
 class BatchPagingTest {

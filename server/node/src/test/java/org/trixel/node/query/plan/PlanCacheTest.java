@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.fixtures.UnreplicatedCatalog;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.data.SwathCatalog;
@@ -16,6 +15,7 @@ import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.JobMemory;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.protocol.v1.JobRecord;
+import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 class PlanCacheTest {
     /** A plan keeps its datasets alive once they have been dropped, and is not weighed by them. */

@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.trixel</groupId>
+    <artifactId>trixel</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>trixel-catalog-fixtures</artifactId>
+  <description>For the node's tests and the benchmarks: a catalog without Raft.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-catalog</artifactId>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <!-- ./trixel puts this jar on the benchmarks' class path. -->
+    <finalName>trixel-catalog-fixtures</finalName>
+  </build>
+</project>
