@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.federation.Member;
-import org.trixel.node.wan.RepairRateLimiter;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /** How one node reaches the others, and itself. Thread-safe. */

@@ -5,7 +5,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.trixel.model.federation.Member;
-import org.trixel.node.wan.RepairRateLimiter;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /** Three sites of two nodes, seen from the first. Calls go straight to the routes, whoever they are for. */

@@ -3,7 +3,7 @@ package org.trixel.node.maintenance.gc;
 import java.time.Duration;
 import org.trixel.catalog.Catalog;
 import org.trixel.model.time.RetentionPolicy;
-import org.trixel.node.maintenance.MaintenanceController;
+import org.trixel.node.maintenance.controller.MaintenanceController;
 import org.trixel.node.scheduler.PeriodicTask;
 
 /** Puts a configured retention into a catalog that has none yet. Once it has one, no node's file counts any more. */

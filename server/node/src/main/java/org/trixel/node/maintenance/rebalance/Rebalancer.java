@@ -12,8 +12,8 @@ import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.rebalance.RebalancePlanner;
 import org.trixel.model.federation.Member;
-import org.trixel.node.maintenance.MaintenanceController;
-import org.trixel.node.maintenance.MaintenancePlanner;
+import org.trixel.node.maintenance.controller.MaintenanceController;
+import org.trixel.node.maintenance.controller.MaintenancePlanner;
 import org.trixel.protocol.rpc.IdleTimeout;
 
 /** Keeps slots moving towards the members' weights, a few for each node at a time, and raises the copy rule once they allow it. */

@@ -11,7 +11,7 @@ import org.trixel.catalog.placement.SplitSettings;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.tile.Tile;
-import org.trixel.node.maintenance.MaintenancePlanner;
+import org.trixel.node.maintenance.controller.MaintenancePlanner;
 import org.trixel.node.maintenance.split.HotTiles.Hot;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.rpc.Stopwatch;

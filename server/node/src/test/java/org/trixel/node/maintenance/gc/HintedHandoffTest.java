@@ -31,8 +31,8 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.PieceRemovalGuard;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.RepairRateLimiter;
 import org.trixel.node.scheduler.CpuScheduler;
-import org.trixel.node.wan.RepairRateLimiter;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.VouchRequest;
 

@@ -29,7 +29,7 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.rpc.PeerNetwork;
-import org.trixel.node.wan.RepairRateLimiter;
+import org.trixel.node.rpc.RepairRateLimiter;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.AlterRequest;
 import org.trixel.protocol.v1.BackfillRequest;

@@ -24,7 +24,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.data.SamplePiece;
 import org.trixel.node.rpc.PeerNetwork;
-import org.trixel.node.wan.RepairRateLimiter;
+import org.trixel.node.rpc.RepairRateLimiter;
 
 class SupplementDonorsTest {
     private static final List<Member> NODES = Stream.of("a", "b", "c")

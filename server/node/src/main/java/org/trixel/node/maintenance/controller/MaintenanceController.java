@@ -1,4 +1,4 @@
-package org.trixel.node.maintenance;
+package org.trixel.node.maintenance.controller;
 
 import java.time.Duration;
 import java.util.List;

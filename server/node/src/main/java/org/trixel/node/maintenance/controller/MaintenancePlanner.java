@@ -1,4 +1,4 @@
-package org.trixel.node.maintenance;
+package org.trixel.node.maintenance.controller;
 
 /**
  * One task of the {@link MaintenanceController}. It inspects the federation, and proposes to the catalog any change

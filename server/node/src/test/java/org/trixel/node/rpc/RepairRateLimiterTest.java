@@ -1,4 +1,4 @@
-package org.trixel.node.wan;
+package org.trixel.node.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
