@@ -1,0 +1,99 @@
+package org.trixel.node.admin;
+
+import static org.trixel.node.rpc.AccessRole.CLIENT;
+import static org.trixel.node.rpc.AccessRole.PEER;
+
+import java.time.Duration;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.state.limits.DatasetCheck;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.node.data.DataServices;
+import org.trixel.node.maintenance.MaintenanceServices;
+import org.trixel.node.maintenance.rebalance.CompletenessCollector;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.scheduler.CpuScheduler;
+import org.trixel.node.scheduler.InlineAttempt;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.CreateRequest;
+import org.trixel.protocol.v1.DatasetList;
+import org.trixel.protocol.v1.DescribeRequest;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Pong;
+
+/**
+ * Builds the services that describe and administer the federation, and registers their RPCs: ping and status, changes
+ * of membership, creating and describing datasets, and retention.
+ */
+public final class AdminServices {
+    private final PeerNetwork network;
+    private final Catalog catalog;
+    private final CpuScheduler cpu;
+    private final DataServices data;
+    private final MaintenanceServices maintenance;
+
+    public AdminServices(
+            PeerNetwork network,
+            Catalog catalog,
+            CpuScheduler cpu,
+            DataServices data,
+            MaintenanceServices maintenance) {
+        this.network = network;
+        this.catalog = catalog;
+        this.cpu = cpu;
+        this.data = data;
+        this.maintenance = maintenance;
+    }
+
+    public void route(RpcRoutes routes) {
+        StatusService status =
+                new StatusService(network, catalog, maintenance.repair(), maintenance.pieceFetcher(), data.pieces());
+        routes.unary(ClientsGrpc.getPingMethod(), CLIENT, _ -> pong());
+        routes.unary(ClientsGrpc.getStatusMethod(), CLIENT, _ -> status.status());
+        routes.unary(PeersGrpc.getHealthMethod(), PEER, status::health);
+        routes.unary(
+                ClientsGrpc.getChangeMembersMethod(),
+                CLIENT,
+                new MembersService(network, catalog, new CompletenessCollector(network, catalog))::change);
+        routes.unary(ClientsGrpc.getCreateDatasetMethod(), CLIENT, this::createDataset);
+        routes.unary(ClientsGrpc.getDescribeDatasetsMethod(), CLIENT, this::describeDatasets);
+        new RetentionService(catalog).route(routes);
+    }
+
+    private Pong pong() {
+        return Pong.newBuilder()
+                .setReady(catalog.isReady())
+                .setSite(network.self().site())
+                .setVersion(catalog.view().version())
+                .setLagNanos(network.lag().toNanos())
+                .setTimeoutStretch((float) network.health().factor())
+                .setLargeJobsWaiting(cpu.largeJobsWaiting())
+                .build();
+    }
+
+    private Empty createDataset(CreateRequest request) {
+        Dataset dataset = DatasetCheck.decode(request.getDataset());
+        Supplier<Dataset> check = () -> {
+            maintenance.widening().checkHalo(dataset, dataset.ingestHalo(), request.getForce());
+            return dataset;
+        };
+        catalog.create(
+                UUID.fromString(request.getId()),
+                InlineAttempt.orElse(check, () -> cpu.compute(cpu.maintenance(), check::get)),
+                Duration.ofMillis(request.getTimeoutMillis()));
+        return Empty.getDefaultInstance();
+    }
+
+    private DatasetList describeDatasets(DescribeRequest request) {
+        return data.datasets()
+                .describe(request)
+                .setTileLevel(catalog.view().federation().tiling().level())
+                .setBucketMillis(catalog.view().federation().tiling().bucketMillis())
+                .setRenewalMillis(maintenance.leaseRenewalPeriod().toMillis())
+                .setVersion(catalog.view().version())
+                .build();
+    }
+}

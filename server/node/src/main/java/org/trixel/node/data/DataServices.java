@@ -1,0 +1,37 @@
+package org.trixel.node.data;
+
+import static org.trixel.node.rpc.AccessRole.PEER;
+import static org.trixel.node.rpc.RpcRoutes.forPeers;
+
+import org.trixel.catalog.Catalog;
+import org.trixel.disk.PieceStore;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.scheduler.CpuScheduler;
+import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.node.scheduler.memory.PieceTaskRunner;
+import org.trixel.protocol.v1.PeersGrpc;
+
+/**
+ * Builds the node's access to stored data, which queries, ingests and maintenance share, and registers the one RPC that
+ * it answers: a peer's request for halo cells.
+ */
+public record DataServices(
+        PieceStore store,
+        LocalPieces pieces,
+        DatasetLookup datasets,
+        HaloExchange haloExchange,
+        PieceTaskRunner pieceTasks) {
+    public static DataServices create(
+            PeerNetwork network, Catalog catalog, PieceStore store, CpuScheduler cpu, ParentBudget heap) {
+        PieceTaskRunner pieceTasks = new PieceTaskRunner(cpu, heap);
+        LocalPieces pieces = new LocalPieces(store);
+        DatasetLookup datasets = new DatasetLookup(catalog);
+        HaloExchange haloExchange = new HaloExchange(network, catalog.view(), datasets, pieces, pieceTasks);
+        return new DataServices(store, pieces, datasets, haloExchange, pieceTasks);
+    }
+
+    public void route(RpcRoutes routes) {
+        routes.stream(PeersGrpc.getExtractMethod(), PEER, forPeers(haloExchange::extract));
+    }
+}

@@ -1,0 +1,174 @@
+package org.trixel.node.maintenance;
+
+import static org.trixel.node.rpc.AccessRole.CLIENT;
+import static org.trixel.node.rpc.AccessRole.PEER;
+import static org.trixel.node.rpc.RpcRoutes.forPeers;
+
+import java.time.Duration;
+import java.util.List;
+import org.trixel.catalog.Catalog;
+import org.trixel.node.data.DataServices;
+import org.trixel.node.data.PieceRemovalGuard;
+import org.trixel.node.maintenance.compaction.CompactedPieceBuilder;
+import org.trixel.node.maintenance.compaction.Compactor;
+import org.trixel.node.maintenance.controller.MaintenanceController;
+import org.trixel.node.maintenance.gc.GarbageCollectionTrigger;
+import org.trixel.node.maintenance.gc.ReceiptService;
+import org.trixel.node.maintenance.gc.SweepService;
+import org.trixel.node.maintenance.rebalance.CompletenessCollector;
+import org.trixel.node.maintenance.rebalance.CompletenessReporter;
+import org.trixel.node.maintenance.rebalance.MapSwitchover;
+import org.trixel.node.maintenance.rebalance.Rebalancer;
+import org.trixel.node.maintenance.repair.HaloWidening;
+import org.trixel.node.maintenance.repair.PieceFetcher;
+import org.trixel.node.maintenance.repair.RepairService;
+import org.trixel.node.maintenance.repair.SplitCanceller;
+import org.trixel.node.maintenance.split.AutomaticSplitter;
+import org.trixel.node.maintenance.split.ManualSplit;
+import org.trixel.node.maintenance.split.ScanLoadTracker;
+import org.trixel.node.maintenance.split.SplitEstimator;
+import org.trixel.node.maintenance.split.TileLoadReporter;
+import org.trixel.node.maintenance.split.TileMapService;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.scheduler.CpuScheduler;
+import org.trixel.node.scheduler.MaintenanceDelay;
+import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.PeersGrpc;
+
+/**
+ * Builds the node's background maintenance, starts it, and registers its RPCs: repair, garbage collection, compaction,
+ * splitting of hot tiles, and rebalancing. Repair and sweeping run on every node. The {@link MaintenanceController}
+ * acts only on the node that leads the catalog.
+ */
+public final class MaintenanceServices implements AutoCloseable {
+    private final PeerNetwork network;
+    private final Catalog catalog;
+    private final CpuScheduler cpu;
+    private final DataServices data;
+    private final ScanLoadTracker scanLoad = new ScanLoadTracker();
+    private final PieceFetcher pieceFetcher;
+    private final PieceRemovalGuard removals;
+    private final RepairService repair;
+    private final HaloWidening widening;
+    private final SweepService sweeping;
+    private final MaintenanceController controller;
+    private final Compactor compactor;
+
+    public MaintenanceServices(
+            PeerNetwork network,
+            Catalog catalog,
+            CpuScheduler cpu,
+            ParentBudget heap,
+            DataServices data,
+            Duration sweepAfter) {
+        this.network = network;
+        this.catalog = catalog;
+        this.cpu = cpu;
+        this.data = data;
+        pieceFetcher = new PieceFetcher(
+                network,
+                catalog.view(),
+                data.pieces(),
+                data.haloExchange(),
+                cpu,
+                data.pieceTasks(),
+                heap,
+                new SplitCanceller(catalog)::cancelSplitInto);
+        removals = new PieceRemovalGuard(catalog.view());
+        // On a full disk, sweeping may be what the catalog waits for.
+        MaintenanceDelay delay = new MaintenanceDelay(
+                () -> !catalog.isReady() && data.store().hasRoom(), MaintenanceDelay.MAX_HOLD, network.health());
+        repair = new RepairService(network.self(), catalog, data.pieces(), removals, pieceFetcher, delay);
+        widening = new HaloWidening(network, catalog, data.datasets(), repair);
+        sweeping = new SweepService(network, catalog, data.store(), removals, sweepAfter, delay);
+        controller = new MaintenanceController(
+                catalog,
+                List.of(
+                        new MapSwitchover(catalog, new CompletenessCollector(network, catalog)),
+                        new AutomaticSplitter(network, catalog),
+                        new Rebalancer(catalog, new CompletenessCollector(network, catalog)),
+                        new GarbageCollectionTrigger(catalog.retention())::plan));
+        compactor = new Compactor(network, catalog, sweeping.renewalPeriod());
+    }
+
+    public void route(RpcRoutes routes) {
+        routeRepair(routes);
+        routeCompaction(routes);
+        routeSplitting(routes);
+    }
+
+    private void routeRepair(RpcRoutes routes) {
+        routes.stream(PeersGrpc.getCopyMethod(), PEER, forPeers(pieceFetcher::serve));
+        routes.unary(
+                PeersGrpc.getProveMethod(),
+                PEER,
+                new CompletenessReporter(network.self(), catalog, repair, data.pieces())::prove);
+        routes.unary(
+                PeersGrpc.getVouchMethod(),
+                PEER,
+                new ReceiptService(network.self(), catalog::disk, catalog.view(), data.pieces(), removals, cpu)::vouch);
+        routes.stream(
+                ClientsGrpc.getAlterDatasetMethod(), CLIENT, (_, request, replies) -> widening.widen(request, replies));
+        routes.unary(PeersGrpc.getBackfillMethod(), PEER, widening::backfill);
+    }
+
+    private void routeCompaction(RpcRoutes routes) {
+        routes.unary(ClientsGrpc.getCompactionMethod(), CLIENT, compactor::configure);
+        routes.unary(
+                PeersGrpc.getBuildMethod(),
+                PEER,
+                new CompactedPieceBuilder(network.self(), catalog, data.pieces(), data.pieceTasks())::build);
+    }
+
+    private void routeSplitting(RpcRoutes routes) {
+        routes.unary(
+                PeersGrpc.getHeatMethod(),
+                PEER,
+                new TileLoadReporter(network.self(), catalog.view(), data.store(), scanLoad, cpu)::read);
+        routes.unary(
+                PeersGrpc.getWeighMethod(),
+                PEER,
+                new SplitEstimator(catalog.view(), data.store(), data.pieces(), data.pieceTasks())::weigh);
+        routes.unary(ClientsGrpc.getShowMapMethod(), CLIENT, new TileMapService(network, catalog)::show);
+        routes.stream(
+                ClientsGrpc.getSplitTilesMethod(),
+                CLIENT,
+                (_, request, replies) -> new ManualSplit(network, catalog, request).run(replies));
+        routes.unary(ClientsGrpc.getSetSplittingMethod(), CLIENT, request -> {
+            catalog.setSplitting(request.getChange(), Duration.ofMillis(request.getTimeoutMillis()));
+            return catalog.view().splitting().encode();
+        });
+    }
+
+    public RepairService repair() {
+        return repair;
+    }
+
+    public PieceFetcher pieceFetcher() {
+        return pieceFetcher;
+    }
+
+    public HaloWidening widening() {
+        return widening;
+    }
+
+    /** Scans record their cost here, so that hot tiles can be found and split. */
+    public ScanLoadTracker scanLoad() {
+        return scanLoad;
+    }
+
+    /** How often an open ingest must renew its lease, so that its pieces are not swept. */
+    public Duration leaseRenewalPeriod() {
+        return sweeping.renewalPeriod();
+    }
+
+    @Override
+    public void close() {
+        controller.close();
+        compactor.close();
+        sweeping.close();
+        repair.close();
+    }
+}
