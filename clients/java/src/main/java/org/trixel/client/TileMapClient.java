@@ -8,12 +8,12 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.ClientsGrpc;
-import org.trixel.protocol.v1.DivisionProto;
+import org.trixel.protocol.v1.SplitShapeProto;
 import org.trixel.protocol.v1.MapReply;
 import org.trixel.protocol.v1.MapRequest;
-import org.trixel.protocol.v1.SelectionProto;
+import org.trixel.protocol.v1.TileSelectionProto;
 import org.trixel.protocol.v1.SplitRequest;
-import org.trixel.protocol.v1.SplittingProto;
+import org.trixel.protocol.v1.SplitSettingsProto;
 import org.trixel.protocol.v1.SplittingRequest;
 import org.trixel.protocol.v1.TileProto;
 
@@ -30,7 +30,7 @@ public final class TileMapClient {
     }
 
     /** @param limit the most leaves to list */
-    public MapReply map(SelectionProto selection, int limit) {
+    public MapReply map(TileSelectionProto selection, int limit) {
         MapRequest request =
                 MapRequest.newBuilder().setSelection(selection).setLimit(limit).build();
         return nodes.call(ClientsGrpc.getShowMapMethod(), _ -> request, timeout);
@@ -40,7 +40,7 @@ public final class TileMapClient {
      * The {@link #map}, once none of those leaves is being split in another way. An automatic split may be under way at any
      * time, and a request that meets one comes after it: it is then for the children.
      */
-    public MapReply leavesToSplit(SelectionProto selection, int limit, int levels, int parts) {
+    public MapReply leavesToSplit(TileSelectionProto selection, int limit, int levels, int parts) {
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
         while (true) {
             MapReply map = map(selection, limit);
@@ -57,7 +57,7 @@ public final class TileMapClient {
                         ErrorCode.DATA_UNAVAILABLE,
                         "A tile of trixel %d is being split in another way, and that did not end within the timeout."
                                 + " Nothing was changed. See `trixel status` and `trixel map`, or allow a longer --timeout.",
-                        busy.get().getHeat().getTile().getTrixel());
+                        busy.get().getReport().getTile().getTrixel());
             }
             InterruptibleWaits.sleep(POLL);
         }
@@ -67,7 +67,7 @@ public final class TileMapClient {
     public void split(List<TileProto> tiles, int levels, int parts, ProgressListener progress) {
         SplitRequest request = SplitRequest.newBuilder()
                 .addAllTiles(tiles)
-                .setDivision(DivisionProto.newBuilder().setLevels(levels).setParts(parts))
+                .setShape(SplitShapeProto.newBuilder().setLevels(levels).setParts(parts))
                 .setTimeoutMillis(timeout.toMillis())
                 .build();
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
@@ -80,7 +80,7 @@ public final class TileMapClient {
     }
 
     /** Changes the settings that are given, and returns them all. */
-    public SplittingProto setSplitting(SplittingProto change) {
+    public SplitSettingsProto setSplitting(SplitSettingsProto change) {
         SplittingRequest.Builder request = SplittingRequest.newBuilder().setChange(change);
         return nodes.call(
                 ClientsGrpc.getSetSplittingMethod(),

@@ -14,7 +14,7 @@ import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.v1.MapReply;
 import org.trixel.protocol.v1.MapRequest;
 import org.trixel.protocol.v1.Pong;
-import org.trixel.protocol.v1.SelectionProto;
+import org.trixel.protocol.v1.TileSelectionProto;
 
 class TileMapClientTest {
     private static final MapReply CHILD =
@@ -51,7 +51,7 @@ class TileMapClientTest {
                 ? replies.next()
                 : Pong.newBuilder().setReady(true).build());
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
-            return new TileMapClient(nodes, timeout).leavesToSplit(SelectionProto.getDefaultInstance(), 10, 1, 1);
+            return new TileMapClient(nodes, timeout).leavesToSplit(TileSelectionProto.getDefaultInstance(), 10, 1, 1);
         }
     }
 }

@@ -15,7 +15,7 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.JobRecord;
-import org.trixel.protocol.v1.SplittingProto;
+import org.trixel.protocol.v1.SplitSettingsProto;
 
 /**
  * The federation's one record of datasets, commits and jobs, as one node sees it. Thread-safe.
@@ -64,7 +64,7 @@ public interface Catalog extends AutoCloseable {
     JobRecord confirm(JobRecord job, OptionalLong snapshot, Duration timeout);
 
     /** Changes those of the settings that are given. Refuses bad ones ({@code BAD_ARGUMENT}). */
-    void setSplitting(SplittingProto change, Duration timeout);
+    void setSplitting(SplitSettingsProto change, Duration timeout);
 
     /** Returns when the view holds all that was acknowledged, through any node, before this call. */
     void sync(Duration timeout);

@@ -25,7 +25,7 @@ import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.JobRecord;
-import org.trixel.protocol.v1.SplittingProto;
+import org.trixel.protocol.v1.SplitSettingsProto;
 
 /** What a catalog does whoever orders its log: each write is a command, and each read is of this node's replica. */
 public abstract class LoggedCatalog implements Catalog {
@@ -89,7 +89,7 @@ public abstract class LoggedCatalog implements Catalog {
     }
 
     @Override
-    public void setSplitting(SplittingProto change, Duration timeout) {
+    public void setSplitting(SplitSettingsProto change, Duration timeout) {
         write(Command.newBuilder().setSplitting(change).build(), timeout);
     }
 

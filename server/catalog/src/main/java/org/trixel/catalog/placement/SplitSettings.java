@@ -3,7 +3,7 @@ package org.trixel.catalog.placement;
 import java.time.Duration;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.protocol.v1.SplittingProto;
+import org.trixel.protocol.v1.SplitSettingsProto;
 
 /**
  * The federation's settings for splitting hot tiles. They are in the catalog, so that every leader goes by the same.
@@ -20,8 +20,8 @@ public record SplitSettings(boolean isOn, long floorBytes, Duration floorLoad, D
     private static final Duration MAX_TIME = Duration.ofDays(36_500);
 
     /** What is absent has its default. */
-    public static SplitSettings of(SplittingProto given) {
-        SplittingProto all = DEFAULT.encode().toBuilder().mergeFrom(given).build();
+    public static SplitSettings of(SplitSettingsProto given) {
+        SplitSettingsProto all = DEFAULT.encode().toBuilder().mergeFrom(given).build();
         return new SplitSettings(
                 all.getOn(),
                 all.getFloorBytes(),
@@ -29,7 +29,7 @@ public record SplitSettings(boolean isOn, long floorBytes, Duration floorLoad, D
                 Duration.ofMillis(all.getIntervalMillis()));
     }
 
-    public static void check(SplittingProto given) {
+    public static void check(SplitSettingsProto given) {
         SplitSettings all = of(given);
         if (all.floorBytes <= 0 || !all.floorLoad.isPositive() || all.interval.toSeconds() < 1) {
             throw new TrixelException(
@@ -41,8 +41,8 @@ public record SplitSettings(boolean isOn, long floorBytes, Duration floorLoad, D
         }
     }
 
-    public SplittingProto encode() {
-        return SplittingProto.newBuilder()
+    public SplitSettingsProto encode() {
+        return SplitSettingsProto.newBuilder()
                 .setOn(isOn)
                 .setFloorBytes(floorBytes)
                 .setFloorLoadMillis(floorLoad.toMillis())

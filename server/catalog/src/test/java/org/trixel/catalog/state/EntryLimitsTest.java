@@ -45,7 +45,7 @@ import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.Receipt;
-import org.trixel.protocol.v1.SplittingProto;
+import org.trixel.protocol.v1.SplitSettingsProto;
 
 /** What one entry may cost, and what many may leave behind. {@code LogFuzzTest} looks for the cases that are not here. */
 class EntryLimitsTest {
@@ -216,7 +216,7 @@ large.federation.members().forEach(node -> large.register(node.name(), UUID.rand
         UnknownFieldSet unknown = UnknownFieldSet.newBuilder()
                 .addField(99, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
                 .build();
-        log.append(Command.newBuilder().setSplitting(SplittingProto.newBuilder().setUnknownFields(unknown)));
+        log.append(Command.newBuilder().setSplitting(SplitSettingsProto.newBuilder().setUnknownFields(unknown)));
         assertThat(log.replica.head().getSplitting().getSerializedSize()).isZero();
     }
 

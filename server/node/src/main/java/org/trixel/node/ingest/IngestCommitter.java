@@ -21,7 +21,7 @@ import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Receipt;
-import org.trixel.protocol.v1.VouchRequest;
+import org.trixel.protocol.v1.GiveReceiptsRequest;
 
 /**
  * Commits an ingest. The catalog honours no receipt from before its node's latest start, since the disk may have been
@@ -103,7 +103,7 @@ public final class IngestCommitter {
     /** Nothing if the node does not answer. The catalog judges whether the other copies are enough. */
     private List<Receipt> askToVouch(Member node, IngestManifest manifest, List<Place> places) {
         UUID ingest = UUID.fromString(manifest.getIngest());
-        VouchRequest.Builder request = VouchRequest.newBuilder();
+        GiveReceiptsRequest.Builder request = GiveReceiptsRequest.newBuilder();
         for (Place place : places) {
             request.addBatchesBuilder()
                     .setId(ModelWire.encode(new BatchId(ingest, place.batch())))
@@ -112,7 +112,7 @@ public final class IngestCommitter {
                             .getTiles());
         }
         try {
-            return network.call(node, PeersGrpc.getVouchMethod(), request.build())
+            return network.call(node, PeersGrpc.getGiveReceiptsMethod(), request.build())
                     .getReceiptsList();
         } catch (TrixelException e) {
             LOG.info("Node {} did not renew its receipts: {}", node, e.getMessage());

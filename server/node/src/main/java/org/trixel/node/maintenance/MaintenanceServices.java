@@ -102,11 +102,11 @@ public final class MaintenanceServices implements AutoCloseable {
     private void routeRepair(RpcRoutes routes) {
         routes.stream(PeersGrpc.getCopyMethod(), PEER, forPeers(pieceFetcher::serve));
         routes.unary(
-                PeersGrpc.getProveMethod(),
+                PeersGrpc.getProveCompletenessMethod(),
                 PEER,
                 new CompletenessReporter(network.self(), catalog, repair, data.pieces())::prove);
         routes.unary(
-                PeersGrpc.getVouchMethod(),
+                PeersGrpc.getGiveReceiptsMethod(),
                 PEER,
                 new ReceiptService(network.self(), catalog::disk, catalog.view(), data.pieces(), removals, cpu)::vouch);
         routes.stream(
@@ -117,18 +117,18 @@ public final class MaintenanceServices implements AutoCloseable {
     private void routeCompaction(RpcRoutes routes) {
         routes.unary(ClientsGrpc.getCompactionMethod(), CLIENT, compactor::configure);
         routes.unary(
-                PeersGrpc.getBuildMethod(),
+                PeersGrpc.getBuildCompactedMethod(),
                 PEER,
                 new CompactedPieceBuilder(network.self(), catalog, data.pieces(), data.pieceTasks())::build);
     }
 
     private void routeSplitting(RpcRoutes routes) {
         routes.unary(
-                PeersGrpc.getHeatMethod(),
+                PeersGrpc.getReportLoadMethod(),
                 PEER,
                 new TileLoadReporter(network.self(), catalog.view(), data.store(), scanLoad, cpu)::read);
         routes.unary(
-                PeersGrpc.getWeighMethod(),
+                PeersGrpc.getEstimateSplitMethod(),
                 PEER,
                 new SplitEstimator(catalog.view(), data.store(), data.pieces(), data.pieceTasks())::weigh);
         routes.unary(ClientsGrpc.getShowMapMethod(), CLIENT, new TileMapService(network, catalog)::show);

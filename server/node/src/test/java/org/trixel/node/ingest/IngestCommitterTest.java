@@ -24,7 +24,7 @@ import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Receipt;
-import org.trixel.protocol.v1.VouchReply;
+import org.trixel.protocol.v1.GiveReceiptsReply;
 
 /** An ingest whose one copy is on a node that has restarted since it gave its receipt. */
 class IngestCommitterTest {
@@ -49,7 +49,7 @@ class IngestCommitterTest {
 
     @Test
     void aNodeThatDoesNotVouchHasNoCopy() {
-        network.routes.unary(PeersGrpc.getVouchMethod(), PEER, _ -> {
+        network.routes.unary(PeersGrpc.getGiveReceiptsMethod(), PEER, _ -> {
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Down");
         });
         assertThatThrownBy(this::commit).hasMessage("Too few copies");
@@ -57,9 +57,9 @@ class IngestCommitterTest {
 
     private void letNodeVouch() {
         network.routes.unary(
-                PeersGrpc.getVouchMethod(),
+                PeersGrpc.getGiveReceiptsMethod(),
                 PEER,
-                _ -> VouchReply.newBuilder().addReceipts(receipt(2)).build());
+                _ -> GiveReceiptsReply.newBuilder().addReceipts(receipt(2)).build());
     }
 
     private long commit() {

@@ -36,7 +36,7 @@ import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.CompletenessProof;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.JobRecord;
-import org.trixel.protocol.v1.MergeSource;
+import org.trixel.protocol.v1.CompactionSource;
 import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.TileSetProto;
 import org.trixel.testing.catalog.UnreplicatedCatalog;
@@ -136,8 +136,8 @@ final class CatalogHistory implements AutoCloseable {
         CatalogView view = catalog.view();
         for (TimeRange bucket : DatasetFeed.TILING.bucketsOver(new TimeRange(feed.start(), DatasetFeed.END))) {
             List<StoredBatch> batches = view.batches(feed.dataset().id(), bucket, view.version());
-            List<MergeSource> sources = batches.stream()
-                    .map(batch -> MergeSource.newBuilder()
+            List<CompactionSource> sources = batches.stream()
+                    .map(batch -> CompactionSource.newBuilder()
                             .setSerial(batch.serial())
                             .setId(ModelWire.encode(batch.id()))
                             .addUnits(0)

@@ -27,8 +27,8 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.MapReply;
-import org.trixel.protocol.v1.SelectionProto;
-import org.trixel.protocol.v1.SplittingProto;
+import org.trixel.protocol.v1.TileSelectionProto;
+import org.trixel.protocol.v1.SplitSettingsProto;
 import org.trixel.synthetic.SkewedArchive;
 import org.trixel.synthetic.SyntheticProduct;
 
@@ -70,7 +70,7 @@ public final class SkewRun {
     /** Leaves the federation's settings as it found them. */
     public SkewReport run(Path evidence) throws IOException {
         checkUnused();
-        SplittingProto settings = map(1).getSplitting();
+        SplitSettingsProto settings = map(1).getSplitting();
         CompactionSettings compaction = clients.of(0)
                 .compaction(CompactionSettings.getDefaultInstance())
                 .getSettings();
@@ -79,7 +79,7 @@ public final class SkewRun {
             clients.of(0)
                     .compaction(
                             CompactionSettings.newBuilder().setEnabled(false).build());
-            tiles.setSplitting(SplittingProto.newBuilder().setOn(false).build());
+            tiles.setSplitting(SplitSettingsProto.newBuilder().setOn(false).build());
             load();
             round();
             SkewReport.State off = measure("off");
@@ -106,7 +106,7 @@ public final class SkewRun {
                     ErrorCode.BAD_ARGUMENT,
                     "This benchmark lowers the floors of splitting, which could split your datasets' tiles for good. Use a federation without them.");
         }
-        if (map(1).getNodesList().stream().anyMatch(node -> node.getHeat().getBytes() > 0)) {
+        if (map(1).getNodesList().stream().anyMatch(node -> node.getReport().getBytes() > 0)) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "The federation already has data on this seed's days. Give another --seed.");
@@ -125,7 +125,7 @@ public final class SkewRun {
         stages.accept("Splitting, while jobs run");
         long splitsBefore = map(1).getSplits();
         int runsBefore = runner.runs();
-        tiles.setSplitting(SplittingProto.newBuilder()
+        tiles.setSplitting(SplitSettingsProto.newBuilder()
                 .setOn(true)
                 .setFloorBytes(Math.round(scale * FLOOR_BYTES))
                 .setFloorLoadMillis(Math.round(scale * FLOOR_LOAD_MILLIS))
@@ -171,10 +171,10 @@ public final class SkewRun {
         List<SkewReport.Timing> timings = jobs.stream().map(this::time).toList();
         MapReply map = map(MAX_TILES);
         List<Long> leaves = map.getLeavesList().stream()
-                .map(leaf -> leaf.getHeat().getBytes())
+                .map(leaf -> leaf.getReport().getBytes())
                 .toList();
         List<Long> nodes = map.getNodesList().stream()
-                .map(node -> node.getHeat().getBytes())
+                .map(node -> node.getReport().getBytes())
                 .toList();
         return new SkewReport.State(
                 leaves.size(),
@@ -220,12 +220,12 @@ public final class SkewRun {
     private Map<String, Double> scanSeconds() {
         return map(1).getNodesList().stream()
                 .collect(Collectors.toMap(
-                        MapReply.Node::getName, node -> node.getHeat().getScanSeconds()));
+                        MapReply.Node::getName, node -> node.getReport().getScanSeconds()));
     }
 
     private MapReply map(int limit) {
         return tiles.map(
-                SelectionProto.newBuilder()
+                TileSelectionProto.newBuilder()
                         .setTimes(ModelWire.encode(archive.times()))
                         .build(),
                 limit);

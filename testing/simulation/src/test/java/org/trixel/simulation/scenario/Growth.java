@@ -65,10 +65,10 @@ record Growth(
                 .flatMap(kind -> Stream.of("before " + kind, "after " + kind))
                 .toList());
         if (changesTheMap()) {
-            steps.addAll(List.of("Prove", "Prove", "Copy", "Copy"));
+            steps.addAll(List.of("ProveCompleteness", "ProveCompleteness", "Copy", "Copy"));
         }
         if (compacts) {
-            steps.addAll(List.of("Build", "Build"));
+            steps.addAll(List.of("BuildCompacted", "BuildCompacted"));
         }
         return steps;
     }

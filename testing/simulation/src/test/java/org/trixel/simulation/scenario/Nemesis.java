@@ -79,7 +79,7 @@ final class Nemesis {
     }
 
     void strikeAtLeave() {
-        strikeAt(List.of(Command.KindCase.LEAVE), List.of("Prove", "before LEAVE", "after LEAVE"));
+        strikeAt(List.of(Command.KindCase.LEAVE), List.of("ProveCompleteness", "before LEAVE", "after LEAVE"));
     }
 
     private void strikeAt(List<Command.KindCase> entries, List<String> steps) {

@@ -9,7 +9,7 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.CopiedPieces;
-import org.trixel.protocol.v1.SplittingProto;
+import org.trixel.protocol.v1.SplitSettingsProto;
 import org.trixel.simulation.machine.CatalogLog;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.machine.Machine;
@@ -140,7 +140,7 @@ final class Scenario {
             requests.make("compaction setting", eager.getQuietMillis(), client -> client.compaction(eager));
         }
         if (growth.splitsByItself()) {
-            SplittingProto eager = SplittingProto.newBuilder()
+            SplitSettingsProto eager = SplitSettingsProto.newBuilder()
                     .setFloorBytes(dice.pick(List.of(300, 600)))
                     .setIntervalMillis(1000)
                     .build();

@@ -18,7 +18,7 @@ import org.trixel.cluster.LocalNode;
 import org.trixel.cluster.link.LinkCut;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.protocol.v1.CompactionSettings;
-import org.trixel.protocol.v1.SplittingProto;
+import org.trixel.protocol.v1.SplitSettingsProto;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -78,14 +78,14 @@ public final class ClusterCommand {
         public void run() {
             // Bad settings are refused before anything starts.
             retention.applyTo(RetentionPolicy.DEFAULT);
-            SplittingProto settings = splitting.change();
+            SplitSettingsProto settings = splitting.change();
             ClusterSpec base = LocalCluster.find(dir).map(LocalCluster::spec).orElse(ClusterSpec.DEFAULT);
             LocalCluster cluster = LocalCluster.prepare(dir, options.applyTo(base));
             String nodes = HumanFormat.count(cluster.nodes().size(), "node");
             try (var line = new ProgressLine(terminal(), "Starting " + nodes)) {
                 cluster.start(ready -> line.show("Starting " + nodes + ": " + ready + " ready"));
             }
-            if (!settings.equals(SplittingProto.getDefaultInstance())) {
+            if (!settings.equals(SplitSettingsProto.getDefaultInstance())) {
                 try (TrixelClient client = cluster.client(cluster.nodes(), CATALOG_WAIT)) {
                     client.tiles().setSplitting(settings);
                 }

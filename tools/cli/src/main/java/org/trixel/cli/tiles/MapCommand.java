@@ -1,7 +1,7 @@
 package org.trixel.cli.tiles;
 
 import org.trixel.cli.command.ClientCommand;
-import org.trixel.protocol.v1.SelectionProto;
+import org.trixel.protocol.v1.TileSelectionProto;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,7 +19,7 @@ public final class MapCommand extends ClientCommand {
 
     @Override
     public void run() {
-        SelectionProto selection = tiles.selection();
+        TileSelectionProto selection = tiles.selection();
         MapView view = MapView.of(
                 request("Asking the nodes", (client, _) -> client.tiles().map(selection, limit)));
         terminal().answer(view, view::describe);

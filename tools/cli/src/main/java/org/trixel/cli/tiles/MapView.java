@@ -9,10 +9,10 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.Durations;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.v1.DivisionProto;
+import org.trixel.protocol.v1.SplitShapeProto;
 import org.trixel.protocol.v1.MapReply;
-import org.trixel.protocol.v1.NodeHeat;
-import org.trixel.protocol.v1.SplittingProto;
+import org.trixel.protocol.v1.NodeLoadReport;
+import org.trixel.protocol.v1.SplitSettingsProto;
 
 /** The map as {@code trixel map} prints it. {@code map.proto} explains the fields. */
 record MapView(
@@ -28,7 +28,7 @@ record MapView(
         List<Node> nodes) {
 
     record Settings(boolean on, long floorBytes, String floorLoad, String interval) {
-        static Settings of(SplittingProto settings) {
+        static Settings of(SplitSettingsProto settings) {
             return new Settings(
                     settings.getOn(),
                     settings.getFloorBytes(),
@@ -43,7 +43,7 @@ record MapView(
     }
 
     record Division(int levels, int parts) {
-        static Division of(DivisionProto division) {
+        static Division of(SplitShapeProto division) {
             return new Division(division.getLevels(), division.getParts());
         }
     }
@@ -63,7 +63,7 @@ record MapView(
                 List.of("TRIXEL", "LEVEL", "START", "END", "BYTES", "LOAD", "SLOT", "HOLDERS", "PENDING");
 
         static Leaf of(MapReply.Leaf leaf) {
-            Tile tile = ModelWire.decode(leaf.getHeat().getTile());
+            Tile tile = ModelWire.decode(leaf.getReport().getTile());
             return new Leaf(
                     tile.trixel().id(),
                     tile.trixel().level(),
@@ -71,8 +71,8 @@ record MapView(
                     Calendar.STANDARD.format(tile.period().end()),
                     leaf.getSlot(),
                     leaf.getHoldersList(),
-                    leaf.getHeat().getBytes(),
-                    leaf.getHeat().getLoad(),
+                    leaf.getReport().getBytes(),
+                    leaf.getReport().getLoad(),
                     leaf.hasPendingSplit() ? Division.of(leaf.getPendingSplit()) : null,
                     leaf.getMovingToList());
         }
@@ -107,11 +107,11 @@ record MapView(
         static final List<String> HEADINGS = List.of("NODE", "SITE", "TILES", "BYTES", "LOAD", "ARRIVING");
 
         static Node of(MapReply.Node node) {
-            NodeHeat heat = node.getHeat();
+            NodeLoadReport heat = node.getReport();
             return new Node(
                     node.getName(),
                     node.getSite(),
-                    node.hasHeat(),
+                    node.hasReport(),
                     heat.getTiles(),
                     heat.getBytes(),
                     heat.getLoad(),

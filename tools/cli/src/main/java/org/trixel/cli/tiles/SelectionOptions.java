@@ -10,7 +10,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.v1.SelectionProto;
+import org.trixel.protocol.v1.TileSelectionProto;
 import picocli.CommandLine.Option;
 
 /** Names tiles by a place and a time. */
@@ -28,8 +28,8 @@ final class SelectionOptions {
             description = "The tiles of an instant, or from a start to an end (excluded); ISO 8601.")
     List<String> time = List.of();
 
-    SelectionProto selection() {
-        SelectionProto.Builder selection = SelectionProto.newBuilder();
+    TileSelectionProto selection() {
+        TileSelectionProto.Builder selection = TileSelectionProto.newBuilder();
         trixel.ifPresent(selection::setTrixel);
         if (!position.isEmpty()) {
             selection.setTrixel(finestTrixel());

@@ -9,7 +9,7 @@ import org.trixel.client.TileMapClient;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.v1.MapReply;
-import org.trixel.protocol.v1.SelectionProto;
+import org.trixel.protocol.v1.TileSelectionProto;
 import org.trixel.protocol.v1.TileProto;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,7 +51,7 @@ public final class SplitCommand extends ClientCommand {
 
     @Override
     public void run() {
-        SelectionProto selection = tiles.selection();
+        TileSelectionProto selection = tiles.selection();
         if (!selection.hasTrixel() || !selection.hasTimes()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT, "Name the tiles by a place (--trixel or --at) and a --time.");
@@ -61,7 +61,7 @@ public final class SplitCommand extends ClientCommand {
     }
 
     /** The tiles are looked up once, so that going on at another node does not split their children too. */
-    private Done split(TileMapClient client, SelectionProto selection, ProgressListener progress) {
+    private Done split(TileMapClient client, TileSelectionProto selection, ProgressListener progress) {
         int finerLevels = levels.orElse(parts.isPresent() ? 0 : 1);
         MapReply map = client.leavesToSplit(selection, MAX_TILES, finerLevels, parts.orElse(1));
         if (map.getHasMoreLeaves()) {
@@ -72,7 +72,7 @@ public final class SplitCommand extends ClientCommand {
         }
         Done done = new Done(MapView.of(map).tiles(), finerLevels, parts.orElse(1));
         List<TileProto> named = map.getLeavesList().stream()
-                .map(leaf -> leaf.getHeat().getTile())
+                .map(leaf -> leaf.getReport().getTile())
                 .toList();
         client.split(named, done.levels(), done.parts(), progress);
         return done;

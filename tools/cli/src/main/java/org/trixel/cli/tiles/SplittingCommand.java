@@ -2,7 +2,7 @@ package org.trixel.cli.tiles;
 
 import java.util.Optional;
 import org.trixel.cli.command.ClientCommand;
-import org.trixel.protocol.v1.SplittingProto;
+import org.trixel.protocol.v1.SplitSettingsProto;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -18,7 +18,7 @@ public final class SplittingCommand extends ClientCommand {
     @Override
     public void run() {
         options.state = state.or(() -> options.state);
-        SplittingProto change = options.change();
+        SplitSettingsProto change = options.change();
         MapView.Settings settings = MapView.Settings.of(
                 request("Asking the catalog", (client, _) -> client.tiles().setSplitting(change)));
         terminal().answer(settings, () -> "Splitting is " + settings.describe() + ".");

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 import org.trixel.catalog.placement.SplitSettings;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.protocol.v1.SplittingProto;
+import org.trixel.protocol.v1.SplitSettingsProto;
 import picocli.CommandLine.Option;
 
 /** The settings of automatic splitting. What is left out stays as it is. */
@@ -34,8 +34,8 @@ public final class SplittingOptions {
     Optional<Duration> interval = Optional.empty();
 
     /** Refuses bad options. */
-    public SplittingProto change() {
-        SplittingProto.Builder change = SplittingProto.newBuilder();
+    public SplitSettingsProto change() {
+        SplitSettingsProto.Builder change = SplitSettingsProto.newBuilder();
         state.map(SplittingOptions::isOn).ifPresent(change::setOn);
         floor.map(SplittingOptions::bytes).ifPresent(change::setFloorBytes);
         floorLoad.map(Duration::toMillis).ifPresent(change::setFloorLoadMillis);

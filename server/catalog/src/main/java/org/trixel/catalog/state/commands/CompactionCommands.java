@@ -26,7 +26,7 @@ import org.trixel.model.tile.BatchId;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.CompactionState;
-import org.trixel.protocol.v1.MergeSource;
+import org.trixel.protocol.v1.CompactionSource;
 
 /**
  * The entry that puts one batch in the place of several. It uses up no version, and every version that is kept holds the
@@ -81,14 +81,14 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
         return transition.head().getVersion();
     }
 
-    private List<BatchRecord> sources(List<MergeSource> named) {
+    private List<BatchRecord> sources(List<CompactionSource> named) {
         checkArgument(!named.isEmpty(), "it merges nothing");
         checkArgument(
-                named.stream().map(MergeSource::getId).distinct().count() == named.size(), "it has a batch twice");
+                named.stream().map(CompactionSource::getId).distinct().count() == named.size(), "it has a batch twice");
         return named.stream().map(this::recordOf).toList();
     }
 
-    private BatchRecord recordOf(MergeSource source) {
+    private BatchRecord recordOf(CompactionSource source) {
         return transition
                 .store()
                 .get(BatchTable.keyOf(source.getSerial(), source.getId().getNumber()))
@@ -105,7 +105,7 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
         return KeyValueStore.parse(record, BatchRecord.parser());
     }
 
-    private void add(CompactedRecord union, BatchRecord batch, MergeSource source) {
+    private void add(CompactedRecord union, BatchRecord batch, CompactionSource source) {
         long horizon = transition.head().getExpiry().getHorizon();
         transition.budget().chargeHeap((long) HEAP_BYTES_A_UNIT * source.getUnitsCount());
         Set<Integer> kept = ImmutableSet.copyOf(source.getUnitsList());

@@ -43,7 +43,7 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.IngestManifest;
-import org.trixel.protocol.v1.MergeSource;
+import org.trixel.protocol.v1.CompactionSource;
 import org.trixel.protocol.v1.Receipt;
 
 /** Merges among ingests, deletes and searches. */
@@ -58,7 +58,7 @@ class CompactionCommandsTest {
 
     private record Cells(long hour, long version, int band) {}
 
-    private record Planned(UUID id, Halo ingestHalo, List<MergeSource> sources, List<Receipt> receipts) {}
+    private record Planned(UUID id, Halo ingestHalo, List<CompactionSource> sources, List<Receipt> receipts) {}
 
     @BeforeEach
     void start(@TempDir Path folder) {
@@ -266,12 +266,12 @@ class CompactionCommandsTest {
     private Planned plan(List<StoredBatch> batches, long horizon) {
         UUID id = UUID.randomUUID();
         Map<Integer, Cells> built = new HashMap<>();
-        List<MergeSource> sources = new ArrayList<>();
+        List<CompactionSource> sources = new ArrayList<>();
         for (StoredBatch batch : batches) {
             List<Integer> kept = batch.unitsNeededFrom(horizon);
             kept.forEach(unit -> built.put(
                     built.size(), pieces.getOrDefault(batch.id(), Map.of()).get(unit)));
-            sources.add(MergeSource.newBuilder()
+            sources.add(CompactionSource.newBuilder()
                     .setSerial(batch.serial())
                     .setId(ModelWire.encode(batch.id()))
                     .addAllUnits(kept)

@@ -23,7 +23,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.v1.MergeSource;
+import org.trixel.protocol.v1.CompactionSource;
 
 /** An outline says what the batches would, at every snapshot for which it is given. */
 class BucketStatisticsTableTest {
@@ -91,8 +91,8 @@ class BucketStatisticsTableTest {
 
     private static void merge(TestLog log, TimeRange times) {
         List<StoredBatch> batches = log.view.batches(Samples.RAIN.id(), times, log.view.version());
-        List<MergeSource> sources = batches.stream()
-                .map(batch -> MergeSource.newBuilder()
+        List<CompactionSource> sources = batches.stream()
+                .map(batch -> CompactionSource.newBuilder()
                         .setSerial(batch.serial())
                         .setId(ModelWire.encode(batch.id()))
                         .addAllUnits(batch.unitsNeededFrom(0))

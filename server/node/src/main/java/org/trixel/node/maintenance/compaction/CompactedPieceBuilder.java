@@ -21,8 +21,8 @@ import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceCompactor;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
-import org.trixel.protocol.v1.BuildRequest;
-import org.trixel.protocol.v1.MergeSource;
+import org.trixel.protocol.v1.BuildCompactedRequest;
+import org.trixel.protocol.v1.CompactionSource;
 import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.TileSetProto;
 
@@ -39,7 +39,7 @@ public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pi
     }
 
     /** The receipt leaves out the tiles for which a source's piece is absent or damaged. Fails if a result is too large. */
-    public Receipt build(BuildRequest request) {
+    public Receipt build(BuildCompactedRequest request) {
         if (!catalog.isReady()) {
             throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "Node %s is still catching up.", self);
         }
@@ -48,8 +48,8 @@ public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pi
         return receipt.setTiles(TileSetWire.encode(buildAll(request))).build();
     }
 
-    private List<Tile> buildAll(BuildRequest request) {
-        BatchId merged = ModelWire.decode(request.getMerged());
+    private List<Tile> buildAll(BuildCompactedRequest request) {
+        BatchId merged = ModelWire.decode(request.getCompacted());
         List<Source> sources = sourcesOf(request);
         List<Tile> built = new ArrayList<>();
         Map<PieceKey, byte[]> unsynced = new LinkedHashMap<>();
@@ -86,10 +86,10 @@ public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pi
         return Optional.of(compactor.toBytes());
     }
 
-    private static List<Source> sourcesOf(BuildRequest request) {
+    private static List<Source> sourcesOf(BuildCompactedRequest request) {
         List<Source> sources = new ArrayList<>();
         int first = 0;
-        for (MergeSource source : request.getSourcesList()) {
+        for (CompactionSource source : request.getSourcesList()) {
             sources.add(new Source(
                     ModelWire.decode(source.getId()),
                     source.getFootprint(),

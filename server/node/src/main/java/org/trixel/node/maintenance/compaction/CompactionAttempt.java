@@ -24,8 +24,8 @@ import org.trixel.node.scheduler.PeriodicTask;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.rpc.TaskGroup;
-import org.trixel.protocol.v1.BuildRequest;
-import org.trixel.protocol.v1.MergeSource;
+import org.trixel.protocol.v1.BuildCompactedRequest;
+import org.trixel.protocol.v1.CompactionSource;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Receipt;
 
@@ -55,7 +55,7 @@ final class CompactionAttempt {
     }
 
     void run(Duration renewalPeriod) {
-        List<MergeSource> sources = batches.stream().map(this::sourceOf).toList();
+        List<CompactionSource> sources = batches.stream().map(this::sourceOf).toList();
         Map<Member, List<Tile>> shares = shares();
         try (var _ = new PeriodicTask("merge-lease", renewalPeriod, this::renew)) {
             catalog.compactions().commit(id, ingestHalo, sources, build(sources, shares), CATALOG_WAIT);
@@ -70,8 +70,8 @@ final class CompactionAttempt {
         catalog.ingests().renew(id, CATALOG_WAIT);
     }
 
-    private MergeSource sourceOf(StoredBatch batch) {
-        return MergeSource.newBuilder()
+    private CompactionSource sourceOf(StoredBatch batch) {
+        return CompactionSource.newBuilder()
                 .setSerial(batch.serial())
                 .setId(ModelWire.encode(batch.id()))
                 .addAllUnits(batch.unitsNeededFrom(catalog.view().horizon()))
@@ -109,18 +109,18 @@ final class CompactionAttempt {
         return leaves;
     }
 
-    private List<Receipt> build(List<MergeSource> sources, Map<Member, List<Tile>> shares) {
-        BuildRequest common = BuildRequest.newBuilder()
-                .setMerged(ModelWire.encode(new BatchId(id, 0)))
+    private List<Receipt> build(List<CompactionSource> sources, Map<Member, List<Tile>> shares) {
+        BuildCompactedRequest common = BuildCompactedRequest.newBuilder()
+                .setCompacted(ModelWire.encode(new BatchId(id, 0)))
                 .addAllSources(sources)
                 .build();
         List<Receipt> receipts = new CopyOnWriteArrayList<>();
         TaskGroup.forEach(shares.entrySet(), share -> {
-            BuildRequest request = common.toBuilder()
+            BuildCompactedRequest request = common.toBuilder()
                     .setTiles(TileSetWire.encode(share.getValue()))
                     .build();
             try {
-                receipts.add(network.call(share.getKey(), PeersGrpc.getBuildMethod(), request));
+                receipts.add(network.call(share.getKey(), PeersGrpc.getBuildCompactedMethod(), request));
             } catch (TrixelException e) {
                 LOG.info("Node {} did not build its merged pieces: {}", share.getKey(), e.getMessage());
             }

@@ -22,7 +22,7 @@ import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Receipt;
-import org.trixel.protocol.v1.VouchRequest;
+import org.trixel.protocol.v1.GiveReceiptsRequest;
 
 /** Ends this node's hinted copies: asks the holders whether they have the pieces by now, and tells the catalog. For one thread. */
 final class HintedHandoff {
@@ -112,13 +112,13 @@ final class HintedHandoff {
             Map<IngestRegistry.HintedCopy, List<Tile>> share,
             boolean verify,
             Map<IngestRegistry.HintedCopy, List<Receipt>> receipts) {
-        VouchRequest.Builder request =
-                VouchRequest.newBuilder().setVerify(verify).setMapIndex(tileMap.index());
+        GiveReceiptsRequest.Builder request =
+                GiveReceiptsRequest.newBuilder().setVerify(verify).setMapIndex(tileMap.index());
         share.forEach((hintedCopy, tiles) -> request.addBatchesBuilder()
                 .setId(ModelWire.encode(hintedCopy.batch()))
                 .setTiles(TileSetWire.encode(tiles)));
         try {
-            Iterator<Receipt> given = network.call(holder, PeersGrpc.getVouchMethod(), request.build())
+            Iterator<Receipt> given = network.call(holder, PeersGrpc.getGiveReceiptsMethod(), request.build())
                     .getReceiptsList()
                     .iterator();
             share.keySet().forEach(hintedCopy -> receipts.get(hintedCopy).add(given.next()));

@@ -17,8 +17,8 @@ import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.Receipt;
-import org.trixel.protocol.v1.VouchReply;
-import org.trixel.protocol.v1.VouchRequest;
+import org.trixel.protocol.v1.GiveReceiptsReply;
+import org.trixel.protocol.v1.GiveReceiptsRequest;
 
 /**
  * Gives a holder's receipts for pieces that it already has.
@@ -32,7 +32,7 @@ public record ReceiptService(
         LocalPieces pieces,
         PieceRemovalGuard removals,
         CpuScheduler cpu) {
-    public VouchReply vouch(VouchRequest request) {
+    public GiveReceiptsReply vouch(GiveReceiptsRequest request) {
         if (removals.settledMap().index() < request.getMapIndex()) {
             throw new TrixelException(ErrorCode.STALE_MAP, "Node %s does not know that tile map yet.", self);
         }
@@ -42,8 +42,8 @@ public record ReceiptService(
                 ? key ->
                         cpu.compute(cpu.maintenance(), () -> pieces.verify(key)).isPresent()
                 : pieces::has;
-        VouchReply.Builder reply = VouchReply.newBuilder();
-        for (VouchRequest.Batch batch : request.getBatchesList()) {
+        GiveReceiptsReply.Builder reply = GiveReceiptsReply.newBuilder();
+        for (GiveReceiptsRequest.Batch batch : request.getBatchesList()) {
             BatchId id = ModelWire.decode(batch.getId());
             List<Tile> tiles = TileSetWire.decode(batch.getTiles()).stream()
                     .filter(tile -> isHere.test(new PieceKey(id, tile)))

@@ -15,8 +15,8 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.CompletenessProof;
 import org.trixel.protocol.v1.PeersGrpc;
-import org.trixel.protocol.v1.ProveReply;
-import org.trixel.protocol.v1.ProveRequest;
+import org.trixel.protocol.v1.CompletenessReply;
+import org.trixel.protocol.v1.CompletenessRequest;
 
 /** Gathers nodes' proofs of what they have, all as of one log entry. */
 public record CompletenessCollector(PeerNetwork network, Catalog catalog) {
@@ -33,14 +33,14 @@ public record CompletenessCollector(PeerNetwork network, Catalog catalog) {
     }
 
     public Findings ask(Collection<Member> nodes) {
-        ProveRequest request =
-                ProveRequest.newBuilder().setLogIndex(catalog.view().index()).build();
-        Map<Member, ProveReply> replies = new ConcurrentHashMap<>();
+        CompletenessRequest request =
+                CompletenessRequest.newBuilder().setLogIndex(catalog.view().index()).build();
+        Map<Member, CompletenessReply> replies = new ConcurrentHashMap<>();
         TaskGroup.forEach(nodes, node -> ask(node, request).ifPresent(reply -> replies.put(node, reply)));
         List<CompletenessProof> proofs = nodes.stream()
-                .map(node -> replies.getOrDefault(node, ProveReply.getDefaultInstance()))
-                .filter(ProveReply::hasProof)
-                .map(ProveReply::getProof)
+                .map(node -> replies.getOrDefault(node, CompletenessReply.getDefaultInstance()))
+                .filter(CompletenessReply::hasProof)
+                .map(CompletenessReply::getProof)
                 .toList();
         replies.values().removeIf(reply -> !reply.getHasRoom());
         return new Findings(
@@ -54,22 +54,22 @@ public record CompletenessCollector(PeerNetwork network, Catalog catalog) {
 
     /** By name, for those that can tell: the pieces that each still lacks for pending changes. */
     public Map<String, Long> piecesAwaited(Collection<Member> nodes) {
-        ProveRequest request =
-                ProveRequest.newBuilder().setLogIndex(catalog.view().index()).build();
+        CompletenessRequest request =
+                CompletenessRequest.newBuilder().setLogIndex(catalog.view().index()).build();
         Map<String, Long> awaited = new ConcurrentHashMap<>();
         TaskGroup.forEach(
                 nodes,
                 node -> ask(node, request)
-                        .filter(ProveReply::hasProof)
+                        .filter(CompletenessReply::hasProof)
                         .ifPresent(reply -> awaited.put(node.name(), reply.getPiecesAwaited())));
         return awaited;
     }
 
-    private Optional<ProveReply> ask(Member node, ProveRequest request) {
+    private Optional<CompletenessReply> ask(Member node, CompletenessRequest request) {
         try {
             return network.isSuspect(node)
                     ? Optional.empty()
-                    : Optional.of(network.call(node, PeersGrpc.getProveMethod(), request));
+                    : Optional.of(network.call(node, PeersGrpc.getProveCompletenessMethod(), request));
         } catch (TrixelException _) {
             return Optional.empty();
         }

@@ -6,16 +6,16 @@ import org.trixel.catalog.Catalog;
 import org.trixel.model.federation.Member;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.maintenance.repair.RepairService;
-import org.trixel.protocol.v1.ProveReply;
-import org.trixel.protocol.v1.ProveRequest;
+import org.trixel.protocol.v1.CompletenessReply;
+import org.trixel.protocol.v1.CompletenessRequest;
 import org.trixel.protocol.v1.Receipt;
 
 /** Gives this node's proof of what it has. */
 public record CompletenessReporter(Member self, Catalog catalog, RepairService repairService, LocalPieces pieces) {
     private static final Duration SURVEY_WAIT = Duration.ofSeconds(2);
 
-    public ProveReply prove(ProveRequest request) {
-        ProveReply.Builder reply = ProveReply.newBuilder().setHasRoom(pieces.hasRoom());
+    public CompletenessReply prove(CompletenessRequest request) {
+        CompletenessReply.Builder reply = CompletenessReply.newBuilder().setHasRoom(pieces.hasRoom());
         if (catalog.isReady()) {
             Receipt signature =
                     catalog.view().blankReceipt(self, catalog.disk()).build();

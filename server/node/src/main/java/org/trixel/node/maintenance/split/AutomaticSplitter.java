@@ -15,7 +15,7 @@ import org.trixel.node.maintenance.controller.MaintenancePlanner;
 import org.trixel.node.maintenance.split.HotTiles.Hot;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.rpc.Stopwatch;
-import org.trixel.protocol.v1.NodeHeat;
+import org.trixel.protocol.v1.NodeLoadReport;
 
 /** Splits hot tiles, a round at a time. A round begins only when the one before has been switched. */
 public final class AutomaticSplitter implements MaintenancePlanner {
@@ -71,7 +71,7 @@ public final class AutomaticSplitter implements MaintenancePlanner {
                 logIndex,
                 bytesOf(survey),
                 survey.nodes().values().stream()
-                        .mapToDouble(NodeHeat::getScanSeconds)
+                        .mapToDouble(NodeLoadReport::getScanSeconds)
                         .sum());
         isAtRest = now.equals(seen) && found.stream().allMatch(this::isIndivisible);
         seen = now;
@@ -121,6 +121,6 @@ public final class AutomaticSplitter implements MaintenancePlanner {
     }
 
     private static long bytesOf(LoadSurvey survey) {
-        return survey.nodes().values().stream().mapToLong(NodeHeat::getBytes).sum();
+        return survey.nodes().values().stream().mapToLong(NodeLoadReport::getBytes).sum();
     }
 }

@@ -14,7 +14,7 @@ import org.trixel.catalog.placement.TileSplit;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.maintenance.split.LoadSurvey.Heat;
-import org.trixel.protocol.v1.NodeHeat;
+import org.trixel.protocol.v1.NodeLoadReport;
 
 /**
  * Gives children their slots, the largest first, each where nodes are emptiest and idlest for their capacity. Only slots
@@ -48,7 +48,7 @@ final class ChildPlacement {
         /** Its part of the tile that is being placed. */
         double siblings;
 
-        Account(String site, double capacity, boolean isUp, NodeHeat heat) {
+        Account(String site, double capacity, boolean isUp, NodeLoadReport heat) {
             this.site = site;
             this.capacity = capacity;
             this.isUp = isUp;
@@ -60,7 +60,7 @@ final class ChildPlacement {
     private ChildPlacement(TileMap map, LoadSurvey survey, ToDoubleFunction<Member> weight) {
         this.map = map;
         for (Member node : map.federation().members()) {
-            NodeHeat heat = survey.nodes().getOrDefault(node, NodeHeat.getDefaultInstance());
+            NodeLoadReport heat = survey.nodes().getOrDefault(node, NodeLoadReport.getDefaultInstance());
             boolean isUp = survey.nodes().containsKey(node);
             accounts.put(node, new Account(node.site(), Math.max(weight.applyAsDouble(node), 1e-9), isUp, heat));
         }

@@ -10,7 +10,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import org.trixel.catalog.placement.SplitSettings;
 import org.trixel.node.maintenance.split.LoadSurvey.Heat;
-import org.trixel.protocol.v1.NodeHeat;
+import org.trixel.protocol.v1.NodeLoadReport;
 
 /** Which tiles are too large or too busy, and how small their children should be. Pure. */
 final class HotTiles {
@@ -60,11 +60,11 @@ final class HotTiles {
         return excess > 1 ? Optional.of(new Hot(heat, excess, Math.max(childBytes, 1))) : Optional.empty();
     }
 
-    private static double byteLimit(Collection<NodeHeat> nodes, SplitSettings settings) {
-        double fairShare = mean(nodes, NodeHeat::getBytes);
-        List<NodeHeat> withUnsplit =
+    private static double byteLimit(Collection<NodeLoadReport> nodes, SplitSettings settings) {
+        double fairShare = mean(nodes, NodeLoadReport::getBytes);
+        List<NodeLoadReport> withUnsplit =
                 nodes.stream().filter(node -> node.getMedianBytes() > 0).toList();
-        double median = withUnsplit.isEmpty() ? fairShare : median(withUnsplit, NodeHeat::getMedianBytes);
+        double median = withUnsplit.isEmpty() ? fairShare : median(withUnsplit, NodeLoadReport::getMedianBytes);
         double limit = Math.clamp(SHARE_OF_BYTES * fairShare, MIN_MEDIANS * median, MAX_MEDIANS * median);
         return Math.max(settings.floorBytes(), Math.min(limit, MAX_SHARE * fairShare));
     }
@@ -76,20 +76,20 @@ final class HotTiles {
                 .collect(Collectors.groupingBy(
                         node -> node.site(), Collectors.mapping(survey.nodes()::get, Collectors.toList())))
                 .forEach((site, nodes) -> {
-                    double even = UNEVEN_LOAD * median(nodes, NodeHeat::getLoad);
+                    double even = UNEVEN_LOAD * median(nodes, NodeLoadReport::getLoad);
                     if (nodes.stream().anyMatch(node -> node.getLoad() > even)) {
                         double floor = settings.floorLoad().toMillis() / 1e3;
-                        limits.put(site, Math.max(floor, SHARE_OF_LOAD * mean(nodes, NodeHeat::getLoad)));
+                        limits.put(site, Math.max(floor, SHARE_OF_LOAD * mean(nodes, NodeLoadReport::getLoad)));
                     }
                 });
         return limits;
     }
 
-    private static double mean(Collection<NodeHeat> nodes, ToDoubleFunction<NodeHeat> figure) {
+    private static double mean(Collection<NodeLoadReport> nodes, ToDoubleFunction<NodeLoadReport> figure) {
         return nodes.stream().mapToDouble(figure).average().orElseThrow();
     }
 
-    private static double median(Collection<NodeHeat> nodes, ToDoubleFunction<NodeHeat> figure) {
+    private static double median(Collection<NodeLoadReport> nodes, ToDoubleFunction<NodeLoadReport> figure) {
         return nodes.stream().mapToDouble(figure).sorted().toArray()[(nodes.size() - 1) / 2];
     }
 }

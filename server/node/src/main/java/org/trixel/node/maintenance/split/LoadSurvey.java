@@ -13,12 +13,12 @@ import org.trixel.model.tile.Tile;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.TaskGroup;
-import org.trixel.protocol.v1.HeatRequest;
-import org.trixel.protocol.v1.NodeHeat;
+import org.trixel.protocol.v1.LoadRequest;
+import org.trixel.protocol.v1.NodeLoadReport;
 import org.trixel.protocol.v1.PeersGrpc;
 
 /** What the nodes that are up say of their heat. It is stored nowhere: whoever needs it asks again. */
-public record LoadSurvey(Map<Member, NodeHeat> nodes) {
+public record LoadSurvey(Map<Member, NodeLoadReport> nodes) {
 
     /** One tile, by all its holders' words. */
     public record Heat(Tile tile, long bytes, Map<String, Double> loadBySite) {
@@ -33,16 +33,16 @@ public record LoadSurvey(Map<Member, NodeHeat> nodes) {
         }
     }
 
-    public static LoadSurvey take(PeerNetwork network, Collection<Member> members, HeatRequest request) {
-        Map<Member, NodeHeat> answers = new ConcurrentHashMap<>();
+    public static LoadSurvey take(PeerNetwork network, Collection<Member> members, LoadRequest request) {
+        Map<Member, NodeLoadReport> answers = new ConcurrentHashMap<>();
         TaskGroup.forEach(members, member -> {
             try {
-                answers.put(member, network.call(member, PeersGrpc.getHeatMethod(), request));
+                answers.put(member, network.call(member, PeersGrpc.getReportLoadMethod(), request));
             } catch (TrixelException _) {
                 // It is down. Its twins speak for its tiles.
             }
         });
-        Map<Member, NodeHeat> inOrder = new LinkedHashMap<>();
+        Map<Member, NodeLoadReport> inOrder = new LinkedHashMap<>();
         members.stream().filter(answers::containsKey).forEach(member -> inOrder.put(member, answers.get(member)));
         return new LoadSurvey(inOrder);
     }

@@ -21,10 +21,10 @@ import org.trixel.piece.DerivedPiece;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
-import org.trixel.protocol.v1.HeatRequest;
-import org.trixel.protocol.v1.NodeHeat;
+import org.trixel.protocol.v1.LoadRequest;
+import org.trixel.protocol.v1.NodeLoadReport;
 import org.trixel.protocol.v1.Progress;
-import org.trixel.protocol.v1.SelectionProto;
+import org.trixel.protocol.v1.TileSelectionProto;
 import org.trixel.protocol.v1.SplitRequest;
 
 /** One operator's request to split some tiles. It begins the splits and watches; the maintenance controller switches them. */
@@ -54,7 +54,7 @@ public final class ManualSplit {
                 .map(ModelWire::decode)
                 .distinct()
                 .toList();
-        splitShape = SplitShape.of(request.getDivision());
+        splitShape = SplitShape.of(request.getShape());
         idleTimeout = new IdleTimeout(Duration.ofMillis(request.getTimeoutMillis()));
     }
 
@@ -164,11 +164,11 @@ public final class ManualSplit {
                 .map(split -> split.tile().period())
                 .reduce(TimeRange::span)
                 .orElse(TimeRange.ALWAYS);
-        HeatRequest request = HeatRequest.newBuilder()
-                .setSelection(SelectionProto.newBuilder().setTimes(ModelWire.encode(times)))
+        LoadRequest request = LoadRequest.newBuilder()
+                .setSelection(TileSelectionProto.newBuilder().setTimes(ModelWire.encode(times)))
                 .build();
         return LoadSurvey.take(network, arriving, request).nodes().values().stream()
-                .mapToLong(NodeHeat::getArrivingBytes)
+                .mapToLong(NodeLoadReport::getArrivingBytes)
                 .sum();
     }
 

@@ -23,8 +23,8 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.PieceBytes;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.InterruptibleWaits;
-import org.trixel.protocol.v1.WeighReply;
-import org.trixel.protocol.v1.WeighRequest;
+import org.trixel.protocol.v1.SplitEstimateReply;
+import org.trixel.protocol.v1.SplitEstimateRequest;
 
 /** Weighs the children that a tile would have, by a sample of this node's copy. No cell leaves the node. */
 public final class SplitEstimator {
@@ -50,7 +50,7 @@ public final class SplitEstimator {
         this.work = work;
     }
 
-    public WeighReply weigh(WeighRequest request) {
+    public SplitEstimateReply weigh(SplitEstimateRequest request) {
         InterruptibleWaits.acquire(turns, 1);
         try {
             return weigh(ModelWire.decode(request.getTile()), request);
@@ -59,16 +59,16 @@ public final class SplitEstimator {
         }
     }
 
-    private WeighReply weigh(Tile tile, WeighRequest request) {
+    private SplitEstimateReply weigh(Tile tile, SplitEstimateRequest request) {
         LongSummaryStatistics sizes = new LongSummaryStatistics();
         forEachSource(tile, source -> sizes.accept(source.bytes()));
         long bytes = sizes.getSum();
         CellSample sample = new CellSample(tile, bytes, Ints.saturatedCast(sizes.getCount()), draw(tile, bytes));
-        WeighReply.Builder reply = WeighReply.newBuilder().setBytes(bytes);
+        SplitEstimateReply.Builder reply = SplitEstimateReply.newBuilder().setBytes(bytes);
         work.runEach(
-                request.getDivisionsCount(),
-                index -> sample.forecast(SplitShape.of(request.getDivisions(index))),
-                (forecast, _) -> reply.addDivisionsBuilder()
+                request.getShapesCount(),
+                index -> sample.forecast(SplitShape.of(request.getShapes(index))),
+                (forecast, _) -> reply.addShapesBuilder()
                         .addAllBytes(forecast.children())
                         .setSlices(forecast.slices()));
         return reply.build();

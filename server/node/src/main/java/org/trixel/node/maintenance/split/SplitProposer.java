@@ -21,10 +21,10 @@ import org.trixel.model.tile.Tile;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.TaskGroup;
-import org.trixel.protocol.v1.HeatRequest;
+import org.trixel.protocol.v1.LoadRequest;
 import org.trixel.protocol.v1.PeersGrpc;
-import org.trixel.protocol.v1.WeighReply;
-import org.trixel.protocol.v1.WeighRequest;
+import org.trixel.protocol.v1.SplitEstimateReply;
+import org.trixel.protocol.v1.SplitEstimateRequest;
 
 /** The steps that splits share, whether a planner or an operator asks for them: survey, weigh, place and begin. */
 final class SplitProposer {
@@ -47,7 +47,7 @@ final class SplitProposer {
     }
 
     LoadSurvey survey(TileMap map) {
-        HeatRequest request = HeatRequest.newBuilder().setLimit(TILES_A_REPORT).build();
+        LoadRequest request = LoadRequest.newBuilder().setLimit(TILES_A_REPORT).build();
         return LoadSurvey.take(network, map.federation().members(), request);
     }
 
@@ -87,18 +87,18 @@ final class SplitProposer {
     }
 
     private Optional<List<SplitForecast>> weighAt(Member holder, Tile tile, List<SplitShape> divisions) {
-        WeighRequest request = WeighRequest.newBuilder()
+        SplitEstimateRequest request = SplitEstimateRequest.newBuilder()
                 .setTile(ModelWire.encode(tile))
-                .addAllDivisions(divisions.stream().map(SplitShape::encode).toList())
+                .addAllShapes(divisions.stream().map(SplitShape::encode).toList())
                 .build();
         try {
-            WeighReply reply = network.call(holder, PeersGrpc.getWeighMethod(), request);
+            SplitEstimateReply reply = network.call(holder, PeersGrpc.getEstimateSplitMethod(), request);
             return Optional.of(IntStream.range(0, divisions.size())
                             .mapToObj(index -> new SplitForecast(
                                     divisions.get(index),
                                     reply.getBytes(),
-                                    reply.getDivisions(index).getBytesList(),
-                                    reply.getDivisions(index).getSlices()))
+                                    reply.getShapes(index).getBytesList(),
+                                    reply.getShapes(index).getSlices()))
                             .toList())
                     .filter(_ -> reply.getBytes() > 0);
         } catch (TrixelException _) {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.trixel.catalog.placement.TileSplit;
 import org.trixel.model.tile.Tile;
-import org.trixel.protocol.v1.DivisionProto;
+import org.trixel.protocol.v1.SplitShapeProto;
 
 /** A way to split a tile: into 4^{@code levels} trixels, times {@code parts} equal periods. */
 record SplitShape(int levels, int parts) {
@@ -24,12 +24,12 @@ record SplitShape(int levels, int parts) {
         return divisions;
     }
 
-    static SplitShape of(DivisionProto proto) {
+    static SplitShape of(SplitShapeProto proto) {
         return new SplitShape(proto.getLevels(), proto.getParts());
     }
 
-    DivisionProto encode() {
-        return DivisionProto.newBuilder().setLevels(levels).setParts(parts).build();
+    SplitShapeProto encode() {
+        return SplitShapeProto.newBuilder().setLevels(levels).setParts(parts).build();
     }
 
     /** Refuses a division that no split may make. */

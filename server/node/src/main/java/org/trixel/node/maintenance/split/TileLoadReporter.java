@@ -15,9 +15,9 @@ import org.trixel.model.tile.Tile;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.InterruptibleWaits;
-import org.trixel.protocol.v1.HeatRequest;
-import org.trixel.protocol.v1.NodeHeat;
-import org.trixel.protocol.v1.TileHeat;
+import org.trixel.protocol.v1.LoadRequest;
+import org.trixel.protocol.v1.NodeLoadReport;
+import org.trixel.protocol.v1.TileLoadReport;
 
 /** Says, when asked, how full and how busy this node's leaves are. It reads memory alone. */
 public final class TileLoadReporter {
@@ -32,8 +32,8 @@ public final class TileLoadReporter {
     private final CpuScheduler cpu;
 
     private record Reading(Tile tile, long bytes, double load) {
-        TileHeat encode() {
-            return TileHeat.newBuilder()
+        TileLoadReport encode() {
+            return TileLoadReport.newBuilder()
                     .setTile(ModelWire.encode(tile))
                     .setBytes(bytes)
                     .setLoad(load)
@@ -50,7 +50,7 @@ public final class TileLoadReporter {
         this.cpu = cpu;
     }
 
-    public NodeHeat read(HeatRequest request) {
+    public NodeLoadReport read(LoadRequest request) {
         InterruptibleWaits.acquire(turns, 1);
         try {
             return read(TileSelection.of(request.getSelection()), request);
@@ -59,7 +59,7 @@ public final class TileLoadReporter {
         }
     }
 
-    private NodeHeat read(TileSelection selection, HeatRequest request) {
+    private NodeLoadReport read(TileSelection selection, LoadRequest request) {
         return cpu.compute(cpu.maintenance(), () -> {
             Tally tally = new Tally(Math.max(request.getLimit(), 1));
             store.sizes().forEach(selection.times(), (tile, bytes) -> {
@@ -67,7 +67,7 @@ public final class TileLoadReporter {
                     tally.add(tile, bytes);
                 }
             });
-            NodeHeat.Builder heat = tally.finish();
+            NodeLoadReport.Builder heat = tally.finish();
             return heat.setLoad(heat.getLoad() + (request.hasSelection() ? 0 : load.ofOtherTiles()))
                     .setBytesStored(store.bytesStored())
                     .setScanSeconds(load.totalSeconds())
@@ -78,7 +78,7 @@ public final class TileLoadReporter {
     private final class Tally {
         private final TileMap map = catalog.tileMap();
         private final Map<Tile, Double> loads = load.byTile();
-        private final NodeHeat.Builder totals = NodeHeat.newBuilder();
+        private final NodeLoadReport.Builder totals = NodeLoadReport.newBuilder();
         private final LongStream.Builder unsplitSizes = LongStream.builder();
         private final Queue<Reading> largest;
         private final Queue<Reading> busiest;
@@ -108,7 +108,7 @@ public final class TileLoadReporter {
             }
         }
 
-        NodeHeat.Builder finish() {
+        NodeLoadReport.Builder finish() {
             long[] sizes = unsplitSizes.build().sorted().toArray();
             return totals.setMedianBytes(sizes.length == 0 ? 0 : sizes[sizes.length / 2])
                     .addAllHottest(Stream.concat(largest.stream(), busiest.stream())

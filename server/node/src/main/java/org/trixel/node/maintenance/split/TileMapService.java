@@ -18,11 +18,11 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.node.maintenance.split.LoadSurvey.Heat;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.v1.DivisionProto;
-import org.trixel.protocol.v1.HeatRequest;
+import org.trixel.protocol.v1.SplitShapeProto;
+import org.trixel.protocol.v1.LoadRequest;
 import org.trixel.protocol.v1.MapReply;
 import org.trixel.protocol.v1.MapRequest;
-import org.trixel.protocol.v1.TileHeat;
+import org.trixel.protocol.v1.TileLoadReport;
 
 /** Answers {@code map}: the leaves of some place and time, with what their holders say of them now. */
 public final class TileMapService {
@@ -69,8 +69,8 @@ public final class TileMapService {
     }
 
     /** One more than the limit, to tell whether there are more. */
-    private static HeatRequest heatRequest(MapRequest request) {
-        HeatRequest.Builder heat = HeatRequest.newBuilder().setLimit(request.getLimit() + 1);
+    private static LoadRequest heatRequest(MapRequest request) {
+        LoadRequest.Builder heat = LoadRequest.newBuilder().setLimit(request.getLimit() + 1);
         if (request.getSelection().hasTimes() || request.getSelection().hasTrixel()) {
             heat.setSelection(request.getSelection());
         }
@@ -116,7 +116,7 @@ public final class TileMapService {
     private static MapReply.Leaf describe(Heat heat, TileMap map) {
         int slot = map.slotOf(heat.tile());
         MapReply.Leaf.Builder leaf = MapReply.Leaf.newBuilder()
-                .setHeat(TileHeat.newBuilder()
+                .setReport(TileLoadReport.newBuilder()
                         .setTile(ModelWire.encode(heat.tile()))
                         .setBytes(heat.bytes())
                         .setLoad(heat.load()))
@@ -125,7 +125,7 @@ public final class TileMapService {
                 .addAllMovingTo(names(map.moves().getOrDefault(slot, List.of())));
         map.splitOf(heat.tile())
                 .ifPresent(split -> leaf.setPendingSplit(
-                        DivisionProto.newBuilder().setLevels(split.levels()).setParts(split.parts())));
+                        SplitShapeProto.newBuilder().setLevels(split.levels()).setParts(split.parts())));
         return leaf.build();
     }
 
@@ -133,7 +133,7 @@ public final class TileMapService {
         MapReply.Node.Builder node =
                 MapReply.Node.newBuilder().setName(member.name()).setSite(member.site());
         if (survey.nodes().containsKey(member)) {
-            node.setHeat(survey.nodes().get(member).toBuilder().clearHottest());
+            node.setReport(survey.nodes().get(member).toBuilder().clearHottest());
         }
         return node.build();
     }

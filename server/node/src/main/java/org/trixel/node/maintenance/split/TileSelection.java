@@ -8,12 +8,12 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.v1.SelectionProto;
+import org.trixel.protocol.v1.TileSelectionProto;
 
 /** The tiles that overlap a place and some times. Timeless ones never do: they lie on every node, and are not split. */
 record TileSelection(Optional<Trixel> place, TimeRange times) {
 
-    static TileSelection of(SelectionProto proto) {
+    static TileSelection of(TileSelectionProto proto) {
         try {
             return new TileSelection(
                     proto.hasTrixel() ? Optional.of(new Trixel(proto.getTrixel())) : Optional.empty(),

@@ -34,7 +34,7 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RepairRateLimiter;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.protocol.TileSetWire;
-import org.trixel.protocol.v1.VouchRequest;
+import org.trixel.protocol.v1.GiveReceiptsRequest;
 
 class HintedHandoffTest implements PeerNetwork {
     private final CpuScheduler cpu = new CpuScheduler(1);
@@ -176,7 +176,7 @@ class HintedHandoffTest implements PeerNetwork {
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s is down.", to);
         }
         if (to.equals(node.holders.getFirst())) {
-            tilesAskedOfReturned.add(((VouchRequest) request)
+            tilesAskedOfReturned.add(((GiveReceiptsRequest) request)
                     .getBatchesList().stream()
                             .mapToInt(batch ->
                                     TileSetWire.decode(batch.getTiles()).size())
@@ -190,7 +190,7 @@ class HintedHandoffTest implements PeerNetwork {
                         pieces,
                         new PieceRemovalGuard(node.replica.view()),
                         cpu)
-                .vouch((VouchRequest) request));
+                .vouch((GiveReceiptsRequest) request));
     }
 
     @Override

@@ -17,7 +17,7 @@ import org.trixel.node.scheduler.memory.PieceTaskRunner;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
-import org.trixel.protocol.v1.WeighRequest;
+import org.trixel.protocol.v1.SplitEstimateRequest;
 
 class SplitEstimatorTest {
     @Test
@@ -33,8 +33,8 @@ class SplitEstimatorTest {
             }
             default -> throw new UnsupportedOperationException(method.getName());
         });
-        WeighRequest request =
-                WeighRequest.newBuilder().setTile(ModelWire.encode(TILE)).build();
+        SplitEstimateRequest request =
+                SplitEstimateRequest.newBuilder().setTile(ModelWire.encode(TILE)).build();
         try (CpuScheduler cpu = new CpuScheduler(1)) {
             SplitEstimator splitEstimator =
                     new SplitEstimator(catalog, null, null, new PieceTaskRunner(cpu, ParentBudget.ofThisHeap(() -> 0)));

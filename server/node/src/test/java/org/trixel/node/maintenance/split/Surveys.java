@@ -10,12 +10,12 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.v1.NodeHeat;
+import org.trixel.protocol.v1.NodeLoadReport;
 
 /** Makes up what a federation's nodes say of their heat: all alike, but for the tiles that are added. */
 final class Surveys {
     final TileMap map;
-    final Map<Member, NodeHeat> nodes = new LinkedHashMap<>();
+    final Map<Member, NodeLoadReport> nodes = new LinkedHashMap<>();
 
     Surveys(int sites, long bytesANode, long medianTile, double loadANode) {
         map = TileMap.of(new Federation(
@@ -23,7 +23,7 @@ final class Surveys {
                         .mapToObj(node -> new Member("node" + node, "site" + node / 10, "host", 1, 2))
                         .toList(),
                 Tiling.DEFAULT));
-        NodeHeat even = NodeHeat.newBuilder()
+        NodeLoadReport even = NodeLoadReport.newBuilder()
                 .setBytes(bytesANode)
                 .setMedianBytes(medianTile)
                 .setLoad(loadANode)
@@ -39,7 +39,7 @@ final class Surveys {
     Surveys with(Tile tile, long bytes, double load) {
         for (Member holder : map.holders(tile)) {
             double own = holder.equals(map.holders(tile).getFirst()) ? load : 0;
-            NodeHeat.Builder heat = nodes.get(holder).toBuilder();
+            NodeLoadReport.Builder heat = nodes.get(holder).toBuilder();
             heat.addHottestBuilder()
                     .setTile(ModelWire.encode(tile))
                     .setBytes(bytes)
