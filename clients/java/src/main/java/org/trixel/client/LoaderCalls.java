@@ -49,7 +49,7 @@ final class LoaderCalls implements IngestCalls {
     }
 
     @Override
-    public void abandon(UUID ingest, Duration wait) {
+    public void abort(UUID ingest, Duration wait) {
         call(ClientsGrpc.getAbandonMethod(), ingest, wait);
     }
 

@@ -8,14 +8,14 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.ClientsGrpc;
-import org.trixel.protocol.v1.SplitShapeProto;
 import org.trixel.protocol.v1.MapReply;
 import org.trixel.protocol.v1.MapRequest;
-import org.trixel.protocol.v1.TileSelectionProto;
 import org.trixel.protocol.v1.SplitRequest;
 import org.trixel.protocol.v1.SplitSettingsProto;
+import org.trixel.protocol.v1.SplitShapeProto;
 import org.trixel.protocol.v1.SplittingRequest;
 import org.trixel.protocol.v1.TileProto;
+import org.trixel.protocol.v1.TileSelectionProto;
 
 /** What an operator may see and change of the tile map. Thread-safe. */
 public final class TileMapClient {

@@ -16,7 +16,7 @@ public interface IngestCalls {
 
     void renew(UUID ingest, Duration timeout);
 
-    void abandon(UUID ingest, Duration timeout);
+    void abort(UUID ingest, Duration timeout);
 
     /** The manifest lacks its {@code seen_version}, which only the client that waits for the ingest can give. */
     Committed commit(IngestManifest manifest);

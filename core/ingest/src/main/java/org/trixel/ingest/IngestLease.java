@@ -46,8 +46,8 @@ final class IngestLease implements AutoCloseable {
     }
 
     /** Returns once the ingest is aborted, unless it has committed. */
-    void abandon(Duration timeout) {
-        calls.abandon(ingest, timeout);
+    void abort(Duration timeout) {
+        calls.abort(ingest, timeout);
         hasPieces = false;
     }
 
@@ -70,7 +70,7 @@ final class IngestLease implements AutoCloseable {
         boolean wasInterrupted = Thread.interrupted();
         try {
             if (hasPieces) {
-                abandon(ABANDON_WAIT);
+                abort(ABANDON_WAIT);
             }
         } catch (TrixelException _) {
             // The lease runs out instead.

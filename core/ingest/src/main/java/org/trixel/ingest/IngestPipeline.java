@@ -158,7 +158,7 @@ public final class IngestPipeline implements AutoCloseable {
             if (refusal.code() != ErrorCode.STALE_INGEST) {
                 throw refusal;
             }
-            lease.abandon(timeout);
+            lease.abort(timeout);
             try {
                 return calls.commit(manifest);
             } catch (TrixelException e) {

@@ -102,7 +102,7 @@ public record NodeConfig(
         if (!(repairMbit > 0)) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "'repair_mbit' must be above 0, not %s.", repairMbit);
         }
-        SweepService.checkPatience(sweepAfter);
+        SweepService.checkSweepAfter(sweepAfter);
         find(members, name);
     }
 
@@ -183,7 +183,7 @@ public record NodeConfig(
                         Objects.requireNonNullElse(file.maxResultBytes(), JobLimits.DEFAULT.resultBytes()),
                         Objects.requireNonNullElse(file.maxCrossSiteBytes(), JobLimits.DEFAULT.crossSiteBytes())),
                 Objects.requireNonNullElse(file.repairMbit(), DEFAULT_REPAIR_MBIT),
-                file.sweepAfter() == null ? SweepService.DEFAULT_PATIENCE : Durations.parse(file.sweepAfter()),
+                file.sweepAfter() == null ? SweepService.DEFAULT_SWEEP_AFTER : Durations.parse(file.sweepAfter()),
                 RetentionPolicy.DEFAULT.with(
                         Optional.ofNullable(file.keepVersions()).map(Durations::parse),
                         Optional.ofNullable(file.keepJobs()).map(Durations::parse)),

@@ -54,7 +54,7 @@ public record ClusterSpec(
         if (processors < 0) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "A node cannot have %d processors.", processors);
         }
-        SweepService.checkPatience(Duration.ofMillis(sweepAfterMillis));
+        SweepService.checkSweepAfter(Duration.ofMillis(sweepAfterMillis));
         wan.checkFits(sites);
     }
 
@@ -66,7 +66,7 @@ public record ClusterSpec(
                 WanSpec.NONE,
                 JobLimits.DEFAULT,
                 "1g",
-                SweepService.DEFAULT_PATIENCE.toMillis(),
+                SweepService.DEFAULT_SWEEP_AFTER.toMillis(),
                 0);
     }
 

@@ -179,7 +179,7 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
                         tokens,
                         JobLimits.DEFAULT,
                         NodeConfig.DEFAULT_REPAIR_MBIT,
-                        SweepService.DEFAULT_PATIENCE,
+                        SweepService.DEFAULT_SWEEP_AFTER,
                         retention,
                         allowSmall)
                 .write(folder.resolve(CONFIG));

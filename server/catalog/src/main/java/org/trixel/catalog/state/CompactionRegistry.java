@@ -19,8 +19,8 @@ import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.CompactionSettings;
-import org.trixel.protocol.v1.CompactionState;
 import org.trixel.protocol.v1.CompactionSource;
+import org.trixel.protocol.v1.CompactionState;
 import org.trixel.protocol.v1.Receipt;
 
 /** The catalog's side of compaction. Writes behave as those of {@link Catalog} do. Thread-safe. */
@@ -79,7 +79,11 @@ public final class CompactionRegistry {
      * @param ingestHalo the dataset's when the sources were chosen. The rewrite of a single batch needs none: no halo supplement grows.
      */
     public void commit(
-            UUID id, Optional<Halo> ingestHalo, List<CompactionSource> sources, List<Receipt> receipts, Duration timeout) {
+            UUID id,
+            Optional<Halo> ingestHalo,
+            List<CompactionSource> sources,
+            List<Receipt> receipts,
+            Duration timeout) {
         Command.Compact.Builder compact =
                 Command.Compact.newBuilder().setId(id.toString()).addAllReceipts(receipts);
         ingestHalo.map(ModelWire::encode).ifPresent(compact::setIngestHalo);

@@ -32,11 +32,9 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.ProofSet;
 import org.trixel.catalog.v1.Proposal;
-import org.trixel.catalog.v1.Registration;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
-import org.trixel.model.federation.Federation;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
@@ -124,8 +122,11 @@ class EntryLimitsTest {
     @ValueSource(ints = {5, 60})
     void theLargestGlobalIngestThatTheLogTakesIsCommittedAndReplaced(int nodesAtSite, @TempDir Path folder) {
         try (TestLog large = new TestLog(folder, Samples.federation(nodesAtSite, nodesAtSite, nodesAtSite))) {
-// Receipts name their disks, so these have ids of 36 characters, which is longer than real ones.
-large.federation.members().forEach(node -> large.register(node.name(), UUID.randomUUID().toString(), 0, 0));
+            // Receipts name their disks, so these have ids of 36 characters, which is longer than real ones.
+            large.federation
+                    .members()
+                    .forEach(node ->
+                            large.register(node.name(), UUID.randomUUID().toString(), 0, 0));
             IngestManifest.Builder manifest = Samples.manifest(Samples.RAIN);
             for (int bytes = 0, first = 0; bytes < ProposalCodec.MAX_BYTES * 0.97; first += 20) {
                 TimeRange times = new TimeRange(first * HOUR, (first + 19) * HOUR + 1);
@@ -216,7 +217,8 @@ large.federation.members().forEach(node -> large.register(node.name(), UUID.rand
         UnknownFieldSet unknown = UnknownFieldSet.newBuilder()
                 .addField(99, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
                 .build();
-        log.append(Command.newBuilder().setSplitting(SplitSettingsProto.newBuilder().setUnknownFields(unknown)));
+        log.append(Command.newBuilder()
+                .setSplitting(SplitSettingsProto.newBuilder().setUnknownFields(unknown)));
         assertThat(log.replica.head().getSplitting().getSerializedSize()).isZero();
     }
 

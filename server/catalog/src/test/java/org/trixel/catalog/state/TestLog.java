@@ -34,11 +34,11 @@ public final class TestLog implements AutoCloseable {
     public long leaderMillis;
 
     public TestLog(Path folder) {
- this(folder, Samples.federation(5, 5, 5));
-}
+        this(folder, Samples.federation(5, 5, 5));
+    }
 
-TestLog(Path folder, Federation federation) {
-this.federation = federation;
+    TestLog(Path folder, Federation federation) {
+        this.federation = federation;
         store = new RocksStore(folder.resolve("state"));
         replica = new CatalogReplica(store, federation, 100, () -> {});
         view = replica.view();

@@ -50,7 +50,7 @@ public record MembersService(PeerNetwork network, Catalog catalog, CompletenessC
                     memberWriter.leave(
                             nodes,
                             completenessCollector
-                                    .ask(catalog.view().federation().active())
+                                    .collect(catalog.view().federation().active())
                                     .set(),
                             timeout);
                 }

@@ -18,10 +18,10 @@ import org.trixel.model.tile.BatchId;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.GiveReceiptsRequest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Receipt;
-import org.trixel.protocol.v1.GiveReceiptsRequest;
 
 /**
  * Commits an ingest. The catalog honours no receipt from before its node's latest start, since the disk may have been
@@ -30,7 +30,7 @@ import org.trixel.protocol.v1.GiveReceiptsRequest;
 public final class IngestCommitter {
     private static final Logger LOG = LoggerFactory.getLogger(IngestCommitter.class);
 
-    private record Place(int batch, int receipt) {}
+    private record ReceiptPosition(int batch, int receipt) {}
 
     private final PeerNetwork network;
     private final Catalog catalog;
@@ -57,7 +57,7 @@ public final class IngestCommitter {
     }
 
     private IngestManifest renew(IngestManifest manifest) {
-        Map<Place, Receipt> fresh = new ConcurrentHashMap<>();
+        Map<ReceiptPosition, Receipt> fresh = new ConcurrentHashMap<>();
         TaskGroup.forEach(outdated(manifest).entrySet(), node -> {
             List<Receipt> receipts = askToVouch(node.getKey(), manifest, node.getValue());
             for (int index = 0; index < receipts.size(); index++) {
@@ -70,9 +70,9 @@ public final class IngestCommitter {
         return renewed.build();
     }
 
-    private Map<Member, List<Place>> outdated(IngestManifest manifest) {
+    private Map<Member, List<ReceiptPosition>> outdated(IngestManifest manifest) {
         Map<String, Optional<Receipt>> current = new LinkedHashMap<>();
-        Map<Member, List<Place>> places = new LinkedHashMap<>();
+        Map<Member, List<ReceiptPosition>> places = new LinkedHashMap<>();
         for (int batch = 0; batch < manifest.getBatchesCount(); batch++) {
             List<Receipt> receipts = manifest.getBatches(batch).getReceiptsList();
             for (int index = 0; index < receipts.size(); index++) {
@@ -83,7 +83,7 @@ public final class IngestCommitter {
                         .isPresent()) {
                     places.computeIfAbsent(
                                     catalog.view().federation().member(receipt.getNode()), _ -> new ArrayList<>())
-                            .add(new Place(batch, index));
+                            .add(new ReceiptPosition(batch, index));
                 }
             }
         }
@@ -101,10 +101,10 @@ public final class IngestCommitter {
     }
 
     /** Nothing if the node does not answer. The catalog judges whether the other copies are enough. */
-    private List<Receipt> askToVouch(Member node, IngestManifest manifest, List<Place> places) {
+    private List<Receipt> askToVouch(Member node, IngestManifest manifest, List<ReceiptPosition> places) {
         UUID ingest = UUID.fromString(manifest.getIngest());
         GiveReceiptsRequest.Builder request = GiveReceiptsRequest.newBuilder();
-        for (Place place : places) {
+        for (ReceiptPosition place : places) {
             request.addBatchesBuilder()
                     .setId(ModelWire.encode(new BatchId(ingest, place.batch())))
                     .setTiles(manifest.getBatches(place.batch())

@@ -55,7 +55,7 @@ public final class IngestServices {
         warmUp = new VerifierWarmUp(
                 sample -> catalog.view()
                         .datasetById(DatasetId.parse(sample.getVerifiedCut().getDataset()))
-                        .ifPresent(dataset -> verifier.rehearse(sample, dataset)),
+                        .ifPresent(dataset -> verifier.warmUp(sample, dataset)),
                 Thread::startVirtualThread);
         loaders = new LoaderService(catalog, data.datasets(), verifier, replicator, cpu, heap, sealKey);
         committer = new IngestCommitter(network, catalog);
@@ -69,7 +69,7 @@ public final class IngestServices {
         routes.unary(ClientsGrpc.getDeleteMethod(), CLIENT, this::delete);
 
         routes.unary(ClientsGrpc.getReplicateMethod(), BULK_LOADER, loaders::replicate);
-        routes.unary(ClientsGrpc.getMergeSealsMethod(), BULK_LOADER, loaders::merge);
+        routes.unary(ClientsGrpc.getMergeSealsMethod(), BULK_LOADER, loaders::mergeSeals);
         routes.unary(
                 ClientsGrpc.getRenewMethod(), BULK_LOADER, request -> changeLease(request, catalog.ingests()::renew));
         routes.unary(

@@ -76,7 +76,7 @@ public final class LoaderService {
     }
 
     /** Gives one seal for each batch. */
-    public SealList merge(SealList some) {
+    public SealList mergeSeals(SealList some) {
         SealList.Builder merged = SealList.newBuilder();
         cpu.run(
                 cpu.maintenance(),

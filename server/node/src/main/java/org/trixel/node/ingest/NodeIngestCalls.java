@@ -62,7 +62,7 @@ final class NodeIngestCalls implements IngestCalls {
     }
 
     @Override
-    public void abandon(UUID ingest, Duration wait) {
+    public void abort(UUID ingest, Duration wait) {
         catalog.ingests().abort(ingest, wait);
     }
 

@@ -51,7 +51,7 @@ public final class ParcelVerifier {
     }
 
     /** For {@link VerifierWarmUp}. It runs as maintenance, and takes no turn that a loader's parcel could be waiting for. */
-    public void rehearse(Parcel sample, Dataset dataset) {
+    public void warmUp(Parcel sample, Dataset dataset) {
         try (ParentBudget.Lease lease = memory.newLease()) {
             lease.growWithin(sample.getSerializedSize() + maxHeapBytes(sample, dataset), Duration.ZERO);
             cpu.run(cpu.maintenance(), () -> {

@@ -80,7 +80,7 @@ public final class StreamingIngestService {
             return Optional.empty();
         }
         UUID earlier = UUID.fromString(start.getEarlierAttempt());
-        calls.abandon(earlier, calls.maxWait());
+        calls.abort(earlier, calls.maxWait());
         if (catalog.ingests().isCommittedElsewhere(earlier, datasetId(start))) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,

@@ -108,7 +108,8 @@ public final class MaintenanceServices implements AutoCloseable {
         routes.unary(
                 PeersGrpc.getGiveReceiptsMethod(),
                 PEER,
-                new ReceiptService(network.self(), catalog::disk, catalog.view(), data.pieces(), removals, cpu)::vouch);
+                new ReceiptService(network.self(), catalog::disk, catalog.view(), data.pieces(), removals, cpu)
+                        ::giveReceipts);
         routes.stream(
                 ClientsGrpc.getAlterDatasetMethod(), CLIENT, (_, request, replies) -> widening.widen(request, replies));
         routes.unary(PeersGrpc.getBackfillMethod(), PEER, widening::backfill);
@@ -126,11 +127,11 @@ public final class MaintenanceServices implements AutoCloseable {
         routes.unary(
                 PeersGrpc.getReportLoadMethod(),
                 PEER,
-                new TileLoadReporter(network.self(), catalog.view(), data.store(), scanLoad, cpu)::read);
+                new TileLoadReporter(network.self(), catalog.view(), data.store(), scanLoad, cpu)::report);
         routes.unary(
                 PeersGrpc.getEstimateSplitMethod(),
                 PEER,
-                new SplitEstimator(catalog.view(), data.store(), data.pieces(), data.pieceTasks())::weigh);
+                new SplitEstimator(catalog.view(), data.store(), data.pieces(), data.pieceTasks())::estimate);
         routes.unary(ClientsGrpc.getShowMapMethod(), CLIENT, new TileMapService(network, catalog)::show);
         routes.stream(
                 ClientsGrpc.getSplitTilesMethod(),

@@ -21,10 +21,10 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.rpc.FakeNetwork;
 import org.trixel.protocol.v1.BatchManifest;
+import org.trixel.protocol.v1.GiveReceiptsReply;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Receipt;
-import org.trixel.protocol.v1.GiveReceiptsReply;
 
 /** An ingest whose one copy is on a node that has restarted since it gave its receipt. */
 class IngestCommitterTest {

@@ -27,8 +27,8 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.MapReply;
-import org.trixel.protocol.v1.TileSelectionProto;
 import org.trixel.protocol.v1.SplitSettingsProto;
+import org.trixel.protocol.v1.TileSelectionProto;
 import org.trixel.synthetic.SkewedArchive;
 import org.trixel.synthetic.SyntheticProduct;
 

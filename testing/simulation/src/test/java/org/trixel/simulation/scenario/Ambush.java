@@ -12,9 +12,9 @@ import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.v1.GiveReceiptsReply;
 import org.trixel.protocol.v1.IngestReply;
 import org.trixel.protocol.v1.Receipts;
-import org.trixel.protocol.v1.GiveReceiptsReply;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.network.Sockets;
 import org.trixel.simulation.world.Dice;
@@ -71,7 +71,8 @@ final class Ambush {
     /** Whoever is about to show receipts to the catalog. */
     Host holderOfReceipts() {
         return await(WAIT_FOR_A_CALL, seen -> (from, to, method, message) -> {
-                    if ((message instanceof Receipts && method.equals("Replicate")) || message instanceof GiveReceiptsReply) {
+                    if ((message instanceof Receipts && method.equals("Replicate"))
+                            || message instanceof GiveReceiptsReply) {
                         seen.accept(to);
                     } else if (message instanceof IngestReply reply && reply.hasStaged()) {
                         seen.accept(from);

@@ -9,10 +9,10 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.Durations;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.v1.SplitShapeProto;
 import org.trixel.protocol.v1.MapReply;
 import org.trixel.protocol.v1.NodeLoadReport;
 import org.trixel.protocol.v1.SplitSettingsProto;
+import org.trixel.protocol.v1.SplitShapeProto;
 
 /** The map as {@code trixel map} prints it. {@code map.proto} explains the fields. */
 record MapView(

@@ -145,8 +145,10 @@ public final class CatalogStateMachine {
     }
 
     /** The outcome of an entry that has no command, or whose command was refused. */
-    private static Outcome unchanged(Head head, TileMap map, PendingWrites refusalRecord, @Nullable RuntimeException refusal) {
-        return new Outcome(head, map, refusalRecord, Set.of(), Optional.empty(), Command.KindCase.KIND_NOT_SET, 0, refusal);
+    private static Outcome unchanged(
+            Head head, TileMap map, PendingWrites refusalRecord, @Nullable RuntimeException refusal) {
+        return new Outcome(
+                head, map, refusalRecord, Set.of(), Optional.empty(), Command.KindCase.KIND_NOT_SET, 0, refusal);
     }
 
     private static Head advance(Head before, Entry entry) {

@@ -25,8 +25,8 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.BatchId;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.CompactionSettings;
-import org.trixel.protocol.v1.CompactionState;
 import org.trixel.protocol.v1.CompactionSource;
+import org.trixel.protocol.v1.CompactionState;
 
 /**
  * The entry that puts one batch in the place of several. It uses up no version, and every version that is kept holds the

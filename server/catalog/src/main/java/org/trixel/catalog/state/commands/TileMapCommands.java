@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trixel.catalog.placement.TileMap;
@@ -183,7 +182,7 @@ record TileMapCommands(StateTransition transition) {
                 .chargeSteps((long) move.getHoldersCount()
                         * map.federation().members().size());
         List<Member> holders = TileMapTable.holdersOf(move, map.federation());
-        
+
         checkArgument(move.getSlot() >= 0 && move.getSlot() < TileMap.SLOTS, "there is no slot %s", move.getSlot());
         checkNewHoldersActive(map, move.getSlot(), holders);
         checkArgument(!map.moves().containsKey(move.getSlot()), "slot %s is moving already", move.getSlot());

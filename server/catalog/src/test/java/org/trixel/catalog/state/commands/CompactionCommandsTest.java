@@ -42,8 +42,8 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.TaskGroup;
-import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.CompactionSource;
+import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.Receipt;
 
 /** Merges among ingests, deletes and searches. */

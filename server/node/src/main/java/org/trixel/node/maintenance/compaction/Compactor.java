@@ -65,9 +65,9 @@ public final class Compactor implements AutoCloseable {
         for (CompactionBacklog.Due due : backlog.due(settings())) {
             CompactionBacklog.Candidates candidates = backlog.candidatesOf(due.group());
             Halo ingestHalo = ingestHaloOf(due.group().dataset());
-            long maxBytes = SizeTieredPolicy.maxMergedBytes(due.group().halo(), ingestHalo);
-            List<List<StoredBatch>> merges =
-                    SizeTieredPolicy.merges(candidates.batches(), SizeTieredPolicy.Size::of, maxBytes, due.isQuiet());
+            long maxBytes = SizeTieredPolicy.maxCompactedBytes(due.group().halo(), ingestHalo);
+            List<List<StoredBatch>> merges = SizeTieredPolicy.compactions(
+                    candidates.batches(), SizeTieredPolicy.Size::of, maxBytes, due.isQuiet());
             if (!merges.stream().allMatch(batches -> attempt(batches, Optional.of(ingestHalo)))) {
                 backlog.postpone(due);
                 return;

@@ -53,12 +53,12 @@ final class SizeTieredPolicy {
     private SizeTieredPolicy() {}
 
     /** For a merge of batches that were cut with one halo, in a dataset whose ingests now store another. */
-    static long maxMergedBytes(Halo cutWith, Halo ingestHalo) {
+    static long maxCompactedBytes(Halo cutWith, Halo ingestHalo) {
         return cutWith.covers(ingestHalo) ? BATCH_BYTES : MAX_BYTES_WITH_SUPPLEMENTS;
     }
 
     /** Each merge has two or more of the batches, in the order in which they are given. */
-    static <T> List<List<T>> merges(List<T> batches, Function<T, Size> sizeOf, long maxBytes, boolean isQuiet) {
+    static <T> List<List<T>> compactions(List<T> batches, Function<T, Size> sizeOf, long maxBytes, boolean isQuiet) {
         List<T> small =
                 batches.stream().filter(batch -> sizeOf.apply(batch).isSmall()).toList();
         long mostBytes = mostBytes(small.stream().map(sizeOf).toList(), isQuiet ? ONCE_QUIET : WHILE_BUSY);

@@ -18,7 +18,7 @@ import org.trixel.node.scheduler.PeriodicTask;
  * moment, and two that run at once during a change of leader do no harm.
  */
 public final class MaintenanceController implements AutoCloseable {
-    public static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
+    public static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Logger LOG = LoggerFactory.getLogger(MaintenanceController.class);
     private static final Duration PAUSE = Duration.ofSeconds(1);

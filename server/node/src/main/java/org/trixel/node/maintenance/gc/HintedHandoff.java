@@ -20,9 +20,9 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.GiveReceiptsRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Receipt;
-import org.trixel.protocol.v1.GiveReceiptsRequest;
 
 /** Ends this node's hinted copies: asks the holders whether they have the pieces by now, and tells the catalog. For one thread. */
 final class HintedHandoff {

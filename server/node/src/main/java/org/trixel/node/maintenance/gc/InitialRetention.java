@@ -17,7 +17,7 @@ public final class InitialRetention implements AutoCloseable {
             if (!configured.equals(RetentionPolicy.DEFAULT)
                     && catalog.leads()
                     && catalog.retention().state().changes() == 0) {
-                catalog.retention().setPolicy(configured, 0, MaintenanceController.CATALOG_WAIT);
+                catalog.retention().setPolicy(configured, 0, MaintenanceController.CATALOG_TIMEOUT);
             }
         });
     }

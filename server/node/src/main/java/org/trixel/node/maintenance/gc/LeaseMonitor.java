@@ -31,8 +31,8 @@ final class LeaseMonitor {
     private final Map<UUID, Watch> watches = new LinkedHashMap<>();
     private boolean catalogWasDown;
 
-    /** @param looks how many have found the lease unchanged; the first comes early, and does not count */
-    private record Watch(IngestState.Open seen, int looks) {}
+    /** @param polls how many have found the lease unchanged; the first comes early, and does not count */
+    private record Watch(IngestState.Open seen, int polls) {}
 
     /** @param catchUp as {@link Catalog#sync} */
     LeaseMonitor(IngestRegistry ingestRegistry, Consumer<Duration> catchUp, Duration sweepAfter) {
@@ -52,27 +52,27 @@ final class LeaseMonitor {
         }
     }
 
-    void lookIfDue() {
+    void pollIfDue() {
         if (untilNextLook.isOver()) {
             try {
-                look();
+                poll();
             } finally {
                 untilNextLook.progressed();
             }
         }
     }
 
-    void look() {
+    void poll() {
         try {
             // While clients renew their leases, no look costs a write.
-            if (catalogWasDown || watches.values().stream().anyMatch(watch -> watch.looks() >= 0)) {
+            if (catalogWasDown || watches.values().stream().anyMatch(watch -> watch.polls() >= 0)) {
                 catchUp.accept(SweepService.CATALOG_WAIT);
                 catalogWasDown = false;
                 List.copyOf(watches.keySet()).forEach(ingest -> note(ingest, ingestRegistry.stateOf(ingest)));
             }
-            watches.replaceAll((_, watch) -> new Watch(watch.seen(), watch.looks() + 1));
+            watches.replaceAll((_, watch) -> new Watch(watch.seen(), watch.polls() + 1));
             watches.forEach((ingest, watch) -> {
-                if (watch.looks() >= LOOKS) {
+                if (watch.polls() >= LOOKS) {
                     LOG.info("Proposing to abort the ingest {}, whose client has gone silent", ingest);
                     ingestRegistry.abortIfNotRenewed(ingest, watch.seen(), SweepService.CATALOG_WAIT);
                 }

@@ -16,9 +16,9 @@ import org.trixel.node.data.PieceRemovalGuard;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
-import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.GiveReceiptsReply;
 import org.trixel.protocol.v1.GiveReceiptsRequest;
+import org.trixel.protocol.v1.Receipt;
 
 /**
  * Gives a holder's receipts for pieces that it already has.
@@ -32,7 +32,7 @@ public record ReceiptService(
         LocalPieces pieces,
         PieceRemovalGuard removals,
         CpuScheduler cpu) {
-    public GiveReceiptsReply vouch(GiveReceiptsRequest request) {
+    public GiveReceiptsReply giveReceipts(GiveReceiptsRequest request) {
         if (removals.settledMap().index() < request.getMapIndex()) {
             throw new TrixelException(ErrorCode.STALE_MAP, "Node %s does not know that tile map yet.", self);
         }

@@ -21,7 +21,7 @@ final class ReclaimDutyCycle {
         this.store = store;
     }
 
-    void tidy() {
+    void reclaim() {
         if (rest.isOver()) {
             Stopwatch work = new Stopwatch();
             store.reclaimSpace();

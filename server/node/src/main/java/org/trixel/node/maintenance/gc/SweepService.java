@@ -16,7 +16,7 @@ import org.trixel.node.scheduler.PeriodicTask;
 
 /** Keeps this node's disk free of what nobody needs, unaided. Nothing goes until a catalog entry has released it. */
 public final class SweepService implements AutoCloseable {
-    public static final Duration DEFAULT_PATIENCE = Duration.ofMinutes(10);
+    public static final Duration DEFAULT_SWEEP_AFTER = Duration.ofMinutes(10);
 
     static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
 
@@ -50,8 +50,8 @@ public final class SweepService implements AutoCloseable {
                 () -> isDrained(network.self(), catalog.view().tileMap()), patience.dividedBy(HANDOFFS));
         catalog.onChange(pace::noteCatalogChange);
         chores = List.of(
-                new PeriodicTask("sweep", SWEEP_PAUSE, hold::awaitLifted, sweeper::sweep, leaseMonitor::lookIfDue),
-                new PeriodicTask("tidy", SWEEP_PAUSE, hold::awaitLifted, new ReclaimDutyCycle(store)::tidy),
+                new PeriodicTask("sweep", SWEEP_PAUSE, hold::awaitLifted, sweeper::sweep, leaseMonitor::pollIfDue),
+                new PeriodicTask("tidy", SWEEP_PAUSE, hold::awaitLifted, new ReclaimDutyCycle(store)::reclaim),
                 new PeriodicTask(
                         "handoff",
                         pace::pause,
@@ -62,7 +62,7 @@ public final class SweepService implements AutoCloseable {
         return !map.federation().isActive(node) && !map.slotsKept().containsKey(node);
     }
 
-    public static void checkPatience(Duration patience) {
+    public static void checkSweepAfter(Duration patience) {
         if (patience.compareTo(MIN_PATIENCE) < 0) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,

@@ -14,29 +14,30 @@ import org.trixel.model.federation.Member;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.CompletenessProof;
-import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.CompletenessReply;
 import org.trixel.protocol.v1.CompletenessRequest;
+import org.trixel.protocol.v1.PeersGrpc;
 
 /** Gathers nodes' proofs of what they have, all as of one log entry. */
 public record CompletenessCollector(PeerNetwork network, Catalog catalog) {
     /**
      * @param set for the catalog
      * @param proofs the same, to look at
-     * @param able the nodes that answered and have room, and so can be expected to fetch what they lack
+     * @param available the nodes that answered and have room, and so can be expected to fetch what they lack
      */
-    public record Findings(ProofSet set, CompletenessProofs proofs, Set<Member> able) {
+    public record Findings(ProofSet set, CompletenessProofs proofs, Set<Member> available) {
         /** Whether waiting would bring a slot no further copies. */
         public boolean isSettled(int slot, List<Member> nodes) {
-            return nodes.stream().allMatch(node -> !able.contains(node) || proofs.isComplete(node, slot));
+            return nodes.stream().allMatch(node -> !available.contains(node) || proofs.isComplete(node, slot));
         }
     }
 
-    public Findings ask(Collection<Member> nodes) {
-        CompletenessRequest request =
-                CompletenessRequest.newBuilder().setLogIndex(catalog.view().index()).build();
+    public Findings collect(Collection<Member> nodes) {
+        CompletenessRequest request = CompletenessRequest.newBuilder()
+                .setLogIndex(catalog.view().index())
+                .build();
         Map<Member, CompletenessReply> replies = new ConcurrentHashMap<>();
-        TaskGroup.forEach(nodes, node -> ask(node, request).ifPresent(reply -> replies.put(node, reply)));
+        TaskGroup.forEach(nodes, node -> collect(node, request).ifPresent(reply -> replies.put(node, reply)));
         List<CompletenessProof> proofs = nodes.stream()
                 .map(node -> replies.getOrDefault(node, CompletenessReply.getDefaultInstance()))
                 .filter(CompletenessReply::hasProof)
@@ -54,18 +55,19 @@ public record CompletenessCollector(PeerNetwork network, Catalog catalog) {
 
     /** By name, for those that can tell: the pieces that each still lacks for pending changes. */
     public Map<String, Long> piecesAwaited(Collection<Member> nodes) {
-        CompletenessRequest request =
-                CompletenessRequest.newBuilder().setLogIndex(catalog.view().index()).build();
+        CompletenessRequest request = CompletenessRequest.newBuilder()
+                .setLogIndex(catalog.view().index())
+                .build();
         Map<String, Long> awaited = new ConcurrentHashMap<>();
         TaskGroup.forEach(
                 nodes,
-                node -> ask(node, request)
+                node -> collect(node, request)
                         .filter(CompletenessReply::hasProof)
                         .ifPresent(reply -> awaited.put(node.name(), reply.getPiecesAwaited())));
         return awaited;
     }
 
-    private Optional<CompletenessReply> ask(Member node, CompletenessRequest request) {
+    private Optional<CompletenessReply> collect(Member node, CompletenessRequest request) {
         try {
             return network.isSuspect(node)
                     ? Optional.empty()

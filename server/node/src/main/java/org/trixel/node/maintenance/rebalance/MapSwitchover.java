@@ -49,11 +49,12 @@ public final class MapSwitchover implements MaintenancePlanner {
         if (concerned.isEmpty()) {
             return;
         }
-        CompletenessCollector.Findings findings = completenessCollector.ask(concerned);
+        CompletenessCollector.Findings findings = completenessCollector.collect(concerned);
         concerned.forEach(node -> absences.compute(
                 node,
-                (_, since) ->
-                        findings.able().contains(node) ? null : Objects.requireNonNullElseGet(since, Stopwatch::new)));
+                (_, since) -> findings.available().contains(node)
+                        ? null
+                        : Objects.requireNonNullElseGet(since, Stopwatch::new)));
         if (!switchFilled(map, findings)) {
             cancelHopeless(map, concerned);
         }
@@ -72,7 +73,7 @@ public final class MapSwitchover implements MaintenancePlanner {
             return false;
         }
         LOG.info("Switching {} moves and {} splits", slots.size(), splits.size());
-        catalog.tileMapWriter().switchOver(slots, splits, findings.set(), MaintenanceController.CATALOG_WAIT);
+        catalog.tileMapWriter().switchOver(slots, splits, findings.set(), MaintenanceController.CATALOG_TIMEOUT);
         return true;
     }
 
@@ -98,7 +99,7 @@ public final class MapSwitchover implements MaintenancePlanner {
                     slots.size(),
                     splits.size(),
                     absences.keySet());
-            catalog.tileMapWriter().cancel(slots, splits, MaintenanceController.CATALOG_WAIT);
+            catalog.tileMapWriter().cancel(slots, splits, MaintenanceController.CATALOG_TIMEOUT);
         }
     }
 

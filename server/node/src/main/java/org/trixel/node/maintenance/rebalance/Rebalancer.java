@@ -51,13 +51,13 @@ public final class Rebalancer implements MaintenancePlanner {
         SeatPlan next = seats.next(map.federation());
         List<Integer> misguided = movesToDrainingNodes(map);
         if (!misguided.isEmpty()) {
-            catalog.tileMapWriter().cancel(misguided, List.of(), MaintenanceController.CATALOG_WAIT);
+            catalog.tileMapWriter().cancel(misguided, List.of(), MaintenanceController.CATALOG_TIMEOUT);
         } else if (!next.equals(seats) && next.isMetBy(catalog.view().voters(), map)) {
             LOG.info(
                     "The seats are now {}, and data survives {}",
                     next.seatsBySite(),
                     next.copyRule().description());
-            catalog.members().adoptSeatPlan(MaintenanceController.CATALOG_WAIT);
+            catalog.members().adoptSeatPlan(MaintenanceController.CATALOG_TIMEOUT);
         } else if (!map.equals(restingMap) && pause.isOver()) {
             beginRound(map, seats);
         }
@@ -72,7 +72,7 @@ public final class Rebalancer implements MaintenancePlanner {
             return;
         }
         List<Member> active = map.federation().active();
-        Set<Member> able = completenessCollector.ask(active).able();
+        Set<Member> able = completenessCollector.collect(active).available();
         if (!able.containsAll(active)) {
             moves = RebalancePlanner.nextRound(
                     map, new RebalancePlanner.Constraints(seats, able::contains, mostArriving));
@@ -80,7 +80,7 @@ public final class Rebalancer implements MaintenancePlanner {
         if (moves.isEmpty()) {
             pause = new IdleTimeout(PAUSE_IF_BLOCKED);
         } else {
-            catalog.tileMapWriter().begin(map, moves, List.of(), MaintenanceController.CATALOG_WAIT);
+            catalog.tileMapWriter().begin(map, moves, List.of(), MaintenanceController.CATALOG_TIMEOUT);
             LOG.info("Began to move {} slots", moves.size());
         }
     }

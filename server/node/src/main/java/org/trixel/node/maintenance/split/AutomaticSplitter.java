@@ -12,7 +12,7 @@ import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.maintenance.controller.MaintenancePlanner;
-import org.trixel.node.maintenance.split.HotTiles.Hot;
+import org.trixel.node.maintenance.split.HotTiles.HotTile;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.NodeLoadReport;
@@ -65,8 +65,8 @@ public final class AutomaticSplitter implements MaintenancePlanner {
     private void round(TileMap map, SplitSettings settings) {
         long logIndex = catalog.index();
         LoadSurvey survey = splitProposer.survey(map);
-        List<Hot> found = HotTiles.find(survey, settings);
-        List<Hot> hot = affordable(found, map, survey);
+        List<HotTile> found = HotTiles.find(survey, settings);
+        List<HotTile> hot = affordable(found, map, survey);
         Activity now = new Activity(
                 logIndex,
                 bytesOf(survey),
@@ -77,19 +77,19 @@ public final class AutomaticSplitter implements MaintenancePlanner {
         seen = now;
         List<ChildPlacement.Plan> plans = plans(hot, map);
         splitProposer.begin(plans, survey, (_, _) -> {});
-        plans.forEach(plan -> begun.put(plan.heat().tile(), true));
+        plans.forEach(plan -> begun.put(plan.tileLoad().tile(), true));
     }
 
-    private List<Hot> affordable(List<Hot> all, TileMap map, LoadSurvey survey) {
-        List<Hot> chosen = new ArrayList<>();
+    private List<HotTile> affordable(List<HotTile> all, TileMap map, LoadSurvey survey) {
+        List<HotTile> chosen = new ArrayList<>();
         double room = ROOM_A_ROUND * bytesOf(survey);
-        for (Hot hot : all) {
-            Tile tile = hot.heat().tile();
+        for (HotTile hot : all) {
+            Tile tile = hot.tileLoad().tile();
             boolean isFree = begun.getIfPresent(tile) == null
                     && map.isLeaf(tile)
                     && !map.moves().containsKey(map.slotOf(tile));
             if (isFree && !isIndivisible(hot)) {
-                room -= hot.heat().bytes() * map.holders(tile).size();
+                room -= hot.tileLoad().bytes() * map.holders(tile).size();
                 if (chosen.size() == SplitProposer.MAX_AT_ONCE || (room < 0 && !chosen.isEmpty())) {
                     break;
                 }
@@ -99,21 +99,21 @@ public final class AutomaticSplitter implements MaintenancePlanner {
         return chosen;
     }
 
-    private boolean isIndivisible(Hot hot) {
-        Long tried = indivisible.getIfPresent(hot.heat().tile());
-        return tried != null && hot.heat().bytes() <= 1.5 * tried;
+    private boolean isIndivisible(HotTile hot) {
+        Long tried = indivisible.getIfPresent(hot.tileLoad().tile());
+        return tried != null && hot.tileLoad().bytes() <= 1.5 * tried;
     }
 
-    private List<ChildPlacement.Plan> plans(List<Hot> tiles, TileMap map) {
-        Map<Tile, List<SplitForecast>> forecasts = splitProposer.weigh(
-                tiles.stream().map(hot -> hot.heat().tile()).toList(), SplitShape::possibleFor, map);
+    private List<ChildPlacement.Plan> plans(List<HotTile> tiles, TileMap map) {
+        Map<Tile, List<SplitForecast>> forecasts = splitProposer.estimate(
+                tiles.stream().map(hot -> hot.tileLoad().tile()).toList(), SplitShape::possibleFor, map);
         List<ChildPlacement.Plan> plans = new ArrayList<>();
-        for (Hot hot : tiles) {
-            Tile tile = hot.heat().tile();
+        for (HotTile hot : tiles) {
+            Tile tile = hot.tileLoad().tile();
             SplitPolicy.best(forecasts.getOrDefault(tile, List.of()), hot.childBytes())
-                    .ifPresentOrElse(forecast -> plans.add(new ChildPlacement.Plan(hot.heat(), forecast)), () -> {
+                    .ifPresentOrElse(forecast -> plans.add(new ChildPlacement.Plan(hot.tileLoad(), forecast)), () -> {
                         if (forecasts.containsKey(tile)) {
-                            indivisible.put(tile, hot.heat().bytes());
+                            indivisible.put(tile, hot.tileLoad().bytes());
                         }
                     });
         }
@@ -121,6 +121,8 @@ public final class AutomaticSplitter implements MaintenancePlanner {
     }
 
     private static long bytesOf(LoadSurvey survey) {
-        return survey.nodes().values().stream().mapToLong(NodeLoadReport::getBytes).sum();
+        return survey.nodes().values().stream()
+                .mapToLong(NodeLoadReport::getBytes)
+                .sum();
     }
 }

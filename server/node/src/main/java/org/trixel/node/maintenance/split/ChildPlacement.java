@@ -13,7 +13,7 @@ import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.TileSplit;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
-import org.trixel.node.maintenance.split.LoadSurvey.Heat;
+import org.trixel.node.maintenance.split.LoadSurvey.TileLoad;
 import org.trixel.protocol.v1.NodeLoadReport;
 
 /**
@@ -29,17 +29,17 @@ final class ChildPlacement {
     private static final double LIGHTEST = 0.1;
 
     private final TileMap map;
-    private final Map<Member, Account> accounts = new HashMap<>();
+    private final Map<Member, NodeUsage> accounts = new HashMap<>();
     private final Map<Set<String>, int[]> slotsBySites = new HashMap<>();
-    private final Account[][] holders = new Account[TileMap.SLOTS][];
+    private final NodeUsage[][] holders = new NodeUsage[TileMap.SLOTS][];
     private final double capacity;
     private final double fairBytes;
     private final double fairLoad;
 
     /** A tile, and how it is to be divided. */
-    record Plan(Heat heat, SplitForecast forecast) {}
+    record Plan(TileLoad tileLoad, SplitForecast forecast) {}
 
-    private static final class Account {
+    private static final class NodeUsage {
         final String site;
         final double capacity;
         final boolean isUp;
@@ -48,7 +48,7 @@ final class ChildPlacement {
         /** Its part of the tile that is being placed. */
         double siblings;
 
-        Account(String site, double capacity, boolean isUp, NodeLoadReport heat) {
+        NodeUsage(String site, double capacity, boolean isUp, NodeLoadReport heat) {
             this.site = site;
             this.capacity = capacity;
             this.isUp = isUp;
@@ -62,11 +62,11 @@ final class ChildPlacement {
         for (Member node : map.federation().members()) {
             NodeLoadReport heat = survey.nodes().getOrDefault(node, NodeLoadReport.getDefaultInstance());
             boolean isUp = survey.nodes().containsKey(node);
-            accounts.put(node, new Account(node.site(), Math.max(weight.applyAsDouble(node), 1e-9), isUp, heat));
+            accounts.put(node, new NodeUsage(node.site(), Math.max(weight.applyAsDouble(node), 1e-9), isUp, heat));
         }
         Arrays.setAll(
                 holders,
-                slot -> map.holdersOfSlot(slot).stream().map(accounts::get).toArray(Account[]::new));
+                slot -> map.holdersOfSlot(slot).stream().map(accounts::get).toArray(NodeUsage[]::new));
         capacity = total(account -> account.capacity);
         fairBytes = Math.max(total(account -> account.bytes) / capacity, 1e-9);
         fairLoad = Math.max(total(account -> account.load) / capacity, 1e-9);
@@ -75,16 +75,16 @@ final class ChildPlacement {
     /** Returns a pending split for each plan. */
     static List<TileSplit> place(List<Plan> plans, TileMap map, LoadSurvey survey, ToDoubleFunction<Member> weight) {
         ChildPlacement placement = new ChildPlacement(map, survey, weight);
-        plans.forEach(plan -> placement.charge(map.slotOf(plan.heat().tile()), plan.heat(), -1));
+        plans.forEach(plan -> placement.charge(map.slotOf(plan.tileLoad().tile()), plan.tileLoad(), -1));
         return plans.stream().map(placement::place).toList();
     }
 
     private TileSplit place(Plan plan) {
-        Tile tile = plan.heat().tile();
+        Tile tile = plan.tileLoad().tile();
         SplitForecast forecast = plan.forecast();
         double[] shares = sharesOf(forecast);
         int[] allowed = slotsBySites.computeIfAbsent(sitesOf(map.slotOf(tile)), this::slotsAt);
-        ToDoubleFunction<Account> cost = costFor(plan.heat());
+        ToDoubleFunction<NodeUsage> cost = costFor(plan.tileLoad());
         accounts.values().forEach(account -> account.siblings = 0);
         Integer[] slots = new Integer[shares.length];
         IntStream.range(0, shares.length)
@@ -94,14 +94,13 @@ final class ChildPlacement {
                     // Many slots have the same holders. Starting elsewhere each time spreads children over them.
                     int first = Math.floorMod((tile.hashCode() + child) * 0x9E3779B1, allowed.length);
                     slots[child] = cheapest(allowed, first, cost, shares[child] * SPREAD * fairSpread(tile));
-                    charge(slots[child], plan.heat(), shares[child]);
+                    charge(slots[child], plan.tileLoad(), shares[child]);
                 });
-        return new TileSplit(
-                tile, forecast.splitShape().levels(), forecast.splitShape().parts(), List.of(slots), true);
+        return new TileSplit(tile, forecast.shape().levels(), forecast.shape().parts(), List.of(slots), true);
     }
 
     /** A node's fullness, as a multiple of what is fair. Bytes and load count as the tile is heavy in each. */
-    private ToDoubleFunction<Account> costFor(Heat heat) {
+    private ToDoubleFunction<NodeUsage> costFor(TileLoad heat) {
         double byLoad = heat.load() / holders[map.slotOf(heat.tile())].length / fairLoad;
         double loadPart = byLoad == 0 ? 0 : byLoad / (byLoad + heat.bytes() / fairBytes);
         double spread = SPREAD * fairSpread(heat.tile());
@@ -109,13 +108,13 @@ final class ChildPlacement {
                 (1 - loadPart) * node.bytes / fairBytes + loadPart * node.load / fairLoad + spread * node.siblings;
     }
 
-    private int cheapest(int[] allowed, int first, ToDoubleFunction<Account> cost, double added) {
+    private int cheapest(int[] allowed, int first, ToDoubleFunction<NodeUsage> cost, double added) {
         int best = allowed[first];
         double least = Double.MAX_VALUE;
         for (int index = 0; index < allowed.length; index++) {
             int slot = allowed[(first + index) % allowed.length];
             double sum = 0;
-            for (Account node : holders[slot]) {
+            for (NodeUsage node : holders[slot]) {
                 sum += node.isUp ? (cost.applyAsDouble(node) + added / 2) / node.capacity : COST_OF_A_DOWN_NODE;
             }
             if (sum < least) {
@@ -126,8 +125,8 @@ final class ChildPlacement {
         return best;
     }
 
-    private void charge(int slot, Heat heat, double share) {
-        for (Account node : holders[slot]) {
+    private void charge(int slot, TileLoad heat, double share) {
+        for (NodeUsage node : holders[slot]) {
             long twins = Arrays.stream(holders[slot])
                     .filter(other -> other.site.equals(node.site))
                     .count();
@@ -142,7 +141,7 @@ final class ChildPlacement {
         return capacity / holders[map.slotOf(tile)].length;
     }
 
-    private double total(ToDoubleFunction<Account> figure) {
+    private double total(ToDoubleFunction<NodeUsage> figure) {
         return accounts.values().stream().mapToDouble(figure).sum();
     }
 

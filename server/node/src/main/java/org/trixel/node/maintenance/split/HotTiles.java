@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import org.trixel.catalog.placement.SplitSettings;
-import org.trixel.node.maintenance.split.LoadSurvey.Heat;
+import org.trixel.node.maintenance.split.LoadSurvey.TileLoad;
 import org.trixel.protocol.v1.NodeLoadReport;
 
 /** Which tiles are too large or too busy, and how small their children should be. Pure. */
@@ -32,12 +32,12 @@ final class HotTiles {
     private static final double MIN_FOR_LOAD = 1 / 16.0;
 
     /** @param excess how many times over its limit it is */
-    record Hot(Heat heat, double excess, long childBytes) {}
+    record HotTile(TileLoad tileLoad, double excess, long childBytes) {}
 
     private HotTiles() {}
 
     /** The hottest first. */
-    static List<Hot> find(LoadSurvey survey, SplitSettings settings) {
+    static List<HotTile> find(LoadSurvey survey, SplitSettings settings) {
         if (survey.nodes().isEmpty()) {
             return List.of();
         }
@@ -46,18 +46,19 @@ final class HotTiles {
         double smallest = MIN_FOR_LOAD * settings.floorBytes();
         return survey.tiles().stream()
                 .flatMap(heat -> judge(heat, byteLimit, loadLimits, smallest).stream())
-                .sorted(Comparator.comparingDouble(Hot::excess).reversed())
+                .sorted(Comparator.comparingDouble(HotTile::excess).reversed())
                 .toList();
     }
 
-    private static Optional<Hot> judge(Heat heat, double byteLimit, Map<String, Double> loadLimits, double smallest) {
+    private static Optional<HotTile> judge(
+            TileLoad heat, double byteLimit, Map<String, Double> loadLimits, double smallest) {
         double byLoad = heat.loadBySite().entrySet().stream()
                 .mapToDouble(site -> site.getValue() / loadLimits.getOrDefault(site.getKey(), Double.MAX_VALUE))
                 .max()
                 .orElse(0);
         double excess = Math.max(heat.bytes() / byteLimit, heat.bytes() > 2 * smallest ? byLoad : 0);
         long childBytes = (long) Math.max(heat.bytes() / excess / HEADROOM, smallest);
-        return excess > 1 ? Optional.of(new Hot(heat, excess, Math.max(childBytes, 1))) : Optional.empty();
+        return excess > 1 ? Optional.of(new HotTile(heat, excess, Math.max(childBytes, 1))) : Optional.empty();
     }
 
     private static double byteLimit(Collection<NodeLoadReport> nodes, SplitSettings settings) {

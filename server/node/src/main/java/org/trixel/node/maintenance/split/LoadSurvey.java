@@ -21,15 +21,15 @@ import org.trixel.protocol.v1.PeersGrpc;
 public record LoadSurvey(Map<Member, NodeLoadReport> nodes) {
 
     /** One tile, by all its holders' words. */
-    public record Heat(Tile tile, long bytes, Map<String, Double> loadBySite) {
+    public record TileLoad(Tile tile, long bytes, Map<String, Double> loadBySite) {
         public double load() {
             return loadBySite.values().stream().mapToDouble(Double::doubleValue).sum();
         }
 
-        private Heat and(Heat other) {
+        private TileLoad and(TileLoad other) {
             Map<String, Double> loads = new HashMap<>(loadBySite);
             other.loadBySite.forEach((site, load) -> loads.merge(site, load, Double::sum));
-            return new Heat(tile, Math.max(bytes, other.bytes), loads);
+            return new TileLoad(tile, Math.max(bytes, other.bytes), loads);
         }
     }
 
@@ -48,11 +48,12 @@ public record LoadSurvey(Map<Member, NodeLoadReport> nodes) {
     }
 
     /** The tiles that any node named. */
-    public List<Heat> tiles() {
-        Map<Tile, Heat> tiles = new TreeMap<>();
+    public List<TileLoad> tiles() {
+        Map<Tile, TileLoad> tiles = new TreeMap<>();
         nodes.forEach((node, heat) -> heat.getHottestList().forEach(named -> {
             Tile tile = ModelWire.decode(named.getTile());
-            tiles.merge(tile, new Heat(tile, named.getBytes(), Map.of(node.site(), named.getLoad())), Heat::and);
+            tiles.merge(
+                    tile, new TileLoad(tile, named.getBytes(), Map.of(node.site(), named.getLoad())), TileLoad::and);
         }));
         return List.copyOf(tiles.values());
     }

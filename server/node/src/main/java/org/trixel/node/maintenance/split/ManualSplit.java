@@ -15,7 +15,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
-import org.trixel.node.maintenance.split.LoadSurvey.Heat;
+import org.trixel.node.maintenance.split.LoadSurvey.TileLoad;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.piece.DerivedPiece;
 import org.trixel.protocol.ModelWire;
@@ -24,8 +24,8 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.LoadRequest;
 import org.trixel.protocol.v1.NodeLoadReport;
 import org.trixel.protocol.v1.Progress;
-import org.trixel.protocol.v1.TileSelectionProto;
 import org.trixel.protocol.v1.SplitRequest;
+import org.trixel.protocol.v1.TileSelectionProto;
 
 /** One operator's request to split some tiles. It begins the splits and watches; the maintenance controller switches them. */
 public final class ManualSplit {
@@ -124,7 +124,7 @@ public final class ManualSplit {
         if (next.isEmpty()) {
             return;
         }
-        Map<Tile, List<SplitForecast>> forecasts = splitProposer.weigh(next, _ -> List.of(splitShape), map);
+        Map<Tile, List<SplitForecast>> forecasts = splitProposer.estimate(next, _ -> List.of(splitShape), map);
         List<ChildPlacement.Plan> plans = next.stream()
                 .map(tile -> plan(tile, forecasts.getOrDefault(tile, List.of(SplitForecast.even(splitShape, 0))), map))
                 .toList();
@@ -142,7 +142,7 @@ public final class ManualSplit {
         SplitForecast forecast = forecasts.getFirst();
         SplitLimits.checkGrowth(tile, forecast);
         expected.put(tile, forecast.total() * map.holders(tile).size());
-        return new ChildPlacement.Plan(new Heat(tile, forecast.bytes(), Map.of()), forecast);
+        return new ChildPlacement.Plan(new TileLoad(tile, forecast.bytes(), Map.of()), forecast);
     }
 
     private List<TileSplit> pending(TileMap map) {

@@ -21,21 +21,21 @@ public final class ScanLoadTracker {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** Seconds, as they stood at some time. */
-    private record Fading(double seconds, Duration since) {
-        static final Fading NONE = new Fading(0, Duration.ZERO);
+    private record DecayingLoad(double seconds, Duration since) {
+        static final DecayingLoad NONE = new DecayingLoad(0, Duration.ZERO);
 
         double at(Duration now) {
             return seconds * Math.pow(0.5, (double) now.minus(since).toMillis() / HALF_LIFE.toMillis());
         }
 
-        Fading plus(Fading later) {
-            return new Fading(at(later.since) + later.seconds, later.since);
+        DecayingLoad plus(DecayingLoad later) {
+            return new DecayingLoad(at(later.since) + later.seconds, later.since);
         }
     }
 
     private final Supplier<Duration> clock;
-    private final Map<Tile, Fading> tiles = new HashMap<>();
-    private Fading forgotten = Fading.NONE;
+    private final Map<Tile, DecayingLoad> tiles = new HashMap<>();
+    private DecayingLoad forgotten = DecayingLoad.NONE;
     private double totalSeconds;
 
     public ScanLoadTracker() {
@@ -56,7 +56,7 @@ public final class ScanLoadTracker {
     synchronized void add(Tile tile, double seconds) {
         Duration now = clock.get();
         totalSeconds += seconds;
-        tiles.merge(tile, new Fading(seconds, now), Fading::plus);
+        tiles.merge(tile, new DecayingLoad(seconds, now), DecayingLoad::plus);
         if (tiles.size() > MAX_TILES) {
             forgetColderHalf(now);
         }
@@ -84,7 +84,7 @@ public final class ScanLoadTracker {
                 .sorted(Comparator.comparingDouble(Map.Entry::getValue))
                 .limit(MAX_TILES / 2)
                 .forEach(cold -> {
-                    forgotten = forgotten.plus(new Fading(cold.getValue(), now));
+                    forgotten = forgotten.plus(new DecayingLoad(cold.getValue(), now));
                     tiles.remove(cold.getKey());
                 });
     }

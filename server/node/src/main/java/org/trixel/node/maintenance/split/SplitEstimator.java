@@ -50,16 +50,16 @@ public final class SplitEstimator {
         this.work = work;
     }
 
-    public SplitEstimateReply weigh(SplitEstimateRequest request) {
+    public SplitEstimateReply estimate(SplitEstimateRequest request) {
         InterruptibleWaits.acquire(turns, 1);
         try {
-            return weigh(ModelWire.decode(request.getTile()), request);
+            return estimate(ModelWire.decode(request.getTile()), request);
         } finally {
             turns.release();
         }
     }
 
-    private SplitEstimateReply weigh(Tile tile, SplitEstimateRequest request) {
+    private SplitEstimateReply estimate(Tile tile, SplitEstimateRequest request) {
         LongSummaryStatistics sizes = new LongSummaryStatistics();
         forEachSource(tile, source -> sizes.accept(source.bytes()));
         long bytes = sizes.getSum();

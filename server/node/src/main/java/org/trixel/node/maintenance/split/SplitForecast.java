@@ -10,7 +10,7 @@ import java.util.List;
  * @param children the bytes of each, halos included
  * @param slices among how many children a patch would be cut, on average
  */
-record SplitForecast(SplitShape splitShape, long bytes, List<Long> children, double slices) {
+record SplitForecast(SplitShape shape, long bytes, List<Long> children, double slices) {
 
     /** For a tile that is empty, or whose holders do not say. */
     static SplitForecast even(SplitShape splitShape, long bytes) {

@@ -68,7 +68,7 @@ final class SplitLimits {
         for (ChildPlacement.Plan plan : plans) {
             int children = plan.forecast().children().size();
             if (plan.forecast().bytes() < children * MIN_USEFUL_CHILD_BYTES) {
-                added.merge(bucketOf(plan.heat().tile(), map), children - 1, Integer::sum);
+                added.merge(bucketOf(plan.tileLoad().tile(), map), children - 1, Integer::sum);
             }
         }
         map.splits()

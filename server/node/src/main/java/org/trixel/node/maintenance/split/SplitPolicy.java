@@ -40,6 +40,6 @@ final class SplitPolicy {
                 + COST_A_CHILD * forecast.children().size()
                 + COST_A_SLICE * (forecast.slices() - 1)
                 + COST_A_DOUBLING * doublings
-                + (forecast.splitShape().parts() > 1 ? COST_OF_TIME : 0);
+                + (forecast.shape().parts() > 1 ? COST_OF_TIME : 0);
     }
 }

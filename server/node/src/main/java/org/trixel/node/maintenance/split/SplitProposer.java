@@ -52,7 +52,7 @@ final class SplitProposer {
     }
 
     /** A tile is left out if none of its holders has any of it, or answers. */
-    Map<Tile, List<SplitForecast>> weigh(List<Tile> tiles, Function<Tile, List<SplitShape>> divisions, TileMap map) {
+    Map<Tile, List<SplitForecast>> estimate(List<Tile> tiles, Function<Tile, List<SplitShape>> divisions, TileMap map) {
         Map<Tile, List<SplitForecast>> forecasts = new ConcurrentHashMap<>();
         TaskGroup.forEach(
                 tiles,
@@ -73,7 +73,7 @@ final class SplitProposer {
             List<ChildPlacement.Plan> plans, LoadSurvey survey, BiConsumer<List<ChildPlacement.Plan>, TileMap> check) {
         TileMap map = catalog.view().tileMap();
         List<ChildPlacement.Plan> open = plans.stream()
-                .filter(plan -> map.splitOf(plan.heat().tile()).isEmpty())
+                .filter(plan -> map.splitOf(plan.tileLoad().tile()).isEmpty())
                 .toList();
         if (!open.isEmpty()) {
             check.accept(open, map);

@@ -50,16 +50,16 @@ public final class TileLoadReporter {
         this.cpu = cpu;
     }
 
-    public NodeLoadReport read(LoadRequest request) {
+    public NodeLoadReport report(LoadRequest request) {
         InterruptibleWaits.acquire(turns, 1);
         try {
-            return read(TileSelection.of(request.getSelection()), request);
+            return report(TileSelection.of(request.getSelection()), request);
         } finally {
             turns.release();
         }
     }
 
-    private NodeLoadReport read(TileSelection selection, LoadRequest request) {
+    private NodeLoadReport report(TileSelection selection, LoadRequest request) {
         return cpu.compute(cpu.maintenance(), () -> {
             Tally tally = new Tally(Math.max(request.getLimit(), 1));
             store.sizes().forEach(selection.times(), (tile, bytes) -> {

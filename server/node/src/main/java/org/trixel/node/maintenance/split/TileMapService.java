@@ -15,13 +15,13 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
-import org.trixel.node.maintenance.split.LoadSurvey.Heat;
+import org.trixel.node.maintenance.split.LoadSurvey.TileLoad;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.v1.SplitShapeProto;
 import org.trixel.protocol.v1.LoadRequest;
 import org.trixel.protocol.v1.MapReply;
 import org.trixel.protocol.v1.MapRequest;
+import org.trixel.protocol.v1.SplitShapeProto;
 import org.trixel.protocol.v1.TileLoadReport;
 
 /** Answers {@code map}: the leaves of some place and time, with what their holders say of them now. */
@@ -29,8 +29,8 @@ public final class TileMapService {
     private static final int MAX_LEAVES = 10_000;
     private static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
 
-    private static final Comparator<Heat> LARGEST =
-            Comparator.comparingLong(Heat::bytes).reversed().thenComparing(Heat::tile);
+    private static final Comparator<TileLoad> LARGEST =
+            Comparator.comparingLong(TileLoad::bytes).reversed().thenComparing(TileLoad::tile);
 
     private final PeerNetwork network;
     private final Catalog catalog;
@@ -51,7 +51,7 @@ public final class TileMapService {
         TileMap map = catalog.view().tileMap();
         List<Member> members = map.federation().members();
         LoadSurvey survey = LoadSurvey.take(network, members, heatRequest(request));
-        List<Heat> leaves = leaves(map, survey, selection, request);
+        List<TileLoad> leaves = leaves(map, survey, selection, request);
         return MapReply.newBuilder()
                 .setIndex(map.index())
                 .setTileLevel(map.tiling().level())
@@ -77,13 +77,13 @@ public final class TileMapService {
         return heat.build();
     }
 
-    private static List<Heat> leaves(TileMap map, LoadSurvey survey, TileSelection selection, MapRequest request) {
-        Map<Tile, Heat> leaves = new LinkedHashMap<>();
+    private static List<TileLoad> leaves(TileMap map, LoadSurvey survey, TileSelection selection, MapRequest request) {
+        Map<Tile, TileLoad> leaves = new LinkedHashMap<>();
         survey.tiles().stream().filter(heat -> map.isLeaf(heat.tile())).forEach(heat -> leaves.put(heat.tile(), heat));
         if (request.getSelection().hasTimes()) {
             leavesOf(selection, map)
                     .limit(request.getLimit() + 1L)
-                    .forEach(tile -> leaves.putIfAbsent(tile, new Heat(tile, 0, Map.of())));
+                    .forEach(tile -> leaves.putIfAbsent(tile, new TileLoad(tile, 0, Map.of())));
         }
         return List.copyOf(leaves.values());
     }
@@ -102,10 +102,10 @@ public final class TileMapService {
     }
 
     /** The busiest take up to half of the places, and the largest the rest. */
-    private static Stream<Heat> hottest(List<Heat> leaves, int limit) {
-        Stream<Heat> busiest = leaves.stream()
+    private static Stream<TileLoad> hottest(List<TileLoad> leaves, int limit) {
+        Stream<TileLoad> busiest = leaves.stream()
                 .filter(leaf -> leaf.load() > 0)
-                .sorted(Comparator.comparingDouble(Heat::load).reversed())
+                .sorted(Comparator.comparingDouble(TileLoad::load).reversed())
                 .limit(limit / 2);
         return Streams.concat(busiest, leaves.stream().sorted(LARGEST))
                 .distinct()
@@ -113,7 +113,7 @@ public final class TileMapService {
                 .sorted(LARGEST);
     }
 
-    private static MapReply.Leaf describe(Heat heat, TileMap map) {
+    private static MapReply.Leaf describe(TileLoad heat, TileMap map) {
         int slot = map.slotOf(heat.tile());
         MapReply.Leaf.Builder leaf = MapReply.Leaf.newBuilder()
                 .setReport(TileLoadReport.newBuilder()

@@ -36,9 +36,9 @@ class SizeTieredPolicyTest {
         SizeTieredPolicy.Size bucket = new SizeTieredPolicy.Size(96_000, 960, 96);
         SizeTieredPolicy.Size hour = new SizeTieredPolicy.Size(1000, 10, 1);
 
-        assertThat(SizeTieredPolicy.merges(List.of(bucket, hour), size -> size, Long.MAX_VALUE, true))
+        assertThat(SizeTieredPolicy.compactions(List.of(bucket, hour), size -> size, Long.MAX_VALUE, true))
                 .isEmpty();
-        assertThat(SizeTieredPolicy.merges(List.of(hour, bucket, hour), size -> size, Long.MAX_VALUE, true))
+        assertThat(SizeTieredPolicy.compactions(List.of(hour, bucket, hour), size -> size, Long.MAX_VALUE, true))
                 .containsExactly(List.of(hour, hour));
     }
 
@@ -67,9 +67,10 @@ class SizeTieredPolicyTest {
 
     /** Returns the bytes written. The batches were cut with no halo. */
     private static long compact(List<SizeTieredPolicy.Size> batches, Halo ingestHalo, boolean isQuiet) {
-        long maxBytes = SizeTieredPolicy.maxMergedBytes(Halo.NONE, ingestHalo);
+        long maxBytes = SizeTieredPolicy.maxCompactedBytes(Halo.NONE, ingestHalo);
         long written = 0;
-        for (List<SizeTieredPolicy.Size> merge : SizeTieredPolicy.merges(batches, size -> size, maxBytes, isQuiet)) {
+        for (List<SizeTieredPolicy.Size> merge :
+                SizeTieredPolicy.compactions(batches, size -> size, maxBytes, isQuiet)) {
             merge.forEach(batches::remove);
             batches.add(merge.stream().reduce(SizeTieredPolicy.Size::plus).orElseThrow());
             written += batches.getLast().bytes();

@@ -190,7 +190,7 @@ class HintedHandoffTest implements PeerNetwork {
                         pieces,
                         new PieceRemovalGuard(node.replica.view()),
                         cpu)
-                .vouch((GiveReceiptsRequest) request));
+                .giveReceipts((GiveReceiptsRequest) request));
     }
 
     @Override

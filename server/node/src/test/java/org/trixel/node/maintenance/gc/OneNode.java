@@ -147,7 +147,7 @@ final class OneNode implements AutoCloseable {
         return new LeaseMonitor(
                 ingestRegistry,
                 _ -> write(Command.newBuilder().setConfirm(Command.Confirm.getDefaultInstance())),
-                SweepService.DEFAULT_PATIENCE);
+                SweepService.DEFAULT_SWEEP_AFTER);
     }
 
     PieceSweeper newSweeper(Member self, LeaseMonitor leaseMonitor) {

@@ -183,7 +183,7 @@ class PieceSweeperTest {
     private void look(int times) {
         for (int time = 0; time < times; time++) {
             sweeper.sweep();
-            leaseMonitor.look();
+            leaseMonitor.poll();
             sweeper.sweep();
         }
     }

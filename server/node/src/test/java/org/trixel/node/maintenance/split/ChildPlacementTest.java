@@ -10,7 +10,7 @@ import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.trixel.catalog.placement.TileSplit;
 import org.trixel.model.federation.Member;
-import org.trixel.node.maintenance.split.LoadSurvey.Heat;
+import org.trixel.node.maintenance.split.LoadSurvey.TileLoad;
 
 class ChildPlacementTest {
     private static final SplitShape SIXTY = new SplitShape(1, 15);
@@ -67,7 +67,7 @@ class ChildPlacementTest {
     /** Returns how many of the first tile's children each node holds. */
     private static Multiset<Member> place(Surveys nodes, ToDoubleFunction<Member> weight) {
         LoadSurvey survey = nodes.survey();
-        Heat heat = survey.tiles().getFirst();
+        TileLoad heat = survey.tiles().getFirst();
         ChildPlacement.Plan plan = new ChildPlacement.Plan(heat, SplitForecast.even(SIXTY, heat.bytes()));
         TileSplit split =
                 ChildPlacement.place(List.of(plan), nodes.map, survey, weight).getFirst();

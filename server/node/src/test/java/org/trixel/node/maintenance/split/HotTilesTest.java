@@ -8,7 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.trixel.catalog.placement.SplitSettings;
 import org.trixel.model.tile.Tile;
-import org.trixel.node.maintenance.split.HotTiles.Hot;
+import org.trixel.node.maintenance.split.HotTiles.HotTile;
 
 class HotTilesTest {
     private static final long MB = 1_000_000;
@@ -68,8 +68,8 @@ class HotTilesTest {
 
     private static List<Tile> hot(Surveys nodes) {
         return HotTiles.find(nodes.survey(), SplitSettings.DEFAULT).stream()
-                .map(Hot::heat)
-                .map(LoadSurvey.Heat::tile)
+                .map(HotTile::tileLoad)
+                .map(LoadSurvey.TileLoad::tile)
                 .toList();
     }
 }

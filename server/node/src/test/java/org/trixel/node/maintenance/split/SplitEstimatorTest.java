@@ -33,15 +33,16 @@ class SplitEstimatorTest {
             }
             default -> throw new UnsupportedOperationException(method.getName());
         });
-        SplitEstimateRequest request =
-                SplitEstimateRequest.newBuilder().setTile(ModelWire.encode(TILE)).build();
+        SplitEstimateRequest request = SplitEstimateRequest.newBuilder()
+                .setTile(ModelWire.encode(TILE))
+                .build();
         try (CpuScheduler cpu = new CpuScheduler(1)) {
             SplitEstimator splitEstimator =
                     new SplitEstimator(catalog, null, null, new PieceTaskRunner(cpu, ParentBudget.ofThisHeap(() -> 0)));
 
             TaskGroup.forEach(
                     IntStream.range(0, 4 * SplitEstimator.MAX_AT_ONCE).boxed().toList(),
-                    _ -> splitEstimator.weigh(request));
+                    _ -> splitEstimator.estimate(request));
         }
 
         assertThat(peak.get()).isBetween(1, SplitEstimator.MAX_AT_ONCE);

@@ -87,7 +87,7 @@ class SplitPolicyTest {
                 tile, BYTES, 10, Stream.generate(cells).limit(4096).toList());
         List<SplitForecast> forecasts =
                 SplitShape.possibleFor(tile).stream().map(sample::forecast).toList();
-        return SplitPolicy.best(forecasts, BYTES / timesSmaller).map(SplitForecast::splitShape);
+        return SplitPolicy.best(forecasts, BYTES / timesSmaller).map(SplitForecast::shape);
     }
 
     private Cell anywhere(Tile tile, Halo halo) {
