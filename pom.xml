@@ -20,6 +20,7 @@
     <module>testing/support</module>
     <module>core/mesh</module>
     <module>core/model</module>
+    <module>testing/fixtures</module>
     <module>core/job</module>
     <module>core/piece</module>
     <module>core/compute</module>
