@@ -79,14 +79,14 @@ public final class ChunkMerge {
         long bytesPerGroup = bytesPerGroup(job, plan);
         sparseGroups = new GroupTable(chunk, bytesPerGroup, this::grow);
         if (!chunk.isSparse()) {
-            MemoryAccount.current().raiseTo(MemoryUse.GROUPS, bytesPerGroup * GroupTable.mostGroups(chunk));
+            MemoryAccount.current().raiseTo(MemoryUse.GROUPS, bytesPerGroup * GroupTable.maxGroups(chunk));
         }
     }
 
     /** Takes a dense chunk's memory now rather than at its first use. Any thread may, while the first tiles are scanned. */
     public synchronized void makeRoom() {
         if (!hasRoom && !chunk.isSparse()) {
-            grow(GroupTable.mostGroups(chunk));
+            grow(GroupTable.maxGroups(chunk));
         }
         hasRoom = true;
     }
@@ -94,7 +94,7 @@ public final class ChunkMerge {
     /** What a merge and its blocks are expected to take. Sums of values that span over 2^100 take more. */
     public static long bytesNeeded(Job job, Chunk chunk) {
         StatePlan plan = new StatePlan(job.aggregates());
-        int groups = GroupTable.mostGroups(chunk);
+        int groups = GroupTable.maxGroups(chunk);
         long bytesPerGroup = bytesPerGroup(job, plan) + (chunk.isSparse() ? TABLE_BYTES_PER_GROUP : 0);
         return programBytes(job)
                 + groups * bytesPerGroup
@@ -135,23 +135,23 @@ public final class ChunkMerge {
         in.require(in.readUnsigned() == quantileQuery.pass());
         // Later passes scan the same cells again.
         (quantileQuery.isFirst() ? cellCounts : new CellCounts(job.joins().size())).merge(in);
-        int[] slots = sparseGroups.readSlots(in.readLength(), in);
-        checkOpen(slots);
+        int[] groupIndexes = sparseGroups.readGroupIndexes(in.readLength(), in);
+        checkOpen(groupIndexes);
         if (quantileQuery.isFirst()) {
-            moments.values().forEach(state -> state.merge(slots, in));
+            moments.values().forEach(state -> state.merge(groupIndexes, in));
         }
-        int bucketLimit = quantileQuery.bucketLimit(GroupTable.mostGroups(chunk), selections.size());
+        int bucketLimit = quantileQuery.bucketLimit(GroupTable.maxGroups(chunk), selections.size());
         for (QuantileSelection selection : selections) {
-            for (int slot : slots) {
-                selection.merge(slot, in, bucketLimit);
+            for (int groupIndex : groupIndexes) {
+                selection.merge(groupIndex, in, bucketLimit);
             }
         }
         in.require(in.isAtEnd());
     }
 
-    private void checkOpen(int[] slots) {
-        for (int i = 0; !finished.isEmpty() && i < slots.length; i++) {
-            checkState(!finished.get(slots[i]), "A partial came for a group that was already finished");
+    private void checkOpen(int[] groupIndexes) {
+        for (int i = 0; !finished.isEmpty() && i < groupIndexes.length; i++) {
+            checkState(!finished.get(groupIndexes[i]), "A partial came for a group that was already finished");
         }
     }
 
@@ -163,8 +163,8 @@ public final class ChunkMerge {
      * Parts of the chunk that may each be finished as soon as the tiles that touch it have been added. None, unless the
      * chunk is a large map that needs one pass.
      */
-    public List<Chunk> bands(int leastSpaceGroups) {
-        long count = Math.min(MAX_BANDS, chunk.spaceCount() / leastSpaceGroups);
+    public List<Chunk> bands(int minSpaceGroups) {
+        long count = Math.min(MAX_BANDS, chunk.spaceCount() / minSpaceGroups);
         if (count < 2 || !needsOnePass() || !(chunk.grouping().space() instanceof SpaceGroups.Degrees)) {
             return List.of();
         }
@@ -203,17 +203,17 @@ public final class ChunkMerge {
             selection.narrow();
         });
         MemoryAccount.current().release(MemoryUse.HISTOGRAMS);
-        int[] open = IntStream.range(0, slotCount())
-                .filter(slot -> selections.stream().anyMatch(selection -> selection.window(slot) != null))
+        int[] open = IntStream.range(0, groupCount())
+                .filter(groupIndex -> selections.stream().anyMatch(selection -> selection.keyRange(groupIndex) != null))
                 .toArray();
-        KeyRange[][] windows = selections.stream()
+        KeyRange[][] keyRanges = selections.stream()
                 .map(selection ->
-                        Arrays.stream(open).mapToObj(selection::window).toArray(KeyRange[]::new))
+                        Arrays.stream(open).mapToObj(selection::keyRange).toArray(KeyRange[]::new))
                 .toArray(KeyRange[][]::new);
         quantileQuery = new QuantileQuery(
                 quantileQuery.pass() + 1,
                 Arrays.stream(open).mapToLong(this::keyOf).toArray(),
-                windows);
+                keyRanges);
         return open.length > 0;
     }
 
@@ -231,20 +231,20 @@ public final class ChunkMerge {
                 .sorted()
                 .toArray();
         List<Supplier<ResultBlock>> blocks = new ArrayList<>();
-        for (int next = 0; next < slotCount(); next += groupsPerBlock) {
+        for (int next = 0; next < groupCount(); next += groupsPerBlock) {
             int from = next;
-            int to = Math.min(slotCount(), from + groupsPerBlock);
+            int to = Math.min(groupCount(), from + groupsPerBlock);
             blocks.add(() -> chunk.isSparse() ? sparseBlock(Arrays.copyOfRange(keys, from, to)) : denseBlock(from, to));
         }
         return blocks;
     }
 
     private ResultBlock denseBlock(int from, int to) {
-        int[] slots = new int[to - from];
-        for (int i = 0; i < slots.length; i++) {
-            slots[i] = from + i;
+        int[] groupIndexes = new int[to - from];
+        for (int i = 0; i < groupIndexes.length; i++) {
+            groupIndexes[i] = from + i;
         }
-        return new ResultBlock.Dense(chunk.firstGroup() + from, entriesOf(slots));
+        return new ResultBlock.Dense(chunk.firstGroup() + from, entriesOf(groupIndexes));
     }
 
     private ResultBlock sparseBlock(long[] keys) {
@@ -258,22 +258,22 @@ public final class ChunkMerge {
                 entriesOf(Arrays.stream(keys).mapToInt(sparseGroups::find).toArray()));
     }
 
-    private double[][] entriesOf(int[] slots) {
+    private double[][] entriesOf(int[] groupIndexes) {
         List<IntToDoubleFunction> selected = selections.stream()
                 .<IntToDoubleFunction>map(selection -> selection::answer)
                 .toList();
         List<IntToDoubleFunction> aggregates = job.aggregates().stream()
                 .map(aggregate -> plan.finisher(aggregate, moments, selected))
                 .toList();
-        return EntryEvaluator.evaluate(job.entries(), aggregates, slots);
+        return EntryEvaluator.evaluate(job.entries(), aggregates, groupIndexes);
     }
 
-    private int slotCount() {
-        return chunk.isSparse() ? sparseGroups.size() : GroupTable.mostGroups(chunk);
+    private int groupCount() {
+        return chunk.isSparse() ? sparseGroups.size() : GroupTable.maxGroups(chunk);
     }
 
-    private long keyOf(int slot) {
-        return chunk.isSparse() ? sparseGroups.key(slot) : slot;
+    private long keyOf(int groupIndex) {
+        return chunk.isSparse() ? sparseGroups.key(groupIndex) : groupIndex;
     }
 
     /** The chunk's driving cells. */

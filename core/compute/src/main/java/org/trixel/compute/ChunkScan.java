@@ -30,11 +30,11 @@ public final class ChunkScan {
     private final TileScanner scanner;
 
     /**
-     * @param question from {@link ChunkMerge#quantileQuery}
+     * @param query from {@link ChunkMerge#quantileQuery}
      * @param mayShareValues whether partials may hold cell values, which is so only if the merger is at this site
      */
-    public ChunkScan(Job job, Chunk chunk, byte[] question, boolean mayShareValues) {
-        this(job, new ScanState(job, chunk, question, mayShareValues), ChunkScan::fastestScanner);
+    public ChunkScan(Job job, Chunk chunk, byte[] query, boolean mayShareValues) {
+        this(job, new ScanState(job, chunk, query, mayShareValues), ChunkScan::fastestScanner);
     }
 
     ChunkScan(Job job, ScanState state, BiFunction<Job, ScanState, TileScanner> scanners) {

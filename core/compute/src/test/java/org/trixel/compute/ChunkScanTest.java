@@ -65,8 +65,8 @@ class ChunkScanTest {
             return new ChunkScan(job, chunk, new byte[0], false);
         }
 
-        Partial scan(byte[] question, boolean mayShareValues) {
-            ChunkScan scan = new ChunkScan(job, chunk, question, mayShareValues);
+        Partial scan(byte[] query, boolean mayShareValues) {
+            ChunkScan scan = new ChunkScan(job, chunk, query, mayShareValues);
             tiles.forEach(scan::add);
             return scan.drain();
         }
@@ -83,7 +83,7 @@ class ChunkScanTest {
     }
 
     @Test
-    void aMuchFinerPartnerIsMatchedWindowByWindow() {
+    void aMuchFinerPartnerIsMatchedSectionBySection() {
         Map<String, Archive> archives = Map.of(
                 "d", square("d", 70, 200_000, _ -> random.nextInt(3)),
                 "p", square("p", 700, 17_000, _ -> random.nextGaussian()));
@@ -206,7 +206,7 @@ class ChunkScanTest {
         Partial first = setting.scan(merge.quantileQuery(), false);
         merge.add(first);
         assertThat(merge.nextPass()).isTrue();
-        assertThatThrownBy(() -> merge.add(first)).hasMessageContaining("damaged");
+        assertThatThrownBy(() -> merge.add(first)).hasMessageContaining("corrupt");
         Partial second = setting.scan(merge.quantileQuery(), false);
         merge.add(second);
         merge.add(second);
@@ -232,7 +232,7 @@ class ChunkScanTest {
         for (int length = 0; length < whole.length; length++) {
             byte[] cut = Arrays.copyOf(whole, length);
             assertThatThrownBy(() -> new ChunkMerge(setting.job(), setting.chunk()).add(cut))
-                    .hasMessageContaining("damaged");
+                    .hasMessageContaining("corrupt");
         }
     }
 }

@@ -29,7 +29,7 @@ class DenseTotalsTest {
 
     enum Kind {
         /** The first step fixes a window of 128 K around 280 K. The others fill its very top, low bits and all. */
-        TOP_OF_THE_WINDOW,
+        TOP_OF_THE_RANGE,
         /** Leaves its window at either end, and crosses 256, where the quantum changes. */
         DRIFTING,
         NEGATIVE_HUNDREDTHS,
@@ -100,7 +100,7 @@ class DenseTotalsTest {
 
     private static double value(Kind kind, int step, Random random) {
         return switch (kind) {
-            case TOP_OF_THE_WINDOW -> (step == 0 ? 280 : 344) - random.nextInt(1, 4) * 0x1p-15;
+            case TOP_OF_THE_RANGE -> (step == 0 ? 280 : 344) - random.nextInt(1, 4) * 0x1p-15;
             case DRIFTING -> (float) (260 + 150 * Math.sin(step / 5.0) + 9 * random.nextDouble());
             case NEGATIVE_HUNDREDTHS -> (float) (random.nextInt(-400, -100) * 0.01);
             case PACKED -> random.nextInt(50) == 0 ? Double.NaN : random.nextInt(-30_000, 30_000);

@@ -72,7 +72,7 @@ class MatchersTest {
 
     /** The same cut each time, so that matches are found kept unless their key tells the questions apart. */
     @Property(tries = 15)
-    void keptMatchesServeOnlyTheirOwnQuestion(@ForAll Random random) {
+    void cachedMatchesServeOnlyTheirOwnJoin(@ForAll Random random) {
         long seed = random.nextLong();
         RandomJoins.Case drawn = new RandomJoins(random).drawNearTies(40);
         Archive.Field scan = drawn.archives().get("b").fields().getFirst();
@@ -132,7 +132,7 @@ class MatchersTest {
                         ? partner
                         : new Archive(widened, partner.fields()))
                 .cut(tiling, random);
-        BruteForceJoin twin = new BruteForceJoin(join, partner);
+        BruteForceJoin oracle = new BruteForceJoin(join, partner);
         double share = (double) MAX_CHECKED
                 / drawn.archives().get("a").fields().stream()
                         .mapToInt(field -> field.latitudes().length)
@@ -143,7 +143,7 @@ class MatchersTest {
             for (Patch driver : input.driving()) {
                 JoinMatcher.Partners found = matcher.partnersOf(driver);
                 for (int step = 0; step < driver.stepCount(); step++) {
-                    compare(job, driver, step, found, twin, () -> random.nextDouble() < share);
+                    compare(job, driver, step, found, oracle, () -> random.nextDouble() < share);
                 }
             }
             SwathMaps.check(job, input, matcher);
@@ -156,7 +156,7 @@ class MatchersTest {
             Patch driver,
             int step,
             JoinMatcher.Partners found,
-            BruteForceJoin twin,
+            BruteForceJoin oracle,
             BooleanSupplier isSampled) {
         int[] layers = job.joins().getFirst().layers();
         int[] cells = IntStream.range(0, driver.cellCount())
@@ -171,14 +171,14 @@ class MatchersTest {
         int unmatched = 0;
         for (int i : sample) {
             List<BruteForceJoin.Cell> partners =
-                    twin.partners(driver.latitude(cells[i]), driver.longitude(cells[i]), driver.time(step, cells[i]));
+                    oracle.partners(driver.latitude(cells[i]), driver.longitude(cells[i]), driver.time(step, cells[i]));
             unmatched += partners.isEmpty() ? 1 : 0;
             for (int k = 0; k < layers.length; k++) {
                 assertThat(Double.valueOf(values[k][i]))
                         .as(
                                 "%s at %s, %s",
                                 job.layout(0).jobText(), driver.latitude(cells[i]), driver.longitude(cells[i]))
-                        .isEqualTo(Double.valueOf(twin.value(partners, layers[k])));
+                        .isEqualTo(Double.valueOf(oracle.value(partners, layers[k])));
             }
         }
         assertThat(found.gather(step, Arrays.stream(sample).map(i -> cells[i]).toArray(), sample.length, values))

@@ -23,8 +23,8 @@ class RandomJobsTest {
 
     private static final Map<String, ShuffledRun.Scans> SCANS = ImmutableMap.of(
             "plain",
-            (job, chunk, question, mayShare) ->
-                    new ChunkScan(job, new ScanState(job, chunk, question, mayShare), PlainScanner::new),
+            (job, chunk, query, mayShare) ->
+                    new ChunkScan(job, new ScanState(job, chunk, query, mayShare), PlainScanner::new),
             "fastest",
             ChunkScan::new);
 

@@ -22,7 +22,7 @@ final class ShuffledRun {
     private static final int GROUPS_PER_BLOCK = 777;
 
     interface Scans {
-        ChunkScan start(Job job, Chunk chunk, byte[] question, boolean mayShareValues);
+        ChunkScan start(Job job, Chunk chunk, byte[] query, boolean mayShareValues);
     }
 
     private final Job job;
@@ -70,9 +70,9 @@ final class ShuffledRun {
         }
     }
 
-    private List<Partial> scan(Chunk chunk, List<TileInput> tiles, byte[] question) {
-        ChunkScan near = scans.start(job, chunk, question, true);
-        ChunkScan far = scans.start(job, chunk, question, false);
+    private List<Partial> scan(Chunk chunk, List<TileInput> tiles, byte[] query) {
+        ChunkScan near = scans.start(job, chunk, query, true);
+        ChunkScan far = scans.start(job, chunk, query, false);
         List<Partial> partials = new ArrayList<>();
         double shareNear = random.nextInt(3) / 2.0;
         Collections.shuffle(tiles, random);

@@ -53,7 +53,7 @@ final class SwathMaps {
             return;
         }
         NearestMaps maps = new NearestMaps(join, millimetres, input.partners().get(join.alias()));
-        BruteForceNearest sweep = new BruteForceNearest((TimeEligibility.Within) join.eligibility(), millimetres);
+        BruteForceNearest bruteForce = new BruteForceNearest((TimeEligibility.Within) join.eligibility(), millimetres);
         PointBuffer points = new PointBuffer();
         for (Patch patch : input.driving()) {
             PointPatch driver = (PointPatch) patch;
@@ -63,7 +63,7 @@ final class SwathMaps {
                 SwathMaps comparison = new SwathMaps(job, driver, near, plain);
                 Optional.ofNullable(maps.mapOf(driver, points, near)).ifPresent(comparison::check);
                 if (!near.isEmpty()) {
-                    Optional.ofNullable(sweep.search(
+                    Optional.ofNullable(bruteForce.search(
                                     driver, points, near, maps.patches().eligible(driver)))
                             .ifPresent(comparison::check);
                 }

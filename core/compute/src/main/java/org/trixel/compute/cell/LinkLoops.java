@@ -8,7 +8,7 @@ import org.trixel.piece.simd.VectorKernels;
 /** Carries a partner's bitmap over to the driver's cells. This is the plain way, and {@link VectorLinkLoops} is its twin. */
 class LinkLoops {
     static final VectorKernels<LinkLoops> KERNELS =
-            new VectorKernels<>(new LinkLoops(), () -> new VectorLinkLoops(), LinkLoops::rehearsal);
+            new VectorKernels<>(new LinkLoops(), () -> new VectorLinkLoops(), LinkLoops::warmUp);
 
     /**
      * Gives each of a link's cells its partner's bit, at each step from one on.
@@ -27,7 +27,7 @@ class LinkLoops {
         }
     }
 
-    private static Runnable rehearsal(LinkLoops loops) {
+    private static Runnable warmUp(LinkLoops loops) {
         long[][] partners = new long[GridPatch.MAX_STEPS][GridPatch.ROWS];
         long[] bitmaps = new long[GridPatch.MAX_STEPS * GridPatch.ROWS];
         CellLink[] links = IntStream.of(1, 4, 5, 20)

@@ -14,14 +14,14 @@ public final class CellStrips {
     public static final int LIST_LENGTH = GridPatch.MAX_CELLS + 16;
 
     static final int WIDTH = 16;
-    static final int MOST = GridPatch.MAX_CELLS / WIDTH;
+    static final int MAX_STRIPS = GridPatch.MAX_CELLS / WIDTH;
     /** So many rows have 64 strips. */
     static final int ROWS_IN_A_WORD = Long.SIZE * WIDTH / GridPatch.COLUMNS;
 
     /** Of each one's first cell. */
-    final int[] places = new int[MOST];
+    final int[] places = new int[MAX_STRIPS];
     /** A bit for each kept cell. */
-    final int[] masks = new int[MOST];
+    final int[] masks = new int[MAX_STRIPS];
 
     int count;
 

@@ -12,7 +12,7 @@ record MantissaRange(double quantum, long first, float scale, float addend) {
     private static final int SIZE = 1 << 23;
     private static final double MIN_RESULT = 0x1p17;
     private static final double RESULT_QUANTUM = MIN_RESULT / SIZE;
-    private static final double FARTHEST_FIRST = 0x1p30;
+    private static final double MAX_FIRST = 0x1p30;
 
     /** One that holds some multiples of a power of two, with as much room again on either side, if there is any. */
     static Optional<MantissaRange> around(double least, double greatest, double divisor) {
@@ -23,7 +23,7 @@ record MantissaRange(double quantum, long first, float scale, float addend) {
         double addend = MIN_RESULT - first * RESULT_QUANTUM;
         boolean suits = 3 * spread < SIZE * quantum
                 && quantum >= Float.MIN_NORMAL
-                && Math.abs(first) < FARTHEST_FIRST
+                && Math.abs(first) < MAX_FIRST
                 && addend == (float) addend;
         return suits
                 ? Optional.of(

@@ -49,17 +49,17 @@ final class NarrowBins {
     }
 
     /** How many steps' totals may be added at once. */
-    int mostSteps() {
-        return mostTerms() / bands.tallest;
+    int maxSteps() {
+        return maxTerms() / bands.tallest;
     }
 
-    private int mostTerms() {
+    private int maxTerms() {
         return state.needsSquares() ? MAX_TERMS / 2 : MAX_TERMS;
     }
 
     /** Adds totals by rank among some cells. */
     void add(MantissaRange mantissaRange, int[][] totals, long[] cells, int steps) {
-        if (terms + steps * bands.tallest > mostTerms()) {
+        if (terms + steps * bands.tallest > maxTerms()) {
             drain(mantissaRange);
         }
         terms += steps * bands.tallest;
@@ -78,7 +78,7 @@ final class NarrowBins {
             return;
         }
         int found = listRuns(mantissaRange);
-        router.withSlots(places, found, slots -> addRuns(mantissaRange, slots, found));
+        router.withGroupIndexes(places, found, groupIndexes -> addRuns(mantissaRange, groupIndexes, found));
         for (int[] part : parts) {
             Arrays.fill(part, 0, Math.min(part.length, bands.bins()), 0);
         }
@@ -106,18 +106,18 @@ final class NarrowBins {
         return found;
     }
 
-    private void addRuns(MantissaRange mantissaRange, int[] slots, int found) {
-        state.addCounts(slots, runCounts, found);
+    private void addRuns(MantissaRange mantissaRange, int[] groupIndexes, int found) {
+        state.addCounts(groupIndexes, runCounts, found);
         if (state.needsSums()) {
-            state.addSums(slots, runSums, found);
+            state.addSums(groupIndexes, runSums, found);
         }
         if (state.needsSquares()) {
-            addSquares(mantissaRange, slots, found);
+            addSquares(mantissaRange, groupIndexes, found);
         }
         for (int i = 0; state.needsExtremes() && i < found; i++) {
-            if (slots[i] != Moments.NO_SLOT) {
+            if (groupIndexes[i] != Moments.NO_GROUP) {
                 state.addExtremes(
-                        slots[i],
+                        groupIndexes[i],
                         mantissaRange.valueOf(greatest(COMPLEMENT, runs[i]) ^ NarrowStep.MANTISSA),
                         mantissaRange.valueOf(greatest(GREATEST, runs[i])));
             }
@@ -125,7 +125,7 @@ final class NarrowBins {
     }
 
     /** The sum of {@code (first + m)^2} has up to 76 bits, and is given as two doubles. */
-    private void addSquares(MantissaRange mantissaRange, int[] slots, int found) {
+    private void addSquares(MantissaRange mantissaRange, int[] groupIndexes, int found) {
         double[] highs = new double[found];
         double[] lows = new double[found];
         double unit = mantissaRange.quantum() * mantissaRange.quantum();
@@ -141,8 +141,8 @@ final class NarrowBins {
             highs[i] = Math.scalb((double) (productTop + (squares >> LOW_HALF)), LOW_HALF) * unit;
             lows[i] = (double) ((product & lowBits) + (squares & lowBits)) * unit;
         }
-        state.addSquares(slots, highs, found);
-        state.addSquares(slots, lows, found);
+        state.addSquares(groupIndexes, highs, found);
+        state.addSquares(groupIndexes, lows, found);
     }
 
     private long sum(int part, int run) {

@@ -28,7 +28,7 @@ public final class NarrowTotals {
 
     private MantissaRange mantissaRange = MantissaRange.NONE;
     private int steps;
-    private int mostSteps;
+    private int maxSteps;
 
     public NarrowTotals(Moments state, GroupRouter router, RowBands bands) {
         this.state = state;
@@ -44,13 +44,13 @@ public final class NarrowTotals {
             return false;
         }
         long[] nonZero = layer.nonZero(at);
-        if (steps == mostSteps || !Arrays.equals(nonZero, cells)) {
+        if (steps == maxSteps || !Arrays.equals(nonZero, cells)) {
             fold();
             System.arraycopy(nonZero, 0, cells, 0, cells.length);
             step.count = BitStreams.count(cells);
         }
         if (steps++ == 0) {
-            mostSteps = Math.min(MAX_STEPS, bins.mostSteps());
+            maxSteps = Math.min(MAX_STEPS, bins.maxSteps());
         }
         if (step.count == GridPatch.MAX_CELLS) {
             System.arraycopy(kept, 0, step.kept, 0, kept.length);

@@ -10,7 +10,7 @@ import org.trixel.piece.simd.VectorKernels;
  */
 class RankLoops {
     static final VectorKernels<RankLoops> KERNELS =
-            new VectorKernels<>(new RankLoops(), () -> new VectorRankLoops(), RankLoops::rehearsal);
+            new VectorKernels<>(new RankLoops(), () -> new VectorRankLoops(), RankLoops::warmUp);
 
     static final int LENGTH = GridPatch.MAX_CELLS + Long.SIZE;
     static final int SUM_BITS = 27;
@@ -71,7 +71,7 @@ class RankLoops {
         }
     }
 
-    private static Runnable rehearsal(RankLoops loops) {
+    private static Runnable warmUp(RankLoops loops) {
         NarrowStep step = new NarrowStep();
         Arrays.fill(step.kept, 2, 7, -2);
         step.count = 500;

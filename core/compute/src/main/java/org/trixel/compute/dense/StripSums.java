@@ -19,7 +19,7 @@ final class StripSums {
 
     private final CellStrips strips;
     private final RowBands bands;
-    final int[] taken = new int[CellStrips.MOST];
+    final int[] taken = new int[CellStrips.MAX_STRIPS];
 
     StripSums(CellStrips strips, RowBands bands) {
         this.strips = strips;

@@ -18,7 +18,7 @@ public final class StripTotals {
     private static final double FLOOR_FOR_SQUARES = 0x1p-11;
 
     /** Keeps squares and their errors well within the range of float64. */
-    private static final int WIDEST_EXPONENT = 400;
+    private static final int MAX_EXPONENT = 400;
 
     private static final int TOLERATED_SHARE = 16;
 
@@ -114,11 +114,11 @@ public final class StripTotals {
 
     /** With room for later values to be a few times larger than these. */
     private void aim(double[] values) {
-        int largest = -WIDEST_EXPONENT;
+        int largest = -MAX_EXPONENT;
         for (int strip = 0; strip < strips.count; strip++) {
             for (int bits = strips.masks[strip]; bits != 0; bits &= bits - 1) {
                 int exponent = Math.getExponent(values[strip * CellStrips.WIDTH + Integer.numberOfTrailingZeros(bits)]);
-                largest = Math.max(largest, exponent > WIDEST_EXPONENT ? largest : exponent);
+                largest = Math.max(largest, exponent > MAX_EXPONENT ? largest : exponent);
             }
         }
         double wanted = Math.scalb(1.0, largest + 3);
@@ -134,7 +134,7 @@ public final class StripTotals {
             return;
         }
         int found = listRuns();
-        router.withSlots(scratch.places, found, slots -> addRuns(slots, found));
+        router.withGroupIndexes(scratch.places, found, groupIndexes -> addRuns(groupIndexes, found));
         int bins = bands.bins();
         for (double[] totals : List.of(counts, sums.high(), sums.low(), squares.high(), squares.low())) {
             Arrays.fill(totals, 0, Math.min(bins, totals.length), 0);
@@ -164,22 +164,22 @@ public final class StripTotals {
         return found;
     }
 
-    private void addRuns(int[] slots, int found) {
-        state.addCounts(slots, scratch.counts, found);
+    private void addRuns(int[] groupIndexes, int found) {
+        state.addCounts(groupIndexes, scratch.counts, found);
         if (state.needsSums()) {
-            state.addSums(slots, totals(sums.high(), found), found);
-            state.addSums(slots, totals(sums.low(), found), found);
+            state.addSums(groupIndexes, totals(sums.high(), found), found);
+            state.addSums(groupIndexes, totals(sums.low(), found), found);
         }
         if (state.needsSquares()) {
-            state.addSquares(slots, totals(squares.high(), found), found);
-            state.addSquares(slots, totals(squares.low(), found), found);
+            state.addSquares(groupIndexes, totals(squares.high(), found), found);
+            state.addSquares(groupIndexes, totals(squares.low(), found), found);
         }
         if (hasErrors) {
-            state.addSquares(slots, totals(errors.high(), found), found);
-            state.addSquares(slots, totals(errors.low(), found), found);
+            state.addSquares(groupIndexes, totals(errors.high(), found), found);
+            state.addSquares(groupIndexes, totals(errors.low(), found), found);
         }
         for (int i = 0; state.needsExtremes() && i < found; i++) {
-            addExtremes(slots[i], scratch.runs[i]);
+            addExtremes(groupIndexes[i], scratch.runs[i]);
         }
     }
 
@@ -198,15 +198,15 @@ public final class StripTotals {
         return total;
     }
 
-    private void addExtremes(int slot, int run) {
+    private void addExtremes(int groupIndex, int run) {
         double least = Double.POSITIVE_INFINITY;
         double greatest = Double.NEGATIVE_INFINITY;
         for (int bin = bands.runStarts[run], end = bands.runEnds[run]; bin < end; bin++) {
             least = Math.min(least, minima[bin]);
             greatest = Math.max(greatest, maxima[bin]);
         }
-        if (slot != Moments.NO_SLOT) {
-            state.addExtremes(slot, least, greatest);
+        if (groupIndex != Moments.NO_GROUP) {
+            state.addExtremes(groupIndex, least, greatest);
         }
     }
 }

@@ -14,16 +14,16 @@ public final class EntryEvaluator {
      *
      * @param aggregates for each of the job's aggregates, its value by slot
      */
-    public static double[][] evaluate(List<ComputeEntry> entries, List<IntToDoubleFunction> aggregates, int[] slots) {
+    public static double[][] evaluate(List<ComputeEntry> entries, List<IntToDoubleFunction> aggregates, int[] groupIndexes) {
         ExpressionProgram program = ExpressionProgram.of(
                 entries.stream().map(ComputeEntry::expression).toList());
-        double[][] values = new double[entries.size()][slots.length];
-        for (int first = 0; first < slots.length; first += ExpressionProgram.LENGTH) {
-            int count = Math.min(ExpressionProgram.LENGTH, slots.length - first);
+        double[][] values = new double[entries.size()][groupIndexes.length];
+        for (int first = 0; first < groupIndexes.length; first += ExpressionProgram.LENGTH) {
+            int count = Math.min(ExpressionProgram.LENGTH, groupIndexes.length - first);
             for (ExpressionProgram.Input input : program.inputs()) {
                 IntToDoubleFunction aggregate = aggregates.get(((Expression.Aggregated) input.expression()).index());
                 for (int i = 0; i < count; i++) {
-                    input.values()[i] = aggregate.applyAsDouble(slots[first + i]);
+                    input.values()[i] = aggregate.applyAsDouble(groupIndexes[first + i]);
                 }
             }
             program.run(count);

@@ -6,7 +6,7 @@ import org.trixel.piece.simd.VectorKernels;
 /** The loops of {@link RowBitmaps} that every frame needs. This is the plain way, and {@link VectorRowLoops} is its twin. */
 class RowLoops {
     static final VectorKernels<RowLoops> KERNELS =
-            new VectorKernels<>(new RowLoops(), () -> new VectorRowLoops(), RowLoops::rehearsal);
+            new VectorKernels<>(new RowLoops(), () -> new VectorRowLoops(), RowLoops::warmUp);
 
     boolean isEmpty(long[] cells) {
         long any = 0;
@@ -87,7 +87,7 @@ class RowLoops {
         }
     }
 
-    private static Runnable rehearsal(RowLoops loops) {
+    private static Runnable warmUp(RowLoops loops) {
         long[] cells = new long[GridPatch.ROWS];
         long[] many = new long[GridPatch.MAX_STEPS * GridPatch.ROWS];
         return () -> {

@@ -6,7 +6,7 @@ import java.math.BigInteger;
 record DyadicRational(BigInteger mantissa, int exponent) {
     static final DyadicRational ZERO = new DyadicRational(BigInteger.ZERO, 0);
     /** The exponent of the least float64. */
-    static final int LEAST_EXPONENT = -1074;
+    static final int MIN_EXPONENT = -1074;
 
     static DyadicRational of(double value) {
         if (value == 0) {
@@ -26,7 +26,7 @@ record DyadicRational(BigInteger mantissa, int exponent) {
     }
 
     static int exponentOf(double value) {
-        return Math.max(Math.getExponent(value) - 52, LEAST_EXPONENT);
+        return Math.max(Math.getExponent(value) - 52, MIN_EXPONENT);
     }
 
     DyadicRational plus(DyadicRational other) {
@@ -49,7 +49,7 @@ record DyadicRational(BigInteger mantissa, int exponent) {
     /** The nearest float64, ties to even; infinite if it is too large. */
     double round() {
         BigInteger magnitude = mantissa.abs();
-        int dropped = Math.max(magnitude.bitLength() - Double.PRECISION, LEAST_EXPONENT - exponent);
+        int dropped = Math.max(magnitude.bitLength() - Double.PRECISION, MIN_EXPONENT - exponent);
         if (dropped <= 0) {
             return Math.scalb((double) mantissa.longValueExact(), exponent);
         }

@@ -15,7 +15,7 @@ final class WideSum {
     /** An addition moves a digit by at most 2^32, so this many cannot overflow a long. */
     private static final int ADDITIONS_BETWEEN_CARRIES = 1 << 29;
     /** No sum of up to 2^63 squares has a digit further than this from the units. */
-    private static final int FARTHEST_DIGIT = 80;
+    private static final int MAX_DIGIT = 80;
 
     private long[] digits = {};
     /** {@code digits[i]} counts in units of {@code 2^(32 * (firstDigit + i))}. */
@@ -116,7 +116,7 @@ final class WideSum {
     void merge(WireReader in) {
         long first = in.readSigned();
         int length = in.readLength();
-        in.require(first >= -FARTHEST_DIGIT && first <= FARTHEST_DIGIT - length);
+        in.require(first >= -MAX_DIGIT && first <= MAX_DIGIT - length);
         for (int i = 0; i < length; i++) {
             add(in.readSigned(), (int) (first + i) * DIGIT_BITS);
         }

@@ -82,11 +82,11 @@ final class ColumnTotals {
 
     private void drain(CellClasses classes) {
         int classCount = counts.drain(classes, places, times);
-        router.withSlots(places, classCount, slots -> state.addCounts(slots, times, classCount));
+        router.withGroupIndexes(places, classCount, groupIndexes -> state.addCounts(groupIndexes, times, classCount));
         if (reach > 0) {
             int count =
                     reach * GridPatch.COLUMNS <= quantum * MAX_QUANTA ? addClasses(classes, classCount) : listColumns();
-            router.withSlots(places, count, slots -> state.addSums(slots, totals, count));
+            router.withGroupIndexes(places, count, groupIndexes -> state.addSums(groupIndexes, totals, count));
         }
         reach = 0;
         quantum = Double.POSITIVE_INFINITY;

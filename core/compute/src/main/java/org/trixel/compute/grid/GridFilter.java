@@ -22,7 +22,7 @@ interface GridFilter {
 
     /** Writes the cells of the window in hand that pass, and returns whether there are any. */
     default boolean select(GridStep at, long[] cells) {
-        System.arraycopy(at.window(), 0, cells, 0, cells.length);
+        System.arraycopy(at.section(), 0, cells, 0, cells.length);
         narrow(at, cells);
         return !RowBitmaps.isEmpty(cells);
     }

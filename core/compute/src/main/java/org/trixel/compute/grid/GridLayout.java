@@ -21,7 +21,7 @@ import org.trixel.piece.GridPatch;
 
 /** All that depends only on where the cells of a grid patch lie. Patches with the same {@link PatchFootprint} share it. */
 final class GridLayout {
-    private static final int BLOCKS_ALONG_A_WINDOW = 4;
+    private static final int BLOCKS_ALONG_A_SECTION = 4;
 
     private final int[] latitudes;
     private final int[] longitudes;
@@ -29,7 +29,7 @@ final class GridLayout {
     private final PositionalValues byRow;
     private final PositionalValues byPlace;
     private final RowMap[] rowMaps;
-    private final List<long[]> windows;
+    private final List<long[]> sections;
     private final long bytesAllowed;
 
     private final Map<Expression, double[]> positionalValues = new IdentityHashMap<>(2);
@@ -48,12 +48,12 @@ final class GridLayout {
         Arrays.setAll(
                 rowMaps,
                 join -> new RowMap(rows.partners().get(join), columns.partners().get(join), placement.inChunk()));
-        windows = findWindows();
+        sections = findSections();
         LocalGroups localGroups = placement.localGroups();
         long bytesPerPlace =
                 (long) Integer.BYTES * localGroups.sheets().size() + (long) Double.BYTES * programs.count();
         bytesAllowed = 2048L * (1 + rowMaps.length)
-                + (long) Long.BYTES * (localGroups.groups().length + GridPatch.ROWS * windows.size())
+                + (long) Long.BYTES * (localGroups.groups().length + GridPatch.ROWS * sections.size())
                 + GridPatch.MAX_CELLS * bytesPerPlace;
     }
 
@@ -68,21 +68,21 @@ final class GridLayout {
      * Row bitmaps, none empty, that share out the cells in the chunk. There is only one, unless a partner is so much finer that
      * its blocks under the whole patch could not stay in memory from one step to the next.
      */
-    List<long[]> windows() {
-        return windows;
+    List<long[]> sections() {
+        return sections;
     }
 
-    private List<long[]> findWindows() {
+    private List<long[]> findSections() {
         int height = Math.ceilDiv(GridPatch.ROWS, partsFor(RowMap::blocksDown));
         int width = Math.ceilDiv(GridPatch.COLUMNS, partsFor(RowMap::blocksAcross));
         List<long[]> found = new ArrayList<>();
         for (int top = 0; top < GridPatch.ROWS; top += height) {
             for (int left = 0; left < GridPatch.COLUMNS; left += width) {
-                long[] window = new long[GridPatch.ROWS];
+                long[] section = new long[GridPatch.ROWS];
                 for (int row = top; row < Math.min(top + height, GridPatch.ROWS); row++) {
-                    window[row] = placement.inChunk()[row] & (-1L >>> -width) << left;
+                    section[row] = placement.inChunk()[row] & (-1L >>> -width) << left;
                 }
-                found.add(window);
+                found.add(section);
             }
         }
         found.removeIf(RowBitmaps::isEmpty);
@@ -90,15 +90,15 @@ final class GridLayout {
     }
 
     private int partsFor(ToIntFunction<RowMap> blocks) {
-        int most = 1;
+        int max = 1;
         for (RowMap map : rowMaps) {
-            most = Math.max(most, blocks.applyAsInt(map));
+            max = Math.max(max, blocks.applyAsInt(map));
         }
-        return Math.ceilDiv(most, BLOCKS_ALONG_A_WINDOW);
+        return Math.ceilDiv(max, BLOCKS_ALONG_A_SECTION);
     }
 
     /** By place. */
-    LocalGroups members() {
+    LocalGroups localGroups() {
         return placement.localGroups();
     }
 

@@ -40,7 +40,7 @@ record GridPlacement(long[] inChunk, LocalGroups localGroups, int bandStarts, lo
         long runStarts = lattice.across().starts();
         long[] groups = new long[1 + Integer.bitCount(bandStarts) * Long.bitCount(runStarts)];
         long[] inChunk = new long[GridPatch.ROWS];
-        for (int bands = bandStarts, member = 1; bands != 0; bands &= bands - 1) {
+        for (int bands = bandStarts, localGroup = 1; bands != 0; bands &= bands - 1) {
             int first = Integer.numberOfTrailingZeros(bands);
             int end = Integer.numberOfTrailingZeros(bands & bands - 1);
             int groupRow = lattice.down().indexes()[first];
@@ -54,7 +54,7 @@ record GridPlacement(long[] inChunk, LocalGroups localGroups, int bandStarts, lo
                 int groupColumn = lattice.across().indexes()[Long.numberOfTrailingZeros(runs)];
                 long group = (long) groupRow * groupsInARow + groupColumn;
                 boolean isMet = (run & inBand) != 0 && groupColumn != RectangleAxes.OUTSIDE && chunk.holdsSpace(group);
-                groups[member++] = isMet ? group : PatchPlacement.OUTSIDE;
+                groups[localGroup++] = isMet ? group : PatchPlacement.OUTSIDE;
                 columns |= isMet ? run : 0;
             }
             for (int row = first; row < end; row++) {
@@ -72,7 +72,7 @@ record GridPlacement(long[] inChunk, LocalGroups localGroups, int bandStarts, lo
         Arrays.setAll(centres.latitudes(), cell -> latitudes[places[cell] / GridPatch.COLUMNS]);
         Arrays.setAll(centres.longitudes(), cell -> longitudes[places[cell] % GridPatch.COLUMNS]);
         PatchPlacement placement = PatchPlacement.of(chunk, centres);
-        LocalGroups byCell = placement.members();
+        LocalGroups byCell = placement.localGroups();
         long[] inChunk = new long[GridPatch.ROWS];
         for (int cell : placement.cells()) {
             inChunk[places[cell] / GridPatch.COLUMNS] |= 1L << places[cell];

@@ -102,8 +102,8 @@ public final class GridScanner implements TileScanner {
     /** Patches of one footprint are taken in order of time, so that a period ingested an hour at a time is flushed once. */
     private void scan(GridLayout layout, List<Patch> stack, List<PartnerGrid> partners) {
         stack.sort(Comparator.comparingLong(patch -> patch.times().start()));
-        for (long[] window : layout.windows()) {
-            at.enter(layout, window, partners);
+        for (long[] section : layout.sections()) {
+            at.enter(layout, section, partners);
             for (Patch patch : stack) {
                 YieldPoint.offer();
                 scan(
@@ -139,7 +139,7 @@ public final class GridScanner implements TileScanner {
             for (GridCollector collector : collectors) {
                 collector.flush(at.layout());
             }
-            router.enter(at.layout().members(), next);
+            router.enter(at.layout().localGroups(), next);
             period = next;
         }
     }

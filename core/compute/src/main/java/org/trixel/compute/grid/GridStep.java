@@ -22,7 +22,7 @@ final class GridStep {
     private final int[] cellsOutside;
     private List<PartnerGrid> partners = List.of();
     private GridLayout layout;
-    private long[] window;
+    private long[] section;
     private Patch patch;
     private StepMatches stepMatches;
     private long patchNumber;
@@ -36,12 +36,12 @@ final class GridStep {
     }
 
     /** Turns to some of a layout's cells in the chunk. */
-    void enter(GridLayout layout, long[] window, List<PartnerGrid> partners) {
+    void enter(GridLayout layout, long[] section, List<PartnerGrid> partners) {
         this.layout = layout;
         this.partners = partners;
-        this.window = window;
-        cellCount = RowBitmaps.count(window);
-        Arrays.setAll(cellsOutside, join -> layout.rowMap(join).countOutside(window));
+        this.section = section;
+        cellCount = RowBitmaps.count(section);
+        Arrays.setAll(cellsOutside, join -> layout.rowMap(join).countOutside(section));
     }
 
     void enter(Patch patch, StepMatches stepMatches) {
@@ -55,8 +55,8 @@ final class GridStep {
         return patchNumber;
     }
 
-    long[] window() {
-        return window;
+    long[] section() {
+        return section;
     }
 
     int step() {
@@ -92,7 +92,7 @@ final class GridStep {
     /** Writes a row bitmap for this step and each later one: the window's cells whose partners pass a test. */
     void findPassing(int join, LayerCondition test, long[] bitmaps) {
         layout.rowMap(join)
-                .findPassing(partners.get(join), stepMatches.partnerSteps()[join], step, test, window, bitmaps);
+                .findPassing(partners.get(join), stepMatches.partnerSteps()[join], step, test, section, bitmaps);
     }
 
     /** Returns false if the partner's values for a row bitmap cannot be had so, but must be gathered. */

@@ -25,7 +25,7 @@ final class PartnerFilter implements GridFilter {
 
     @Override
     public boolean select(GridStep at, long[] cells) {
-        return select(at, at.window(), cells);
+        return select(at, at.section(), cells);
     }
 
     private boolean select(GridStep at, long[] cells, long[] selected) {

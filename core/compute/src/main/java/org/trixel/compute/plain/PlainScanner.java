@@ -95,7 +95,7 @@ public final class PlainScanner implements TileScanner {
                         patch,
                         new Prepared(
                                 placement.cells(),
-                                placement.members(),
+                                placement.localGroups(),
                                 new PositionalValues(positionalPrograms, () -> centres),
                                 matchers.get().stream()
                                         .map(matcher -> matcher.partnersOf(patch))

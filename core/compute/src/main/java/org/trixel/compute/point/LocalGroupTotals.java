@@ -30,7 +30,7 @@ final class LocalGroupTotals {
     private final long[] totals = new long[Patch.MAX_CELLS];
     private final long[] counts = new long[Patch.MAX_CELLS];
     private final double[] sums = new double[Patch.MAX_CELLS];
-    private final int[] members = new int[Patch.MAX_CELLS];
+    private final int[] filledLocalGroups = new int[Patch.MAX_CELLS];
     private final List<int[]> eachItself =
             List.of(IntStream.range(0, Patch.MAX_CELLS).toArray());
     private final int[] otherCells = new int[Patch.MAX_CELLS + Long.SIZE];
@@ -94,9 +94,9 @@ final class LocalGroupTotals {
         return true;
     }
 
-    private void addUnits(int[] memberOfValue, int[] values, int count) {
+    private void addUnits(int[] localGroupOfValue, int[] values, int count) {
         for (int i = 0; i < count; i++) {
-            totals[memberOfValue[i]] += values[i] + (1L << COUNT_SHIFT);
+            totals[localGroupOfValue[i]] += values[i] + (1L << COUNT_SHIFT);
         }
     }
 
@@ -119,10 +119,10 @@ final class LocalGroupTotals {
     private void flush(Moments state, LocalGroups placed, int period, double unit) {
         int found = collect(placed.groups().length, unit);
         router.enter(new LocalGroups(eachItself, placed.groups()), period);
-        router.withSlots(members, found, slots -> {
-            state.addCounts(slots, counts, found);
+        router.withGroupIndexes(filledLocalGroups, found, groupIndexes -> {
+            state.addCounts(groupIndexes, counts, found);
             if (state.needsSums()) {
-                state.addSums(slots, sums, found);
+                state.addSums(groupIndexes, sums, found);
             }
         });
     }
@@ -160,15 +160,15 @@ final class LocalGroupTotals {
     }
 
     /** Lists the members that have values, and clears the totals. */
-    private int collect(int memberCount, double unit) {
+    private int collect(int localGroupCount, double unit) {
         int found = 0;
-        for (int member = 0; member < memberCount; member++) {
-            long count = totals[member] + (1L << COUNT_SHIFT - 1) >>> COUNT_SHIFT;
-            members[found] = member;
+        for (int localGroup = 0; localGroup < localGroupCount; localGroup++) {
+            long count = totals[localGroup] + (1L << COUNT_SHIFT - 1) >>> COUNT_SHIFT;
+            filledLocalGroups[found] = localGroup;
             counts[found] = count;
-            sums[found] = (double) (totals[member] - (count << COUNT_SHIFT)) * unit;
+            sums[found] = (double) (totals[localGroup] - (count << COUNT_SHIFT)) * unit;
             found += (int) (-count >>> 63);
-            totals[member] = 0;
+            totals[localGroup] = 0;
         }
         return found;
     }

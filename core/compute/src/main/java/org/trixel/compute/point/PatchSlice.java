@@ -47,15 +47,15 @@ record PatchSlice(int step, int period, int[] partnerSteps, long[] cells) {
             PointBuffer points, long[] cells, PeriodFinder periods, PatchPartners[] joins) {
         long[] times = points.times();
         List<PatchSlice> slices = new ArrayList<>();
-        long[] members = null;
+        long[] sliceCells = null;
         for (int cell = 0; cell < points.count(); cell++) {
             if (cell == 0 || times[cell] != times[cell - 1]) {
-                members = find(slices, periods.periodOf(times[cell]), stepsAt(times[cell], joins)).cells;
+                sliceCells = find(slices, periods.periodOf(times[cell]), stepsAt(times[cell], joins)).cells;
                 if (slices.size() > MAX_OF_A_SWATH) {
                     return null;
                 }
             }
-            members[cell / Long.SIZE] |= cells[cell / Long.SIZE] & 1L << cell;
+            sliceCells[cell / Long.SIZE] |= cells[cell / Long.SIZE] & 1L << cell;
         }
         slices.removeIf(slice -> slice.period == PeriodFinder.OUTSIDE);
         return slices;

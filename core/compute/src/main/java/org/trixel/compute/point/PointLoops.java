@@ -13,7 +13,7 @@ import org.trixel.piece.simd.VectorKernels;
  */
 class PointLoops {
     private static final VectorKernels<PointLoops> KERNELS =
-            new VectorKernels<>(new PointLoops(), () -> new VectorPointLoops(), PointLoops::rehearsal);
+            new VectorKernels<>(new PointLoops(), () -> new VectorPointLoops(), PointLoops::warmUp);
 
     static PointLoops best() {
         return KERNELS.best();
@@ -104,7 +104,7 @@ class PointLoops {
         return Long.compress(low, even) | Long.compress(high, even) << Integer.SIZE;
     }
 
-    private Runnable rehearsal() {
+    private Runnable warmUp() {
         int[] links = new int[Patch.MAX_CELLS];
         int[] outcomes = new int[PartnerPage.OUTCOME_WORDS];
         int[] columns = new int[Patch.MAX_CELLS];

@@ -39,8 +39,8 @@ final class PointPlacement {
             return new LocalGroups(sheets, new long[] {PatchPlacement.OUTSIDE, 0});
         }
         if (chunk.grouping().space() instanceof SpaceGroups.Degrees degrees) {
-            EvenIntervals rows = rulerFrom(Box.WORLD.south(), extent.south(), degrees.microdegrees());
-            EvenIntervals across = rulerFrom(Box.WORLD.west(), extent.west(), degrees.microdegrees());
+            EvenIntervals rows = intervalsFrom(Box.WORLD.south(), extent.south(), degrees.microdegrees());
+            EvenIntervals across = intervalsFrom(Box.WORLD.west(), extent.west(), degrees.microdegrees());
             int height = rows.intervalOf(extent.north()) + 1;
             int width = across.intervalOf(extent.east() - 1) + 1;
             if ((long) height * width < Math.min(IntervalDivider.MAX_INTERVALS, 64 + 4 * points.count())) {
@@ -58,7 +58,7 @@ final class PointPlacement {
         for (int cell : placement.cells()) {
             cells[cell / Long.SIZE] |= 1L << cell;
         }
-        return placement.members();
+        return placement.localGroups();
     }
 
     static CellCentres centresOf(PointBuffer points) {
@@ -66,7 +66,7 @@ final class PointPlacement {
                 Arrays.copyOf(points.latitudes(), points.count()), Arrays.copyOf(points.longitudes(), points.count()));
     }
 
-    private static EvenIntervals rulerFrom(int firstEdge, int least, int size) {
+    private static EvenIntervals intervalsFrom(int firstEdge, int least, int size) {
         return new EvenIntervals(least - (least - firstEdge) % size, size, 0);
     }
 
@@ -100,20 +100,20 @@ final class PointPlacement {
 
     /** Drops the boxes that are not the chunk's, and their cells. */
     private LocalGroups keepChunk(long[] groups, int count, long[] cells) {
-        int[] memberOfBox = new int[groups.length];
-        int members = 1;
+        int[] localGroupOfBox = new int[groups.length];
+        int kept = 1;
         for (int box = 1; box < groups.length; box++) {
-            groups[members] = groups[box];
-            memberOfBox[box] = groups[box] == PatchPlacement.OUTSIDE ? -1 : members++;
+            groups[kept] = groups[box];
+            localGroupOfBox[box] = groups[box] == PatchPlacement.OUTSIDE ? -1 : kept++;
         }
-        if (members == groups.length) {
+        if (kept == groups.length) {
             return new LocalGroups(sheets, groups);
         }
         for (int cell = 0; cell < count; cell++) {
-            sheet[cell] = memberOfBox[sheet[cell]];
+            sheet[cell] = localGroupOfBox[sheet[cell]];
         }
         dropNegative(sheet, count, cells);
-        return new LocalGroups(sheets, Arrays.copyOf(groups, members));
+        return new LocalGroups(sheets, Arrays.copyOf(groups, kept));
     }
 
     private static void dropNegative(int[] values, int count, long[] cells) {

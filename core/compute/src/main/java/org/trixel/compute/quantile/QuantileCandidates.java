@@ -9,14 +9,14 @@ import org.trixel.compute.wire.WireWriter;
 
 /** A scan's side of one quantile in one pass: for each group, a histogram of its values in the group's window. */
 public final class QuantileCandidates implements GroupState {
-    private final IntFunction<@Nullable KeyRange> windowOfSlot;
+    private final IntFunction<@Nullable KeyRange> keyRangeOfGroup;
     private final int bucketLimit;
     private final boolean mayShareValues;
     private @Nullable KeyHistogram[] histograms = {};
 
     /** A slot without a window needs nothing more. */
-    public QuantileCandidates(IntFunction<@Nullable KeyRange> windowOfSlot, int bucketLimit, boolean mayShareValues) {
-        this.windowOfSlot = windowOfSlot;
+    public QuantileCandidates(IntFunction<@Nullable KeyRange> keyRangeOfGroup, int bucketLimit, boolean mayShareValues) {
+        this.keyRangeOfGroup = keyRangeOfGroup;
         this.bucketLimit = bucketLimit;
         this.mayShareValues = mayShareValues;
     }
@@ -27,52 +27,52 @@ public final class QuantileCandidates implements GroupState {
     }
 
     @Override
-    public void add(int[] slots, double[] values, int count) {
+    public void add(int[] groupIndexes, double[] values, int count) {
         for (int i = 0; i < count; i++) {
-            if (slots[i] != NO_SLOT) {
-                addRepeated(slots[i], values[i], 1);
+            if (groupIndexes[i] != NO_GROUP) {
+                addRepeated(groupIndexes[i], values[i], 1);
             }
         }
     }
 
     @Override
-    public void addRepeated(int slot, double value, long times) {
-        KeyRange keyRange = windowOfSlot.apply(slot);
+    public void addRepeated(int groupIndex, double value, long times) {
+        KeyRange keyRange = keyRangeOfGroup.apply(groupIndex);
         if (keyRange != null) {
-            add(slot, keyRange, value, times);
+            add(groupIndex, keyRange, value, times);
         }
     }
 
-    private void add(int slot, KeyRange keyRange, double value, long times) {
+    private void add(int groupIndex, KeyRange keyRange, double value, long times) {
         long key = KeyRange.keyOf(value);
         if (keyRange.holds(key) && !Double.isNaN(value)) {
-            if (histograms[slot] == null) {
-                histograms[slot] = new KeyHistogram(bucketLimit, mayShareValues ? 0 : keyRange.finestCountingShift());
+            if (histograms[groupIndex] == null) {
+                histograms[groupIndex] = new KeyHistogram(bucketLimit, mayShareValues ? 0 : keyRange.finestCountingShift());
             }
-            histograms[slot].add(key, times);
+            histograms[groupIndex].add(key, times);
         }
     }
 
     @Override
     public void markFilled(boolean[] flags) {
-        for (int slot = 0; slot < flags.length; slot++) {
-            flags[slot] |= histograms[slot] != null;
+        for (int groupIndex = 0; groupIndex < flags.length; groupIndex++) {
+            flags[groupIndex] |= histograms[groupIndex] != null;
         }
     }
 
     @Override
-    public int write(int[] slots, WireWriter out) {
-        return Arrays.stream(slots).map(slot -> write(slot, out)).sum();
+    public int write(int[] groupIndexes, WireWriter out) {
+        return Arrays.stream(groupIndexes).map(groupIndex -> write(groupIndex, out)).sum();
     }
 
-    private int write(int slot, WireWriter out) {
-        if (histograms[slot] == null) {
+    private int write(int groupIndex, WireWriter out) {
+        if (histograms[groupIndex] == null) {
             out.writeUnsigned(0);
             return 0;
         }
         int start = out.size();
-        histograms[slot].write(out);
-        return histograms[slot].shift() < windowOfSlot.apply(slot).finestCountingShift() ? out.size() - start : 0;
+        histograms[groupIndex].write(out);
+        return histograms[groupIndex].shift() < keyRangeOfGroup.apply(groupIndex).finestCountingShift() ? out.size() - start : 0;
     }
 
     @Override

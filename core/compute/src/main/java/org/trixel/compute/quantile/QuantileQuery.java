@@ -10,9 +10,9 @@ import org.trixel.compute.wire.WireWriter;
  *
  * @param pass counted from 0
  * @param keys the open groups; none in the first pass
- * @param windows for each of the job's quantiles and each open group, where to look; null if that quantile is known
+ * @param keyRanges for each of the job's quantiles and each open group, where to look; null if that quantile is known
  */
-public record QuantileQuery(int pass, long[] keys, @Nullable KeyRange[][] windows) {
+public record QuantileQuery(int pass, long[] keys, @Nullable KeyRange[][] keyRanges) {
     public static final QuantileQuery FIRST = new QuantileQuery(0, new long[0], new KeyRange[0][]);
 
     /** A window of a few bytes becomes an object. */
@@ -52,7 +52,7 @@ public record QuantileQuery(int pass, long[] keys, @Nullable KeyRange[][] window
         out.writeUnsigned(keys.length);
         for (int group = 0; group < keys.length; group++) {
             out.writeUnsigned(keys[group]);
-            for (KeyRange[] ofQuantile : windows) {
+            for (KeyRange[] ofQuantile : keyRanges) {
                 KeyRange keyRange = ofQuantile[group];
                 out.writeUnsigned(keyRange == null ? 0 : keyRange.bits());
                 if (keyRange != null) {
@@ -71,16 +71,16 @@ public record QuantileQuery(int pass, long[] keys, @Nullable KeyRange[][] window
         long pass = in.readUnsigned();
         in.require(pass > 0 && pass <= Long.SIZE);
         long[] keys = new long[in.readLength()];
-        KeyRange[][] windows = new KeyRange[quantiles][keys.length];
+        KeyRange[][] keyRanges = new KeyRange[quantiles][keys.length];
         for (int group = 0; group < keys.length; group++) {
             keys[group] = in.readUnsigned();
-            for (KeyRange[] ofQuantile : windows) {
+            for (KeyRange[] ofQuantile : keyRanges) {
                 long bits = in.readUnsigned();
                 in.require(bits >= 0 && bits < Long.SIZE);
                 ofQuantile[group] = bits == 0 ? null : new KeyRange(in.readSigned() << bits, (int) bits);
             }
         }
         in.require(in.isAtEnd());
-        return new QuantileQuery((int) pass, keys, windows);
+        return new QuantileQuery((int) pass, keys, keyRanges);
     }
 }

@@ -32,22 +32,22 @@ public final class QuantileSelection {
     }
 
     /** Adds what {@link QuantileCandidates} wrote for a group. */
-    public void merge(int slot, WireReader in, int bucketLimit) {
+    public void merge(int groupIndex, WireReader in, int bucketLimit) {
         int buckets = in.readLength();
         if (buckets > 0) {
-            in.require(Double.isNaN(answers[slot]));
-            if (histograms[slot] == null) {
-                histograms[slot] = new KeyHistogram(bucketLimit, 0);
+            in.require(Double.isNaN(answers[groupIndex]));
+            if (histograms[groupIndex] == null) {
+                histograms[groupIndex] = new KeyHistogram(bucketLimit, 0);
             }
-            histograms[slot].merge(buckets, in);
+            histograms[groupIndex].merge(buckets, in);
         }
     }
 
     /** Ends a pass, in which every tile must have been merged once. */
     public void narrow() {
-        for (int slot = 0; slot < histograms.length; slot++) {
-            KeyHistogram histogram = histograms[slot];
-            Search search = searches[slot];
+        for (int groupIndex = 0; groupIndex < histograms.length; groupIndex++) {
+            KeyHistogram histogram = histograms[groupIndex];
+            Search search = searches[groupIndex];
             long count = histogram == null ? 0 : histogram.count();
             if (search != null && search.count() != count) {
                 throw new TrixelException(
@@ -58,29 +58,29 @@ public final class QuantileSelection {
             }
             if (count > 0) {
                 long rank = search != null ? search.rank() : Math.clamp((long) Math.ceil(q * count), 1, count);
-                narrow(slot, histogram.bucketOfRank(rank), rank);
+                narrow(groupIndex, histogram.bucketOfRank(rank), rank);
             }
         }
         Arrays.fill(histograms, null);
     }
 
-    private void narrow(int slot, KeyHistogram.Bucket bucket, long rank) {
+    private void narrow(int groupIndex, KeyHistogram.Bucket bucket, long rank) {
         if (bucket.isOneKey()) {
-            answers[slot] = KeyRange.valueOf(bucket.floor());
-            searches[slot] = null;
+            answers[groupIndex] = KeyRange.valueOf(bucket.floor());
+            searches[groupIndex] = null;
         } else {
-            searches[slot] =
+            searches[groupIndex] =
                     new Search(new KeyRange(bucket.floor(), bucket.shift()), rank - bucket.below(), bucket.count());
         }
     }
 
     /** Where the next pass must look, or null if the group needs none. */
-    public @Nullable KeyRange window(int slot) {
-        return searches[slot] == null ? null : searches[slot].keyRange();
+    public @Nullable KeyRange keyRange(int groupIndex) {
+        return searches[groupIndex] == null ? null : searches[groupIndex].keyRange();
     }
 
     /** NaN for a group without values. Only once the group has no window. */
-    public double answer(int slot) {
-        return answers[slot];
+    public double answer(int groupIndex) {
+        return answers[groupIndex];
     }
 }

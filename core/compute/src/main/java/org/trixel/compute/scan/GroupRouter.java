@@ -26,11 +26,11 @@ public final class GroupRouter {
     private static final int FEEDS_PER_PAUSE = 256;
 
     private final ScanState state;
-    private final int[] slots = new int[Patch.MAX_CELLS];
-    private int[] slotOfMember = {};
+    private final int[] groupIndexes = new int[Patch.MAX_CELLS];
+    private int[] indexOfLocalGroup = {};
     private LocalGroups localGroups;
     private int period;
-    private boolean knowsAllSlots;
+    private boolean knowsAllIndexes;
     private int feedsSincePause;
 
     public GroupRouter(ScanState state) {
@@ -41,22 +41,22 @@ public final class GroupRouter {
     public void enter(LocalGroups localGroups, int period) {
         this.localGroups = localGroups;
         this.period = period;
-        knowsAllSlots = false;
+        knowsAllIndexes = false;
         int count = localGroups.groups().length;
-        if (slotOfMember.length < count) {
-            slotOfMember = new int[count];
+        if (indexOfLocalGroup.length < count) {
+            indexOfLocalGroup = new int[count];
         }
-        Arrays.fill(slotOfMember, 0, count, UNKNOWN);
-        slotOfMember[0] = GroupState.NO_SLOT;
+        Arrays.fill(indexOfLocalGroup, 0, count, UNKNOWN);
+        indexOfLocalGroup[0] = GroupState.NO_GROUP;
     }
 
     /** Element {@code i} of each feed is the value of {@code cells[i]}. A cell may come more than once. */
     public void add(int[] cells, int count, List<Feed> feeds) {
         for (int[] sheet : localGroups.sheets()) {
             pauseIfLong(feeds.size());
-            findSlots(sheet, cells, count);
+            findGroupIndexes(sheet, cells, count);
             for (Feed feed : feeds) {
-                feed.state().add(slots, feed.values(), count);
+                feed.state().add(groupIndexes, feed.values(), count);
             }
         }
     }
@@ -67,9 +67,9 @@ public final class GroupRouter {
             pauseIfLong(feeds.size());
             for (Feed feed : feeds) {
                 for (int i = 0; i < count; i++) {
-                    int slot = Double.isNaN(feed.values()[i]) ? GroupState.NO_SLOT : slotOf(sheet[cells[i]]);
-                    if (slot != GroupState.NO_SLOT) {
-                        feed.state().addRepeated(slot, feed.values()[i], times[i]);
+                    int groupIndex = Double.isNaN(feed.values()[i]) ? GroupState.NO_GROUP : groupIndexOf(sheet[cells[i]]);
+                    if (groupIndex != GroupState.NO_GROUP) {
+                        feed.state().addRepeated(groupIndex, feed.values()[i], times[i]);
                     }
                 }
             }
@@ -77,11 +77,11 @@ public final class GroupRouter {
     }
 
     /** Gives an action the slot of each of some cells, once for each sheet. */
-    public void withSlots(int[] cells, int count, Consumer<int[]> action) {
+    public void withGroupIndexes(int[] cells, int count, Consumer<int[]> action) {
         for (int[] sheet : localGroups.sheets()) {
             pauseIfLong(1);
-            findSlots(sheet, cells, count);
-            action.accept(slots);
+            findGroupIndexes(sheet, cells, count);
+            action.accept(groupIndexes);
         }
     }
 
@@ -94,36 +94,36 @@ public final class GroupRouter {
         }
     }
 
-    private void findSlots(int[] sheet, int[] cells, int count) {
+    private void findGroupIndexes(int[] sheet, int[] cells, int count) {
         if (count >= localGroups.groups().length && !state.chunk().isSparse()) {
-            findAllSlots();
+            findAllGroupIndexes();
         }
-        int[] found = slots;
-        if (knowsAllSlots) {
-            int[] known = slotOfMember;
+        int[] found = groupIndexes;
+        if (knowsAllIndexes) {
+            int[] known = indexOfLocalGroup;
             for (int i = 0; i < count; i++) {
                 found[i] = known[sheet[cells[i]]];
             }
         } else {
             for (int i = 0; i < count; i++) {
-                found[i] = slotOf(sheet[cells[i]]);
+                found[i] = groupIndexOf(sheet[cells[i]]);
             }
         }
     }
 
     /** A loop that calls nothing is twice as fast, which is worth a few empty slots where slots cannot run out. */
-    private void findAllSlots() {
-        for (int member = 1; !knowsAllSlots && member < localGroups.groups().length; member++) {
-            slotOf(member);
+    private void findAllGroupIndexes() {
+        for (int localGroup = 1; !knowsAllIndexes && localGroup < localGroups.groups().length; localGroup++) {
+            groupIndexOf(localGroup);
         }
-        knowsAllSlots = true;
+        knowsAllIndexes = true;
     }
 
-    private int slotOf(int member) {
-        if (slotOfMember[member] == UNKNOWN) {
-            long group = localGroups.groups()[member];
-            slotOfMember[member] = group == PatchPlacement.OUTSIDE ? GroupState.NO_SLOT : state.slotOf(period, group);
+    private int groupIndexOf(int localGroup) {
+        if (indexOfLocalGroup[localGroup] == UNKNOWN) {
+            long group = localGroups.groups()[localGroup];
+            indexOfLocalGroup[localGroup] = group == PatchPlacement.OUTSIDE ? GroupState.NO_GROUP : state.groupIndexOf(period, group);
         }
-        return slotOfMember[member];
+        return indexOfLocalGroup[localGroup];
     }
 }

@@ -65,24 +65,24 @@ public final class PatchPlacement {
         int[] latitudes = centres.latitudes();
         int[] longitudes = centres.longitudes();
         int[] sheet = boxes.boxesOf(centres);
-        int[] memberOfBox = new int[(int) boxes.count() + 1];
-        int beyondRegion = memberOfBox.length - 1;
+        int[] localGroupOfBox = new int[(int) boxes.count() + 1];
+        int beyondRegion = localGroupOfBox.length - 1;
         for (int cell = 0; !isInRegion && cell < sheet.length; cell++) {
             sheet[cell] = region.contains(latitudes[cell], longitudes[cell]) ? sheet[cell] : beyondRegion;
         }
-        Arrays.fill(memberOfBox, 0, beyondRegion, -1);
+        Arrays.fill(localGroupOfBox, 0, beyondRegion, -1);
         PatchPlacement placement = new PatchPlacement(new int[sheet.length]);
         int[] cells = placement.cells;
         int count = 0;
         for (int cell = 0; cell < sheet.length; cell++) {
-            int member = memberOfBox[sheet[cell]];
-            if (member < 0) {
+            int localGroup = localGroupOfBox[sheet[cell]];
+            if (localGroup < 0) {
                 long group = degrees.groupOf(latitudes[cell], longitudes[cell]);
-                member = memberOfBox[sheet[cell]] = chunk.holdsSpace(group) ? placement.groups.add(group) : 0;
+                localGroup = localGroupOfBox[sheet[cell]] = chunk.holdsSpace(group) ? placement.groups.add(group) : 0;
             }
-            sheet[cell] = member;
+            sheet[cell] = localGroup;
             cells[count] = cell;
-            count += -member >>> 31;
+            count += -localGroup >>> 31;
         }
         placement.cells = count == cells.length ? cells : Arrays.copyOf(cells, count);
         placement.sheets.add(sheet);
@@ -120,13 +120,13 @@ public final class PatchPlacement {
         PatchPlacement placement = new PatchPlacement(count == cells.length ? cells : Arrays.copyOf(cells, count));
         int[] sheet = new int[groupOfCell.length];
         long group = OUTSIDE;
-        int member = 0;
+        int localGroup = 0;
         for (int cell : placement.cells) {
             if (groupOfCell[cell] != group) {
                 group = groupOfCell[cell];
-                member = placement.groups.add(group);
+                localGroup = placement.groups.add(group);
             }
-            sheet[cell] = member;
+            sheet[cell] = localGroup;
         }
         placement.sheets.add(sheet);
         return placement;
@@ -158,9 +158,9 @@ public final class PatchPlacement {
     }
 
     /** Each sheet holds a member for every cell of the patch. */
-    public LocalGroups members() {
-        long[] groupOfMember = new long[groups.size()];
-        Arrays.setAll(groupOfMember, groups::key);
-        return new LocalGroups(sheets, groupOfMember);
+    public LocalGroups localGroups() {
+        long[] spaceGroups = new long[groups.size()];
+        Arrays.setAll(spaceGroups, groups::key);
+        return new LocalGroups(sheets, spaceGroups);
     }
 }

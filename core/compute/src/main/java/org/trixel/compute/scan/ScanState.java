@@ -37,23 +37,23 @@ public final class ScanState {
     private final GroupTable groups;
     private final WireWriter out = new WireWriter();
 
-    public ScanState(Job job, Chunk chunk, byte[] questionBytes, boolean mayShareValues) {
+    public ScanState(Job job, Chunk chunk, byte[] queryBytes, boolean mayShareValues) {
         StatePlan plan = new StatePlan(job.aggregates());
         int quantiles = plan.quantiles().size();
         this.chunk = chunk;
-        if (questionBytes.length > 0) {
-            MemoryAccount.current().raiseTo(MemoryUse.GROUPS, QuantileQuery.BYTES_PER_WIRE_BYTE * questionBytes.length);
+        if (queryBytes.length > 0) {
+            MemoryAccount.current().raiseTo(MemoryUse.GROUPS, QuantileQuery.BYTES_PER_WIRE_BYTE * queryBytes.length);
         }
-        this.quantileQuery = QuantileQuery.parse(questionBytes, quantiles);
+        this.quantileQuery = QuantileQuery.parse(queryBytes, quantiles);
         this.cellCounts = new CellCounts(job.joins().size());
         if (quantileQuery.isFirst()) {
             plan.newMoments().forEach((argument, moments) -> targets.add(new Target(argument, moments)));
         }
-        int bucketLimit = quantileQuery.bucketLimit(GroupTable.mostGroups(chunk), quantiles);
+        int bucketLimit = quantileQuery.bucketLimit(GroupTable.maxGroups(chunk), quantiles);
         for (int quantile = 0; quantile < quantiles; quantile++) {
-            KeyRange[] windows = quantileQuery.isFirst() ? null : quantileQuery.windows()[quantile];
+            KeyRange[] keyRanges = quantileQuery.isFirst() ? null : quantileQuery.keyRanges()[quantile];
             QuantileCandidates candidates = new QuantileCandidates(
-                    slot -> windows == null ? KeyRange.ALL : windows[slot], bucketLimit, mayShareValues);
+                    groupIndex -> keyRanges == null ? KeyRange.ALL : keyRanges[groupIndex], bucketLimit, mayShareValues);
             targets.add(new Target(plan.quantiles().get(quantile).argument(), candidates));
         }
         groups = new GroupTable(
@@ -86,8 +86,8 @@ public final class ScanState {
         return cellCounts;
     }
 
-    /** {@link GroupState#NO_SLOT} for a group that this pass does not ask about. */
-    int slotOf(int period, long spaceGroup) {
+    /** {@link GroupState#NO_GROUP} for a group that this pass does not ask about. */
+    int groupIndexOf(int period, long spaceGroup) {
         long key = GroupTable.keyOf(chunk, period, spaceGroup);
         return quantileQuery.isFirst() ? groups.add(key) : groups.find(key);
     }
@@ -96,12 +96,12 @@ public final class ScanState {
         out.clear();
         out.writeUnsigned(quantileQuery.pass());
         cellCounts.drain(out);
-        int[] slots = filledSlots();
-        out.writeUnsigned(slots.length);
-        groups.writeKeys(slots, out);
+        int[] groupIndexes = filledGroupIndexes();
+        out.writeUnsigned(groupIndexes.length);
+        groups.writeKeys(groupIndexes, out);
         int rawBytes = 0;
         for (Target target : targets) {
-            rawBytes += target.state().write(slots, out);
+            rawBytes += target.state().write(groupIndexes, out);
             // The buffer doubles as it grows, and is then copied.
             MemoryAccount.current().raiseTo(MemoryUse.PARTIALS, 3L * out.size());
         }
@@ -109,16 +109,16 @@ public final class ScanState {
         return new Partial(out.toBytes(), rawBytes);
     }
 
-    private int[] filledSlots() {
+    private int[] filledGroupIndexes() {
         boolean[] filled = new boolean[groups.size()];
         targets.forEach(target -> target.state().markFilled(filled));
-        int[] slots = new int[filled.length];
+        int[] groupIndexes = new int[filled.length];
         int count = 0;
-        for (int slot = 0; slot < filled.length; slot++) {
-            slots[count] = slot;
-            count += filled[slot] ? 1 : 0;
+        for (int groupIndex = 0; groupIndex < filled.length; groupIndex++) {
+            groupIndexes[count] = groupIndex;
+            count += filled[groupIndex] ? 1 : 0;
         }
-        return Arrays.copyOf(slots, count);
+        return Arrays.copyOf(groupIndexes, count);
     }
 
     public int groupCount() {

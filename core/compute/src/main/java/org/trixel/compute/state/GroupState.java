@@ -8,22 +8,22 @@ import org.trixel.compute.wire.WireWriter;
  */
 public interface GroupState {
     /** Values with this slot belong nowhere. */
-    int NO_SLOT = -1;
+    int NO_GROUP = -1;
 
     /** Makes room for the slots below {@code capacity}. */
     void grow(int capacity);
 
     /** Adds each value to the slot at the same index. Skips those that are NaN. */
-    void add(int[] slots, double[] values, int count);
+    void add(int[] groupIndexes, double[] values, int count);
 
     /** Adds a finite value at least once. */
-    void addRepeated(int slot, double value, long times);
+    void addRepeated(int groupIndex, double value, long times);
 
     /** Sets the flag of each slot that has a value. */
     void markFilled(boolean[] flags);
 
     /** Returns how many of the bytes that it wrote are cell values not yet reduced. */
-    int write(int[] slots, WireWriter out);
+    int write(int[] groupIndexes, WireWriter out);
 
     /** Forgets all values, which lie in the slots below {@code used}. Keeps its capacity. */
     void clear(int used);

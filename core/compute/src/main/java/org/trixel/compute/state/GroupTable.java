@@ -17,7 +17,7 @@ public final class GroupTable {
     private static final int KEY_BYTES = 48;
 
     private final Chunk chunk;
-    private final long bytesPerSlot;
+    private final long bytesPerGroup;
     private final IntConsumer grow;
     private final KeyNumbers keys;
     private int capacity;
@@ -29,16 +29,16 @@ public final class GroupTable {
      */
     public GroupTable(Chunk chunk, long stateBytes, IntConsumer grow) {
         if (chunk.groupCount() == Long.MAX_VALUE) {
-            throw new TooManyGroups(mostGroups(chunk));
+            throw new TooManyGroups(maxGroups(chunk));
         }
         this.chunk = chunk;
         this.grow = grow;
-        bytesPerSlot = stateBytes + KEY_BYTES;
-        keys = chunk.isSparse() ? new LongIndex() : new PagedIndex(mostGroups(chunk));
+        bytesPerGroup = stateBytes + KEY_BYTES;
+        keys = chunk.isSparse() ? new LongIndex() : new PagedIndex(maxGroups(chunk));
     }
 
     /** How many groups of a chunk may have a slot. */
-    public static int mostGroups(Chunk chunk) {
+    public static int maxGroups(Chunk chunk) {
         long all = chunk.groupCount();
         return Math.toIntExact(chunk.isSparse() ? Math.min(all, chunk.grouping().groupsPerChunk()) : all);
     }
@@ -49,20 +49,20 @@ public final class GroupTable {
 
     /** Makes a slot if the group has none. Throws {@link TooManyGroups} if that is one too many. */
     public int add(long key) {
-        int slot = keys.add(key);
-        if (slot >= capacity) {
-            int most = mostGroups(chunk);
-            if (slot >= most) {
-                throw new TooManyGroups(most);
+        int groupIndex = keys.add(key);
+        if (groupIndex >= capacity) {
+            int max = maxGroups(chunk);
+            if (groupIndex >= max) {
+                throw new TooManyGroups(max);
             }
-            capacity = Math.min(Math.max(64, 2 * capacity), most);
-            MemoryAccount.current().raiseTo(MemoryUse.GROUPS, bytesPerSlot * capacity);
+            capacity = Math.min(Math.max(64, 2 * capacity), max);
+            MemoryAccount.current().raiseTo(MemoryUse.GROUPS, bytesPerGroup * capacity);
             grow.accept(capacity);
         }
-        return slot;
+        return groupIndex;
     }
 
-    /** The group's slot, or {@link GroupState#NO_SLOT}. */
+    /** The group's slot, or {@link GroupState#NO_GROUP}. */
     public int find(long key) {
         return keys.find(key);
     }
@@ -76,38 +76,38 @@ public final class GroupTable {
         return keys.size();
     }
 
-    public long key(int slot) {
-        return keys.key(slot);
+    public long key(int groupIndex) {
+        return keys.key(groupIndex);
     }
 
     /** As their distances from the least, which are shorter. */
-    public void writeKeys(int[] slots, WireWriter out) {
-        long[] column = out.column(slots.length);
+    public void writeKeys(int[] groupIndexes, WireWriter out) {
+        long[] column = out.column(groupIndexes.length);
         long least = Long.MAX_VALUE;
-        for (int i = 0; i < slots.length; i++) {
-            column[i] = keys.key(slots[i]);
+        for (int i = 0; i < groupIndexes.length; i++) {
+            column[i] = keys.key(groupIndexes[i]);
             least = Math.min(least, column[i]);
         }
-        for (int i = 0; i < slots.length; i++) {
+        for (int i = 0; i < groupIndexes.length; i++) {
             column[i] -= least;
         }
         out.writeUnsigned(least);
-        out.writeColumn(slots.length);
+        out.writeColumn(groupIndexes.length);
     }
 
     /** Reads so many keys, and gives their slots in a merge. In a dense chunk, those are the keys themselves. */
-    public int[] readSlots(int count, WireReader in) {
+    public int[] readGroupIndexes(int count, WireReader in) {
         long least = in.readUnsigned();
         long[] column = in.readColumn(count);
         long limit = chunk.groupCount();
         boolean isSparse = chunk.isSparse();
-        int[] slots = new int[count];
+        int[] groupIndexes = new int[count];
         for (int i = 0; i < count; i++) {
             long key = least + column[i];
             in.require(key >= 0 && key < limit);
-            slots[i] = isSparse ? add(key) : (int) key;
+            groupIndexes[i] = isSparse ? add(key) : (int) key;
         }
-        return slots;
+        return groupIndexes;
     }
 
     public long bytesHeld() {

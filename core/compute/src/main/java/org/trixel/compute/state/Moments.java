@@ -75,20 +75,20 @@ public final class Moments implements GroupState {
     }
 
     @Override
-    public void add(int[] slots, double[] values, int count) {
+    public void add(int[] groupIndexes, double[] values, int count) {
         if (hasSum) {
-            sums.addEach(slots, values, count, counts);
+            sums.addEach(groupIndexes, values, count, counts);
         } else {
-            countEach(slots, values, count);
+            countEach(groupIndexes, values, count);
         }
         for (int i = 0; hasSquares && i < count; i++) {
-            if (slots[i] != NO_SLOT && !Double.isNaN(values[i])) {
-                squares.addProduct(slots[i], values[i], values[i]);
+            if (groupIndexes[i] != NO_GROUP && !Double.isNaN(values[i])) {
+                squares.addProduct(groupIndexes[i], values[i], values[i]);
             }
         }
         for (int i = 0; (hasMin || hasMax) && i < count; i++) {
-            if (slots[i] != NO_SLOT) {
-                addExtremes(slots[i], values[i], values[i]);
+            if (groupIndexes[i] != NO_GROUP) {
+                addExtremes(groupIndexes[i], values[i], values[i]);
             }
         }
     }
@@ -105,115 +105,115 @@ public final class Moments implements GroupState {
         return hasSquares;
     }
 
-    public void addCounts(int[] slots, long[] more, int count) {
+    public void addCounts(int[] groupIndexes, long[] more, int count) {
         for (int i = 0; i < count; i++) {
-            if (slots[i] != NO_SLOT) {
-                counts[slots[i]] += more[i];
+            if (groupIndexes[i] != NO_GROUP) {
+                counts[groupIndexes[i]] += more[i];
             }
         }
     }
 
-    public void addSums(int[] slots, double[] more, int count) {
-        sums.addTotals(slots, more, count);
+    public void addSums(int[] groupIndexes, double[] more, int count) {
+        sums.addTotals(groupIndexes, more, count);
     }
 
-    public void addSquares(int[] slots, double[] more, int count) {
-        squares.addTotals(slots, more, count);
+    public void addSquares(int[] groupIndexes, double[] more, int count) {
+        squares.addTotals(groupIndexes, more, count);
     }
 
-    private void countEach(int[] slots, double[] values, int count) {
+    private void countEach(int[] groupIndexes, double[] values, int count) {
         for (int i = 0; i < count; i++) {
-            if (slots[i] != NO_SLOT && !Double.isNaN(values[i])) {
-                counts[slots[i]]++;
+            if (groupIndexes[i] != NO_GROUP && !Double.isNaN(values[i])) {
+                counts[groupIndexes[i]]++;
             }
         }
     }
 
     @Override
-    public void addRepeated(int slot, double value, long times) {
-        counts[slot] += times;
-        addExtremes(slot, value, value);
+    public void addRepeated(int groupIndex, double value, long times) {
+        counts[groupIndex] += times;
+        addExtremes(groupIndex, value, value);
         if (hasSum && value != 0) {
-            sums.addProduct(slot, value, (double) times);
+            sums.addProduct(groupIndex, value, (double) times);
         }
         if (hasSquares && value != 0) {
-            addSquareRepeated(slot, value, times);
+            addSquareRepeated(groupIndex, value, times);
         }
     }
 
-    private void addSquareRepeated(int slot, double value, long times) {
+    private void addSquareRepeated(int groupIndex, double value, long times) {
         if (value == (float) value) {
             // The square of a float32 is a float64.
-            squares.addProduct(slot, value * value, (double) times);
+            squares.addProduct(groupIndex, value * value, (double) times);
             return;
         }
         for (long i = 0; i < times; i++) {
-            squares.addProduct(slot, value, value);
+            squares.addProduct(groupIndex, value, value);
         }
     }
 
     /** NaN changes neither. */
-    public void addExtremes(int slot, double least, double greatest) {
-        if (hasMin && least < minima[slot]) {
-            minima[slot] = least;
+    public void addExtremes(int groupIndex, double least, double greatest) {
+        if (hasMin && least < minima[groupIndex]) {
+            minima[groupIndex] = least;
         }
-        if (hasMax && greatest > maxima[slot]) {
-            maxima[slot] = greatest;
+        if (hasMax && greatest > maxima[groupIndex]) {
+            maxima[groupIndex] = greatest;
         }
     }
 
-    private boolean isEmpty(int slot) {
-        return counts[slot] == 0;
+    private boolean isEmpty(int groupIndex) {
+        return counts[groupIndex] == 0;
     }
 
     @Override
     public void markFilled(boolean[] flags) {
-        for (int slot = 0; slot < flags.length; slot++) {
-            flags[slot] |= !isEmpty(slot);
+        for (int groupIndex = 0; groupIndex < flags.length; groupIndex++) {
+            flags[groupIndex] |= !isEmpty(groupIndex);
         }
     }
 
     @Override
-    public int write(int[] slots, WireWriter out) {
-        long[] column = out.column(slots.length);
-        for (int i = 0; i < slots.length; i++) {
-            column[i] = counts[slots[i]];
+    public int write(int[] groupIndexes, WireWriter out) {
+        long[] column = out.column(groupIndexes.length);
+        for (int i = 0; i < groupIndexes.length; i++) {
+            column[i] = counts[groupIndexes[i]];
         }
-        out.writeColumn(slots.length);
+        out.writeColumn(groupIndexes.length);
         if (hasSum) {
-            sums.write(slots, out);
+            sums.write(groupIndexes, out);
         }
         if (hasSquares) {
-            squares.write(slots, out);
+            squares.write(groupIndexes, out);
         }
         if (hasMin) {
-            out.writeColumn(minima, 0, 1, slots);
+            out.writeColumn(minima, 0, 1, groupIndexes);
         }
         if (hasMax) {
-            out.writeColumn(maxima, 0, 1, slots);
+            out.writeColumn(maxima, 0, 1, groupIndexes);
         }
         return 0;
     }
 
     /** Adds the states of as many groups as were written together. */
-    public void merge(int[] slots, WireReader in) {
-        addCounts(slots, in.readColumn(slots.length), slots.length);
+    public void merge(int[] groupIndexes, WireReader in) {
+        addCounts(groupIndexes, in.readColumn(groupIndexes.length), groupIndexes.length);
         if (hasSum) {
-            sums.merge(slots, in);
+            sums.merge(groupIndexes, in);
         }
         if (hasSquares) {
-            squares.merge(slots, in);
+            squares.merge(groupIndexes, in);
         }
         if (hasMin) {
-            long[] least = in.readColumn(slots.length);
-            for (int i = 0; i < slots.length; i++) {
-                addExtremes(slots[i], Double.longBitsToDouble(least[i]), Double.NaN);
+            long[] least = in.readColumn(groupIndexes.length);
+            for (int i = 0; i < groupIndexes.length; i++) {
+                addExtremes(groupIndexes[i], Double.longBitsToDouble(least[i]), Double.NaN);
             }
         }
         if (hasMax) {
-            long[] greatest = in.readColumn(slots.length);
-            for (int i = 0; i < slots.length; i++) {
-                addExtremes(slots[i], Double.NaN, Double.longBitsToDouble(greatest[i]));
+            long[] greatest = in.readColumn(groupIndexes.length);
+            for (int i = 0; i < groupIndexes.length; i++) {
+                addExtremes(groupIndexes[i], Double.NaN, Double.longBitsToDouble(greatest[i]));
             }
         }
     }
@@ -223,24 +223,24 @@ public final class Moments implements GroupState {
         return 8L * (counts.length + minima.length + maxima.length) + sums.bytesHeld() + squares.bytesHeld();
     }
 
-    double count(int slot) {
-        return (double) counts[slot];
+    double count(int groupIndex) {
+        return (double) counts[groupIndex];
     }
 
-    double sum(int slot) {
-        return isEmpty(slot) ? Double.NaN : finite(sums.round(slot));
+    double sum(int groupIndex) {
+        return isEmpty(groupIndex) ? Double.NaN : finite(sums.round(groupIndex));
     }
 
-    double variance(int slot) {
-        return isEmpty(slot) ? Double.NaN : finite(ExactSums.variance(sums, squares, slot, counts[slot]));
+    double variance(int groupIndex) {
+        return isEmpty(groupIndex) ? Double.NaN : finite(ExactSums.variance(sums, squares, groupIndex, counts[groupIndex]));
     }
 
-    double min(int slot) {
-        return finite(minima[slot]);
+    double min(int groupIndex) {
+        return finite(minima[groupIndex]);
     }
 
-    double max(int slot) {
-        return finite(maxima[slot]);
+    double max(int groupIndex) {
+        return finite(maxima[groupIndex]);
     }
 
     static double finite(double value) {

@@ -83,13 +83,13 @@ public final class StatePlan {
             case Aggregate.Min _ -> own::min;
             case Aggregate.Max _ -> own::max;
             case Aggregate.Sum _ -> own::sum;
-            case Aggregate.Mean _ -> slot -> own.sum(slot) / own.count(slot);
+            case Aggregate.Mean _ -> groupIndex -> own.sum(groupIndex) / own.count(groupIndex);
             case Aggregate.Variance _ -> own::variance;
-            case Aggregate.StandardDeviation _ -> slot -> Math.sqrt(own.variance(slot));
+            case Aggregate.StandardDeviation _ -> groupIndex -> Math.sqrt(own.variance(groupIndex));
             case Aggregate.WeightedMean mean -> {
                 Moments products = moments.get(productOf(mean));
                 Moments weights = moments.get(weightOf(mean));
-                yield slot -> Moments.finite(products.sum(slot) / weights.sum(slot));
+                yield groupIndex -> Moments.finite(products.sum(groupIndex) / weights.sum(groupIndex));
             }
             case Aggregate.Quantile quantile -> selected.get(quantiles.indexOf(quantile));
         };

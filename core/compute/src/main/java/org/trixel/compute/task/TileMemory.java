@@ -47,11 +47,11 @@ public final class TileMemory {
 
     /** For having so many layers of any one patch open, each as it is stored and as it is decompressed. */
     public static long layerBytes(int layers, List<Patch> patches) {
-        long mostValues = 0;
+        long maxValues = 0;
         for (Patch patch : patches) {
-            mostValues = Math.max(mostValues, (long) patch.cellCount() * patch.stepCount());
+            maxValues = Math.max(maxValues, (long) patch.cellCount() * patch.stepCount());
         }
-        return layers * (4096 + 2L * Double.BYTES * mostValues);
+        return layers * (4096 + 2L * Double.BYTES * maxValues);
     }
 
     private static long indexBytes(Join join, List<Patch> partners) {

@@ -19,7 +19,7 @@ public final class WireReader {
         try {
             return in.readVarint();
         } catch (TrixelException e) {
-            throw damaged().causedBy(e);
+            throw corrupt().causedBy(e);
         }
     }
 
@@ -56,14 +56,14 @@ public final class WireReader {
 
     public void require(boolean condition) {
         if (!condition) {
-            throw damaged();
+            throw corrupt();
         }
     }
 
-    private TrixelException damaged() {
+    private TrixelException corrupt() {
         return new TrixelException(
                 ErrorCode.CORRUPT_DATA,
-                "A partial result is damaged at byte %d of %d. Check that all nodes run the same version.",
+                "A partial result is corrupt at byte %d of %d. Check that all nodes run the same version.",
                 length - in.remaining(),
                 length);
     }

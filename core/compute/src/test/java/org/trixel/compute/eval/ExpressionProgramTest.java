@@ -37,7 +37,7 @@ class ExpressionProgramTest {
     private static final Expression Y = new Expression.Longitude();
 
     @Test
-    void everyOperatorAgreesWithItsScalarTwinAtTheEdges() {
+    void everyOperatorAgreesWithItsScalarFormAtTheEdges() {
         List<Expression> expressions = new ArrayList<>(
                 List.of(new Expression.If(X, Y, X), new Expression.Bits(X, Y, new Expression.Constant(1))));
         Arrays.stream(UnaryOperator.values()).forEach(operator -> expressions.add(new Expression.Unary(operator, X)));

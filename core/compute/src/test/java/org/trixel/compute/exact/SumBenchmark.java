@@ -33,8 +33,8 @@ public final class SumBenchmark {
     }
 
     private static Map<String, Consumer<double[]>> ways() {
-        int[] slots = new int[LENGTH];
-        Arrays.setAll(slots, i -> i / 10 % SUMS);
+        int[] indexes = new int[LENGTH];
+        Arrays.setAll(indexes, i -> i / 10 % SUMS);
         double[] plain = new double[SUMS];
         WideSum[] wide = new WideSum[SUMS];
         Arrays.setAll(wide, _ -> new WideSum());
@@ -43,21 +43,21 @@ public final class SumBenchmark {
 
         Map<String, Consumer<double[]>> ways = new LinkedHashMap<>();
         ways.put("inexact doubles", values -> {
-            for (int i = 0; i < LENGTH; i++) plain[slots[i]] += values[i];
+            for (int i = 0; i < LENGTH; i++) plain[indexes[i]] += values[i];
         });
         ways.put("BigDecimal", values -> {
-            for (int i = 0; i < LENGTH; i++) decimals[slots[i]] = decimals[slots[i]].add(new BigDecimal(values[i]));
+            for (int i = 0; i < LENGTH; i++) decimals[indexes[i]] = decimals[indexes[i]].add(new BigDecimal(values[i]));
         });
         ways.put("wide sums", values -> {
-            for (int i = 0; i < LENGTH; i++) wide[slots[i]].add(values[i]);
+            for (int i = 0; i < LENGTH; i++) wide[indexes[i]].add(values[i]);
         });
         ways.put("two doubles", values -> {
             ExactSums sums = new ExactSums(SUMS);
-            for (int i = 0; i < LENGTH; i++) sums.add(slots[i], values[i]);
+            for (int i = 0; i < LENGTH; i++) sums.add(indexes[i], values[i]);
         });
         ways.put("in batches", values -> {
             ExactSums sums = new ExactSums(SUMS);
-            sums.addEach(slots, values, LENGTH, new long[SUMS]);
+            sums.addEach(indexes, values, LENGTH, new long[SUMS]);
         });
         return ways;
     }

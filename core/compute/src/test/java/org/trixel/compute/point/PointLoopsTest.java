@@ -18,7 +18,7 @@ import org.trixel.piece.simd.VectorModule;
 
 /** Both twins against the definitions. Whole scans compare the other loops, under either twin. */
 class PointLoopsTest {
-    private static List<PointLoops> twins() {
+    private static List<PointLoops> implementations() {
         return VectorModule.isUsable() ? List.of(new PointLoops(), new VectorPointLoops()) : List.of(new PointLoops());
     }
 
@@ -32,7 +32,7 @@ class PointLoopsTest {
         int[] expected =
                 Arrays.stream(values, 0, count).map(evenIntervals::intervalOf).toArray();
 
-        for (PointLoops loops : twins()) {
+        for (PointLoops loops : implementations()) {
             int[] found = new int[values.length];
             loops.divide(values, count, IntervalDivider.of(evenIntervals, values[count - 1], 0), found);
             assertThat(Arrays.copyOf(found, count)).isEqualTo(expected);
@@ -57,7 +57,7 @@ class PointLoopsTest {
                 .filter(cell -> box.contains(latitudes[cell], longitudes[cell]))
                 .toArray();
 
-        for (PointLoops loops : twins()) {
+        for (PointLoops loops : implementations()) {
             long[] cells = CellBitmaps.fill(CellBitmaps.empty(), count);
             loops.keepInside(latitudes, longitudes, count, box, cells);
             assertThat(BitSet.valueOf(cells).stream().toArray()).isEqualTo(expected);
@@ -70,7 +70,7 @@ class PointLoopsTest {
         links[70] = 17;
         int[] outcomes = {-1, 0};
 
-        for (PointLoops loops : twins()) {
+        for (PointLoops loops : implementations()) {
             int[] scratch = new int[Long.SIZE];
             assertThat(loops.lookUp(links, outcomes, CellBitmaps.fill(CellBitmaps.empty(), 70), scratch))
                     .isTrue();

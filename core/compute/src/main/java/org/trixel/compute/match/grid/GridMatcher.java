@@ -61,7 +61,7 @@ public final class GridMatcher implements JoinMatcher {
 
     @Override
     public Partners partnersOf(Patch driver) {
-        return new PatchPartners(driver);
+        return new PartnersOfPatch(driver);
     }
 
     private Found find(QueryPoints queryPoints, Box extent) {
@@ -97,12 +97,12 @@ public final class GridMatcher implements JoinMatcher {
         return groups;
     }
 
-    private final class PatchPartners implements Partners {
+    private final class PartnersOfPatch implements Partners {
         private final Patch driver;
         private int[] asked = {};
         private @Nullable Found found;
 
-        PatchPartners(Patch driver) {
+        PartnersOfPatch(Patch driver) {
             this.driver = driver;
         }
 

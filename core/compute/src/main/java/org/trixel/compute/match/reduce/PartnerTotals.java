@@ -11,7 +11,7 @@ import org.trixel.model.work.YieldPoint;
 
 /** The partners of some numbered targets, reduced so far, layer by layer. No order of adding changes them. */
 public final class PartnerTotals implements PartnerSequence {
-    private static final int BYTES_PER_SLOT = 24;
+    private static final int BYTES_PER_ENTRY = 24;
     private static final int VALUES_PER_PAUSE = 1 << 16;
 
     /** Totals are made from a few others, and all but those are held softly. */
@@ -34,7 +34,7 @@ public final class PartnerTotals implements PartnerSequence {
     public PartnerTotals(Reduce reduce, int layers, int targets) {
         this.reduce = reduce;
         this.layers = layers;
-        charge((long) BYTES_PER_SLOT * layers * targets);
+        charge((long) BYTES_PER_ENTRY * layers * targets);
         hasPartner = new boolean[targets];
         counts = new long[Math.multiplyExact(layers, targets)];
         sums = new ExactSums(isSumming() ? counts.length : 0, _ -> charge(bytes()));
@@ -62,15 +62,15 @@ public final class PartnerTotals implements PartnerSequence {
         }
     }
 
-    private void add(int slot, double value) {
+    private void add(int entry, double value) {
         if (Double.isNaN(value)) {
             return;
         }
-        counts[slot]++;
+        counts[entry]++;
         if (isSumming()) {
-            sums.add(slot, value);
+            sums.add(entry, value);
         } else if (reduce != Reduce.COUNT) {
-            extremes[slot] = Math.max(extremes[slot], reduce == Reduce.MIN ? -value : value);
+            extremes[entry] = Math.max(extremes[entry], reduce == Reduce.MIN ? -value : value);
         }
     }
 
@@ -92,12 +92,12 @@ public final class PartnerTotals implements PartnerSequence {
         }
     }
 
-    private void merge(int slot, PartnerTotals other, int otherSlot) {
-        counts[slot] += other.counts[otherSlot];
+    private void merge(int entry, PartnerTotals other, int otherEntry) {
+        counts[entry] += other.counts[otherEntry];
         if (isSumming()) {
-            sums.merge(slot, other.sums, otherSlot);
+            sums.merge(entry, other.sums, otherEntry);
         } else if (reduce != Reduce.COUNT) {
-            extremes[slot] = Math.max(extremes[slot], other.extremes[otherSlot]);
+            extremes[entry] = Math.max(extremes[entry], other.extremes[otherEntry]);
         }
     }
 
@@ -118,28 +118,28 @@ public final class PartnerTotals implements PartnerSequence {
         return unmatched;
     }
 
-    private double result(int slot) {
-        if (counts[slot] == 0) {
+    private double result(int entry) {
+        if (counts[entry] == 0) {
             return reduce == Reduce.COUNT ? 0 : Double.NaN;
         }
         double result = switch (reduce) {
-            case COUNT -> (double) counts[slot];
-            case SUM -> sums.round(slot);
-            case MEAN -> sums.round(slot) / (double) counts[slot];
-            case MIN -> -extremes[slot];
-            case MAX -> extremes[slot];
+            case COUNT -> (double) counts[entry];
+            case SUM -> sums.round(entry);
+            case MEAN -> sums.round(entry) / (double) counts[entry];
+            case MIN -> -extremes[entry];
+            case MAX -> extremes[entry];
         };
         return Double.isFinite(result) ? result + 0.0 : Double.NaN;
     }
 
     /** Writes a target that has a partner. */
     public void write(int target, WireWriter out) {
-        for (int slot = target * layers; slot < (target + 1) * layers; slot++) {
-            out.writeUnsigned(counts[slot]);
+        for (int entry = target * layers; entry < (target + 1) * layers; entry++) {
+            out.writeUnsigned(counts[entry]);
             if (isSumming()) {
-                sums.write(slot, out);
+                sums.write(entry, out);
             } else if (reduce != Reduce.COUNT) {
-                out.writeDouble(extremes[slot]);
+                out.writeDouble(extremes[entry]);
             }
         }
     }
@@ -147,14 +147,14 @@ public final class PartnerTotals implements PartnerSequence {
     /** Adds a target that was written. */
     public void merge(int target, WireReader in) {
         hasPartner[target] = true;
-        for (int slot = target * layers; slot < (target + 1) * layers; slot++) {
+        for (int entry = target * layers; entry < (target + 1) * layers; entry++) {
             long count = in.readUnsigned();
             in.require(count >= 0);
-            counts[slot] += count;
+            counts[entry] += count;
             if (isSumming()) {
-                sums.merge(slot, in);
+                sums.merge(entry, in);
             } else if (reduce != Reduce.COUNT) {
-                extremes[slot] = Math.max(extremes[slot], in.readDouble());
+                extremes[entry] = Math.max(extremes[entry], in.readDouble());
             }
         }
     }

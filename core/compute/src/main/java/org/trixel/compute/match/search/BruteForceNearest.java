@@ -14,7 +14,7 @@ public final class BruteForceNearest extends BruteForceSearch {
     static final int NO_KEY = Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
 
     /** How far a search goes, in units of the partners' spacing. */
-    private static final double FARTHEST = 2.5;
+    private static final double MAX_SPACINGS = 2.5;
 
     private final int[] found = new int[Patch.MAX_CELLS];
     private final int[] seconds = new int[Patch.MAX_CELLS];
@@ -28,7 +28,7 @@ public final class BruteForceNearest extends BruteForceSearch {
 
     /** As {@link VicinitySearch#search} for all of a patch's cells, but null if it declines. The array is reused. */
     public int @Nullable [] search(PointPatch driver, PointBuffer points, List<PointPatch> near, TimeRange eligible) {
-        long reach = reachWithin(FARTHEST, near);
+        long reach = reachWithin(MAX_SPACINGS, near);
         if (!prepare(driver, points, near, eligible, reach)) {
             return null;
         }

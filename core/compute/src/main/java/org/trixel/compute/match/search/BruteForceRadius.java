@@ -10,7 +10,7 @@ import org.trixel.piece.PointPatch;
 /** All the cells within a distance, by a {@link BruteForceSearch}. {@link RadiusSearch} is its twin. */
 public final class BruteForceRadius extends BruteForceSearch {
     /** In units of the partners' spacing. A wider search gains more from a tree, which takes whole nodes at once. */
-    private static final double FARTHEST = 4;
+    private static final double MAX_SPACINGS = 4;
 
     private final int[] found = new int[MAX_PARTNERS];
 
@@ -26,7 +26,7 @@ public final class BruteForceRadius extends BruteForceSearch {
     /** Gives each pair once. Returns false if it declines the patch, perhaps after giving some. */
     public boolean search(
             PointPatch driver, PointBuffer points, List<PointPatch> near, TimeRange eligible, Pairs pairs) {
-        if (reachWithin(FARTHEST, near) < millimetres || !prepare(driver, points, near, eligible, millimetres)) {
+        if (reachWithin(MAX_SPACINGS, near) < millimetres || !prepare(driver, points, near, eligible, millimetres)) {
             return false;
         }
         float inner = Math.max(0, limit / SLACK - doubt);

@@ -34,7 +34,7 @@ abstract class BruteForceSearch {
     private static final int MIN_QUERIES_A_DOUBT = 8;
 
     private static final VectorKernels<Optional<BruteForceLoops>> LOOPS = new VectorKernels<>(
-            Optional.empty(), () -> Optional.of(new BruteForceLoops()), loops -> rehearsal(loops.orElseThrow()));
+            Optional.empty(), () -> Optional.of(new BruteForceLoops()), loops -> warmUp(loops.orElseThrow()));
 
     final long millimetres;
     final BruteForcePoints queries = new BruteForcePoints(Patch.MAX_CELLS);
@@ -98,7 +98,7 @@ abstract class BruteForceSearch {
         return doubts > 2 * BruteForceLoops.LANES + queries.count / MIN_QUERIES_A_DOUBT;
     }
 
-    private static Runnable rehearsal(BruteForceLoops loops) {
+    private static Runnable warmUp(BruteForceLoops loops) {
         int count = 2 * Long.SIZE;
         int[] coordinates = IntStream.range(0, count).map(i -> 90_000 * i).toArray();
         BruteForcePoints.Frame frame = BruteForcePoints.Frame.of(coordinates, coordinates, count);

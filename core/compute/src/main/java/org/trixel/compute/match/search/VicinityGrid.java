@@ -20,7 +20,7 @@ final class VicinityGrid {
     /** So many entries from any run's start may be read. Those past its end are other cells, or infinitely far. */
     static final int PADDING = 6;
 
-    private static final int MOST_CELLS = ((1 << ENTRY_BITS) - PADDING) / 3;
+    private static final int MAX_CELLS = ((1 << ENTRY_BITS) - PADDING) / 3;
 
     /** By cell: microdegrees north and east of the box's corner, and its patch and number there. */
     private int[] norths = {};
@@ -44,13 +44,13 @@ final class VicinityGrid {
     private long[] entryTimes = {};
 
     /** Returns false if there are too many cells, more than {@code most} or than an entry's number allows. */
-    boolean collect(List<PointPatch> near, Box around, TimeRange times, int most) {
+    boolean collect(List<PointPatch> near, Box around, TimeRange times, int max) {
         patches = near;
         box = around;
         count = 0;
         for (int patch = 0; patch < near.size(); patch++) {
             collect(patch, near.get(patch).positions(), times);
-            if (count > Math.min(most, MOST_CELLS)) {
+            if (count > Math.min(max, MAX_CELLS)) {
                 return false;
             }
         }

@@ -30,15 +30,15 @@ public final class VicinitySearch {
     private static final double DOUBT = 2 / MILLIMETRES;
 
     /** Limits on {@code m}, and on the latitude, beyond which a cosine has too few good digits. */
-    private static final double WIDEST = 0.1 / Microdegrees.RADIANS;
+    private static final double MAX_ANGLE = 0.1 / Microdegrees.RADIANS;
 
-    private static final int HIGHEST = 89_900_000;
+    private static final int MAX_LATITUDE = 89_900_000;
 
     /** A bucket's side in units of the cells' spacing. No position is farther than 0.71 from a square lattice. */
     private static final double SIDE = 0.75;
 
     /** How far a search goes, in buckets. Three strips span it. */
-    private static final int FARTHEST = 4;
+    private static final int MAX_BUCKETS = 4;
 
     private static final int MAX_RUN = 48;
     private static final long ENTRY_MASK = (1 << VicinityGrid.ENTRY_BITS) - 1;
@@ -84,11 +84,11 @@ public final class VicinitySearch {
     /** Returns false where a vicinity would be wrong, or would cost more than an index that many patches share. */
     private boolean prepare(int queries, Box extent, List<PointPatch> near, TimeRange eligible) {
         double spacing = spacingOf(near);
-        reach = Math.min(radius, FARTHEST * SIDE * spacing);
+        reach = Math.min(radius, MAX_BUCKETS * SIDE * spacing);
         Box box = TrixelCover.around(extent, (long) (reach * MILLIMETRES) + 2);
         int highest = Math.max(Math.abs(box.south()), Math.abs(box.north()));
         double narrowing = Trigonometry.quickCos(highest) / 1.01;
-        if (highest > HIGHEST || box.width() > Microdegrees.HALF_TURN || reach > WIDEST * narrowing) {
+        if (highest > MAX_LATITUDE || box.width() > Microdegrees.HALF_TURN || reach > MAX_ANGLE * narrowing) {
             return false;
         }
         long examined = near.stream().mapToLong(Patch::cellCount).sum();
@@ -101,7 +101,7 @@ public final class VicinitySearch {
         double even = Math.max(Math.sqrt(height * width / cells), (height + width) / cells);
         side = SIDE * Math.clamp(spacing, even / 2, even);
         vicinity.sort((int) side + 1, (int) Math.min(side / narrowing, Microdegrees.FULL_TURN) + 1);
-        reach = Math.min(reach, FARTHEST * side);
+        reach = Math.min(reach, MAX_BUCKETS * side);
         double widest = reach / narrowing * Microdegrees.RADIANS;
         slack = 1 + widest * widest / 8 + 1e-9;
         return true;

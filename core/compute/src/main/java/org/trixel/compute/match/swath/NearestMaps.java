@@ -20,14 +20,14 @@ import org.trixel.piece.PointPatch;
 public final class NearestMaps {
     private final NearPatches patches;
     private final JoinMaps kept;
-    private final Supplier<BruteForceNearest> sweep;
+    private final Supplier<BruteForceNearest> bruteForce;
     private final Supplier<SwathNearest> general;
 
     public NearestMaps(Join join, long millimetres, List<Patch> partners) {
         TimeEligibility.Within within = (TimeEligibility.Within) join.eligibility();
         patches = new NearPatches(within, millimetres, partners);
         kept = new JoinMaps(within, millimetres);
-        sweep = Suppliers.memoize(() -> new BruteForceNearest(within, millimetres));
+        bruteForce = Suppliers.memoize(() -> new BruteForceNearest(within, millimetres));
         general = Suppliers.memoize(() -> new SwathNearest(join, millimetres, partners));
     }
 
@@ -46,7 +46,7 @@ public final class NearestMaps {
             Arrays.fill(none, VicinitySearch.NONE);
             return none;
         }
-        int[] found = sweep.get().search(driver, points, near, patches.eligible(driver));
+        int[] found = bruteForce.get().search(driver, points, near, patches.eligible(driver));
         if (found == null) {
             found = general.get().searchVicinity(driver, near, patches.eligible(driver));
         }

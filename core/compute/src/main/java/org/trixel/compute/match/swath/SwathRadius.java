@@ -28,7 +28,7 @@ public final class SwathRadius implements JoinMatcher {
     private final Reduce reduce;
     private final int[] layers;
     private final NearPatches patches;
-    private final BruteForceRadius sweep;
+    private final BruteForceRadius bruteForce;
     private final Supplier<JoinMatcher> general;
     private final PointBuffer points = new PointBuffer();
     private final RecentValues<PointPatch, double[][]> decoded;
@@ -38,7 +38,7 @@ public final class SwathRadius implements JoinMatcher {
         reduce = match.reduce();
         layers = join.layers();
         patches = new NearPatches(within, match.millimetres(), partners);
-        sweep = new BruteForceRadius(within, match.millimetres());
+        bruteForce = new BruteForceRadius(within, match.millimetres());
         general = Suppliers.memoize(() -> SwathReducer.ofRadius(join, match, partners));
         decoded = RecentValues.ofBytes(4 << 20, values -> 200 + SwathNearest.bytesOf(values));
     }
@@ -46,7 +46,7 @@ public final class SwathRadius implements JoinMatcher {
     @Override
     public Partners partnersOf(Patch driver) {
         return (step, cells, count, values) -> {
-            PartnerTotals totals = count * MIN_SHARE < driver.cellCount() ? null : sweep((PointPatch) driver);
+            PartnerTotals totals = count * MIN_SHARE < driver.cellCount() ? null : reduceByBruteForce((PointPatch) driver);
             if (totals == null) {
                 return general.get().partnersOf(driver).gather(step, cells, count, values);
             }
@@ -59,7 +59,7 @@ public final class SwathRadius implements JoinMatcher {
     }
 
     /** By cell. Null if the sweep declines. */
-    private @Nullable PartnerTotals sweep(PointPatch driver) {
+    private @Nullable PartnerTotals reduceByBruteForce(PointPatch driver) {
         List<PointPatch> near = patches.of(driver);
         if (near == null) {
             return null;
@@ -76,7 +76,7 @@ public final class SwathRadius implements JoinMatcher {
                                 * near.stream().mapToLong(Patch::cellCount).sum());
         double[][][] values = new double[near.size()][][];
         driver.locate(points);
-        boolean isDone = sweep.search(driver, points, near, patches.eligible(driver), (patch, cell, from, queries) -> {
+        boolean isDone = bruteForce.search(driver, points, near, patches.eligible(driver), (patch, cell, from, queries) -> {
             if (values[patch] == null) {
                 values[patch] = decoded.get(near.get(patch), this::decode);
             }

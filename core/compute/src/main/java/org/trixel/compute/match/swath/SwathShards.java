@@ -38,7 +38,7 @@ final class SwathShards {
 
     private final TimeEligibility.Within within;
     private final long reachMillimetres;
-    private final int fewestCells;
+    private final int minCells;
     private final List<Part> all;
 
     /** A shard, or else two halves. */
@@ -68,10 +68,10 @@ final class SwathShards {
         this(patches, within, reachMillimetres, MAX_CELLS);
     }
 
-    private SwathShards(List<Patch> patches, TimeEligibility.Within within, long reachMillimetres, int fewestCells) {
+    private SwathShards(List<Patch> patches, TimeEligibility.Within within, long reachMillimetres, int minCells) {
         this.within = within;
         this.reachMillimetres = reachMillimetres;
-        this.fewestCells = fewestCells;
+        this.minCells = minCells;
         all = patches.isEmpty()
                 ? List.of()
                 : List.of(split(patches.stream().map(Placed::of).toList()));
@@ -147,7 +147,7 @@ final class SwathShards {
 
     private Part split(List<Placed> placed) {
         long cells = placed.stream().mapToLong(each -> each.patch.cellCount()).sum();
-        if (cells <= fewestCells || (fitsOneShard(placed, cells) && !spansWindows(placed))) {
+        if (cells <= minCells || (fitsOneShard(placed, cells) && !spansWindows(placed))) {
             List<Patch> patches = placed.stream().map(Placed::patch).toList();
             TimeRange times =
                     patches.stream().map(Patch::times).reduce(TimeRange::span).orElseThrow();

@@ -1,4 +1,4 @@
-package org.trixel.compute;
+package org.trixel.compute.match.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,11 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.trixel.compute.match.search.ScanCache;
 import org.trixel.model.work.CacheAllowance;
 import org.trixel.model.work.MemoryAccount;
 
-class MemoTest {
+class ScanCacheTest {
     private static final long VALUE_BYTES = 1_000_000;
 
     private final AtomicLong pool = new AtomicLong(3 * VALUE_BYTES + VALUE_BYTES / 2);
