@@ -14,7 +14,8 @@ public final class EntryEvaluator {
      *
      * @param aggregates for each of the job's aggregates, its value by slot
      */
-    public static double[][] evaluate(List<ComputeEntry> entries, List<IntToDoubleFunction> aggregates, int[] groupIndexes) {
+    public static double[][] evaluate(
+            List<ComputeEntry> entries, List<IntToDoubleFunction> aggregates, int[] groupIndexes) {
         ExpressionProgram program = ExpressionProgram.of(
                 entries.stream().map(ComputeEntry::expression).toList());
         double[][] values = new double[entries.size()][groupIndexes.length];

@@ -57,7 +57,14 @@ public final class GridScanner implements TileScanner {
 
     public static boolean canScan(Job job) {
         return job.driver().schema().geometry() instanceof RectilinearGrid
-                && job.joins().stream().allMatch(join -> join.match() instanceof Match.Cell);
+                && job.joins().stream().allMatch(join -> supports(join.match()));
+    }
+
+    private static boolean supports(Match match) {
+        return switch (match) {
+            case Match.Cell _ -> true;
+            case Match.Nearest _, Match.Radius _, Match.InTrixel _, Match.Window _, Match.Offset _ -> false;
+        };
     }
 
     public GridScanner(Job job, ScanState state) {

@@ -28,13 +28,17 @@ public final class JoinMatchers {
 
     /** The matcher answers only for driving cells in the job's time and region. */
     public static JoinMatcher of(Job job, Join join, TileInput input) {
-        if (join.match() instanceof Match.Cell) {
-            return new CellMatcher(job, join, input);
-        }
-        if (join.match() instanceof Match.InTrixel(int level, var _)
-                && level < input.tile().trixel().level()) {
-            return new TrixelSummary(join, input.summaries().get(join.alias()));
-        }
+        return switch (join.match()) {
+            case Match.Cell _ -> new CellMatcher(job, join, input);
+            case Match.InTrixel(int level, var _) ->
+                level < input.tile().trixel().level()
+                        ? new TrixelSummary(join, input.summariesOf(join))
+                        : bySearch(job, join, input);
+            case Match.Nearest _, Match.Radius _, Match.Window _, Match.Offset _ -> bySearch(job, join, input);
+        };
+    }
+
+    private static JoinMatcher bySearch(Job job, Join join, TileInput input) {
         long reach = reachMillimetres(join);
         List<Patch> partners = inReach(job, join, reach, input);
         if (!(join.dataset().schema().geometry() instanceof Geometry.Swath)) {
@@ -63,9 +67,11 @@ public final class JoinMatchers {
 
     /** A trixel's longest edge is under 1.6 times its shortest, which is a quarter turn halved at each level. */
     private static long reachMillimetres(Join join) {
-        return join.match() instanceof Match.InTrixel(int level, var _)
-                ? Distance.MAX_MILLIMETRES >> level
-                : join.reach().millimetres();
+        return switch (join.match()) {
+            case Match.InTrixel(int level, var _) -> Distance.MAX_MILLIMETRES >> level;
+            case Match.Cell _, Match.Nearest _, Match.Radius _, Match.Window _, Match.Offset _ ->
+                join.reach().millimetres();
+        };
     }
 
     /** A small job should not index a whole tile, nor a split tile all of the timeless one around it. */
@@ -75,7 +81,7 @@ public final class JoinMatchers {
                 ? job.time().widenedBy(within.millis())
                 : TimeRange.ALWAYS;
         boolean isTimeless = join.dataset().schema().isTimeless();
-        return input.partners().get(join.alias()).stream()
+        return input.partnersOf(join).stream()
                 .filter(patch -> patch.times().overlaps(time) && patch.extent().overlaps(region))
                 .filter(patch ->
                         !isTimeless || TrixelCover.mayBeWithin(input.tile().trixel(), patch.extent(), millimetres))

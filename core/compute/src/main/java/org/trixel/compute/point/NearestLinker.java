@@ -23,7 +23,7 @@ final class NearestLinker implements PartnerLinker {
     private JoinMap map;
 
     NearestLinker(Job job, Join join, long millimetres, TileInput tile) {
-        maps = new NearestMaps(join, millimetres, tile.partners().get(join.alias()));
+        maps = new NearestMaps(join, millimetres, tile.partnersOf(join));
         long pageBytes = PartnerPage.bytesOf(join);
         pages = RecentValues.ofBytes(
                 GridPages.CACHE_BYTES / Math.max(2, job.joins().size()), _ -> pageBytes);

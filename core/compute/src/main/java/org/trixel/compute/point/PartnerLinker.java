@@ -23,16 +23,22 @@ interface PartnerLinker {
     record Linked(int pages, boolean mayLackPartners) {}
 
     static PartnerLinker of(Job job, Join join, TileInput tile) {
-        return join.match() instanceof Match.Nearest(long millimetres)
-                ? new NearestLinker(job, join, millimetres, tile)
-                : new CellLinker(job, join, tile);
+        return switch (join.match()) {
+            case Match.Cell _ -> new CellLinker(job, join, tile);
+            case Match.Nearest(long millimetres) -> new NearestLinker(job, join, millimetres, tile);
+            case Match.Radius _, Match.InTrixel _, Match.Window _, Match.Offset _ ->
+                throw new IllegalArgumentException("Join '" + join + "' cannot be linked");
+        };
     }
 
     static boolean canLink(Job job, Join join) {
-        return join.match() instanceof Match.Cell
-                || (join.match() instanceof Match.Nearest
-                        && job.driver().schema().geometry() instanceof Geometry.Swath
-                        && join.dataset().schema().geometry() instanceof Geometry.Swath);
+        return switch (join.match()) {
+            case Match.Cell _ -> true;
+            case Match.Nearest _ ->
+                job.driver().schema().geometry() instanceof Geometry.Swath
+                        && join.dataset().schema().geometry() instanceof Geometry.Swath;
+            case Match.Radius _, Match.InTrixel _, Match.Window _, Match.Offset _ -> false;
+        };
     }
 
     /** Writes a link for each cell. Null if the partners are too scattered for {@link #MAX_PAGES}. */

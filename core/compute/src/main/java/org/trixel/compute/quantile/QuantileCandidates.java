@@ -15,7 +15,8 @@ public final class QuantileCandidates implements GroupState {
     private @Nullable KeyHistogram[] histograms = {};
 
     /** A slot without a window needs nothing more. */
-    public QuantileCandidates(IntFunction<@Nullable KeyRange> keyRangeOfGroup, int bucketLimit, boolean mayShareValues) {
+    public QuantileCandidates(
+            IntFunction<@Nullable KeyRange> keyRangeOfGroup, int bucketLimit, boolean mayShareValues) {
         this.keyRangeOfGroup = keyRangeOfGroup;
         this.bucketLimit = bucketLimit;
         this.mayShareValues = mayShareValues;
@@ -47,7 +48,8 @@ public final class QuantileCandidates implements GroupState {
         long key = KeyRange.keyOf(value);
         if (keyRange.holds(key) && !Double.isNaN(value)) {
             if (histograms[groupIndex] == null) {
-                histograms[groupIndex] = new KeyHistogram(bucketLimit, mayShareValues ? 0 : keyRange.finestCountingShift());
+                histograms[groupIndex] =
+                        new KeyHistogram(bucketLimit, mayShareValues ? 0 : keyRange.finestCountingShift());
             }
             histograms[groupIndex].add(key, times);
         }
@@ -62,7 +64,9 @@ public final class QuantileCandidates implements GroupState {
 
     @Override
     public int write(int[] groupIndexes, WireWriter out) {
-        return Arrays.stream(groupIndexes).map(groupIndex -> write(groupIndex, out)).sum();
+        return Arrays.stream(groupIndexes)
+                .map(groupIndex -> write(groupIndex, out))
+                .sum();
     }
 
     private int write(int groupIndex, WireWriter out) {
@@ -72,7 +76,10 @@ public final class QuantileCandidates implements GroupState {
         }
         int start = out.size();
         histograms[groupIndex].write(out);
-        return histograms[groupIndex].shift() < keyRangeOfGroup.apply(groupIndex).finestCountingShift() ? out.size() - start : 0;
+        return histograms[groupIndex].shift()
+                        < keyRangeOfGroup.apply(groupIndex).finestCountingShift()
+                ? out.size() - start
+                : 0;
     }
 
     @Override

@@ -67,7 +67,8 @@ public final class GroupRouter {
             pauseIfLong(feeds.size());
             for (Feed feed : feeds) {
                 for (int i = 0; i < count; i++) {
-                    int groupIndex = Double.isNaN(feed.values()[i]) ? GroupState.NO_GROUP : groupIndexOf(sheet[cells[i]]);
+                    int groupIndex =
+                            Double.isNaN(feed.values()[i]) ? GroupState.NO_GROUP : groupIndexOf(sheet[cells[i]]);
                     if (groupIndex != GroupState.NO_GROUP) {
                         feed.state().addRepeated(groupIndex, feed.values()[i], times[i]);
                     }
@@ -122,7 +123,8 @@ public final class GroupRouter {
     private int groupIndexOf(int localGroup) {
         if (indexOfLocalGroup[localGroup] == UNKNOWN) {
             long group = localGroups.groups()[localGroup];
-            indexOfLocalGroup[localGroup] = group == PatchPlacement.OUTSIDE ? GroupState.NO_GROUP : state.groupIndexOf(period, group);
+            indexOfLocalGroup[localGroup] =
+                    group == PatchPlacement.OUTSIDE ? GroupState.NO_GROUP : state.groupIndexOf(period, group);
         }
         return indexOfLocalGroup[localGroup];
     }

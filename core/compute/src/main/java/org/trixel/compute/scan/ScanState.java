@@ -51,9 +51,12 @@ public final class ScanState {
         }
         int bucketLimit = quantileQuery.bucketLimit(GroupTable.maxGroups(chunk), quantiles);
         for (int quantile = 0; quantile < quantiles; quantile++) {
-            KeyRange[] keyRanges = quantileQuery.isFirst() ? null : quantileQuery.keyRanges()[quantile];
+            KeyRange[] keyRanges =
+                    quantileQuery.isFirst() ? null : quantileQuery.keyRanges()[quantile];
             QuantileCandidates candidates = new QuantileCandidates(
-                    groupIndex -> keyRanges == null ? KeyRange.ALL : keyRanges[groupIndex], bucketLimit, mayShareValues);
+                    groupIndex -> keyRanges == null ? KeyRange.ALL : keyRanges[groupIndex],
+                    bucketLimit,
+                    mayShareValues);
             targets.add(new Target(plan.quantiles().get(quantile).argument(), candidates));
         }
         groups = new GroupTable(

@@ -232,7 +232,9 @@ public final class Moments implements GroupState {
     }
 
     double variance(int groupIndex) {
-        return isEmpty(groupIndex) ? Double.NaN : finite(ExactSums.variance(sums, squares, groupIndex, counts[groupIndex]));
+        return isEmpty(groupIndex)
+                ? Double.NaN
+                : finite(ExactSums.variance(sums, squares, groupIndex, counts[groupIndex]));
     }
 
     double min(int groupIndex) {

@@ -1,7 +1,10 @@
 package org.trixel.compute.task;
 
+import static com.google.common.base.Preconditions.checkNotNull;
+
 import java.util.List;
 import java.util.Map;
+import org.trixel.job.join.Join;
 import org.trixel.model.tile.Tile;
 import org.trixel.piece.Patch;
 
@@ -14,4 +17,14 @@ import org.trixel.piece.Patch;
  *     too) that owns cells in that trixel within the join's reach in time; such an alias has no {@code partners}
  */
 public record TileInput(
-        Tile tile, List<Patch> driving, Map<String, List<Patch>> partners, Map<String, List<byte[]>> summaries) {}
+        Tile tile, List<Patch> driving, Map<String, List<Patch>> partners, Map<String, List<byte[]>> summaries) {
+    /** The patches of a join that is not served by summaries. */
+    public List<Patch> partnersOf(Join join) {
+        return checkNotNull(partners.get(join.alias()), "No partners were loaded for join '%s'", join);
+    }
+
+    /** The summaries of a join whose trixel is larger than the tile. */
+    public List<byte[]> summariesOf(Join join) {
+        return checkNotNull(summaries.get(join.alias()), "No summaries were loaded for join '%s'", join);
+    }
+}

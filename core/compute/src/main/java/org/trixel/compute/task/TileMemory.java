@@ -35,11 +35,11 @@ public final class TileMemory {
         account.raiseTo(MemoryUse.LAYERS, layerBytes(job.driverLayers().length, tile.driving()));
         for (Join join : job.joins()) {
             List<Patch> partners = tile.partners().getOrDefault(join.alias(), List.of());
-            boolean isCell = join.match() instanceof Match.Cell;
+            boolean searches = searches(join.match());
             boolean isOnGrid = job.driver().schema().geometry() instanceof RectilinearGrid;
-            long fixed = isCell && isOnGrid ? BYTES_PER_CELL_JOIN : BYTES_PER_SEARCH;
+            long fixed = !searches && isOnGrid ? BYTES_PER_CELL_JOIN : BYTES_PER_SEARCH;
             account.add(MemoryUse.PARTNERS, fixed + indexBytes(join, partners));
-            if (!isCell) {
+            if (searches) {
                 account.raiseTo(MemoryUse.SEARCH, layerBytes(join.layers().length, partners));
             }
         }
@@ -54,8 +54,16 @@ public final class TileMemory {
         return layers * (4096 + 2L * Double.BYTES * maxValues);
     }
 
+    /** Whether a match builds search indexes over its partners, rather than looking them up by row and column. */
+    private static boolean searches(Match match) {
+        return switch (match) {
+            case Match.Cell _ -> false;
+            case Match.Nearest _, Match.Radius _, Match.InTrixel _, Match.Window _, Match.Offset _ -> true;
+        };
+    }
+
     private static long indexBytes(Join join, List<Patch> partners) {
-        long perStep = join.match() instanceof Match.Cell ? BYTES_PER_CELL_STEP : BYTES_PER_SEARCHED_STEP;
+        long perStep = searches(join.match()) ? BYTES_PER_SEARCHED_STEP : BYTES_PER_CELL_STEP;
         // Patches of a curvilinear grid are told apart by the list of their cells.
         long perCell = join.dataset().schema().geometry() instanceof Geometry.CurvilinearGrid ? Long.BYTES : 0;
         long bytes = 0;

@@ -3,6 +3,7 @@ package org.trixel.compute.match.grid;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.match.JoinMatcher;
 import org.trixel.compute.match.reduce.PartnerTotals;
@@ -31,7 +32,7 @@ public final class GridMatcher implements JoinMatcher {
     private static final int STEPS_FOR_TIME_FIRST = 4;
 
     private final long reachMillimetres;
-    private final boolean isRadius;
+    private final boolean mayReduceTimeFirst;
     private final boolean takesEveryStep;
     private final List<PositionStack> stacks;
     private final EligibleTimes eligibleTimes;
@@ -49,14 +50,20 @@ public final class GridMatcher implements JoinMatcher {
     /** @param reachMillimetres at least the distance to any partner */
     public GridMatcher(Join join, long reachMillimetres, List<Patch> partners) {
         this.reachMillimetres = reachMillimetres;
-        isRadius = join.match() instanceof Match.Radius;
-        takesEveryStep = join.match() instanceof Match.Reducing;
+        mayReduceTimeFirst = switch (join.match()) {
+            case Match.Radius _ -> true;
+            case Match.Cell _, Match.Nearest _, Match.InTrixel _, Match.Window _, Match.Offset _ -> false;
+        };
+        Optional<Reduce> reduce = switch (join.match()) {
+            case Match.Reducing match -> Optional.of(match.reduce());
+            case Match.Cell _, Match.Nearest _, Match.Offset _ -> Optional.empty();
+        };
+        takesEveryStep = reduce.isPresent();
         stacks = PositionStack.of(partners);
         eligibleTimes = EligibleTimes.of(join.eligibility(), partners);
         neighbourhoods = new NeighbourhoodFinder(join);
         // The greatest of one value is that value.
-        Reduce reduce = join.match() instanceof Match.Reducing match ? match.reduce() : Reduce.MAX;
-        stepTotals = new StepTotals(reduce, join.layers(), eligibleTimes);
+        stepTotals = new StepTotals(reduce.orElse(Reduce.MAX), join.layers(), eligibleTimes);
     }
 
     @Override
@@ -122,7 +129,7 @@ public final class GridMatcher implements JoinMatcher {
                 int steps = group.spans.stream()
                         .mapToInt(span -> span.to() - span.from())
                         .sum();
-                List<PartnerTotals> parts = isRadius && steps > STEPS_FOR_TIME_FIRST * groups.size()
+                List<PartnerTotals> parts = mayReduceTimeFirst && steps > STEPS_FOR_TIME_FIRST * groups.size()
                         ? List.of(stepTotals.timeFirst(found.reached, group.spans))
                         : stepTotals.over(found.reached, group.spans);
                 unmatched += finish(parts, group.queries, values);

@@ -17,7 +17,18 @@ public final class PartnerTotals implements PartnerSequence {
     /** Totals are made from a few others, and all but those are held softly. */
     private static final int ALIVE_AT_ONCE = 4;
 
+    /** What a reduction keeps besides the count. */
+    private enum Kept {
+        NOTHING,
+        SUM,
+        GREATEST,
+        GREATEST_NEGATED
+    }
+
     private final Reduce reduce;
+    private final boolean hasSums;
+    private final boolean hasExtremes;
+    private final boolean negates;
     private final int layers;
     private final boolean[] hasPartner;
 
@@ -34,11 +45,20 @@ public final class PartnerTotals implements PartnerSequence {
     public PartnerTotals(Reduce reduce, int layers, int targets) {
         this.reduce = reduce;
         this.layers = layers;
+        Kept kept = switch (reduce) {
+            case COUNT -> Kept.NOTHING;
+            case SUM, MEAN -> Kept.SUM;
+            case MIN -> Kept.GREATEST_NEGATED;
+            case MAX -> Kept.GREATEST;
+        };
+        hasSums = kept == Kept.SUM;
+        negates = kept == Kept.GREATEST_NEGATED;
+        hasExtremes = kept == Kept.GREATEST || negates;
         charge((long) BYTES_PER_ENTRY * layers * targets);
         hasPartner = new boolean[targets];
         counts = new long[Math.multiplyExact(layers, targets)];
-        sums = new ExactSums(isSumming() ? counts.length : 0, _ -> charge(bytes()));
-        extremes = new double[reduce == Reduce.MIN || reduce == Reduce.MAX ? counts.length : 0];
+        sums = new ExactSums(hasSums ? counts.length : 0, _ -> charge(bytes()));
+        extremes = new double[hasExtremes ? counts.length : 0];
         Arrays.fill(extremes, Double.NEGATIVE_INFINITY);
     }
 
@@ -67,10 +87,10 @@ public final class PartnerTotals implements PartnerSequence {
             return;
         }
         counts[entry]++;
-        if (isSumming()) {
+        if (hasSums) {
             sums.add(entry, value);
-        } else if (reduce != Reduce.COUNT) {
-            extremes[entry] = Math.max(extremes[entry], reduce == Reduce.MIN ? -value : value);
+        } else if (hasExtremes) {
+            extremes[entry] = Math.max(extremes[entry], negates ? -value : value);
         }
     }
 
@@ -94,9 +114,9 @@ public final class PartnerTotals implements PartnerSequence {
 
     private void merge(int entry, PartnerTotals other, int otherEntry) {
         counts[entry] += other.counts[otherEntry];
-        if (isSumming()) {
+        if (hasSums) {
             sums.merge(entry, other.sums, otherEntry);
-        } else if (reduce != Reduce.COUNT) {
+        } else if (hasExtremes) {
             extremes[entry] = Math.max(extremes[entry], other.extremes[otherEntry]);
         }
     }
@@ -120,7 +140,10 @@ public final class PartnerTotals implements PartnerSequence {
 
     private double result(int entry) {
         if (counts[entry] == 0) {
-            return reduce == Reduce.COUNT ? 0 : Double.NaN;
+            return switch (reduce) {
+                case COUNT -> 0;
+                case SUM, MEAN, MIN, MAX -> Double.NaN;
+            };
         }
         double result = switch (reduce) {
             case COUNT -> (double) counts[entry];
@@ -136,9 +159,9 @@ public final class PartnerTotals implements PartnerSequence {
     public void write(int target, WireWriter out) {
         for (int entry = target * layers; entry < (target + 1) * layers; entry++) {
             out.writeUnsigned(counts[entry]);
-            if (isSumming()) {
+            if (hasSums) {
                 sums.write(entry, out);
-            } else if (reduce != Reduce.COUNT) {
+            } else if (hasExtremes) {
                 out.writeDouble(extremes[entry]);
             }
         }
@@ -151,9 +174,9 @@ public final class PartnerTotals implements PartnerSequence {
             long count = in.readUnsigned();
             in.require(count >= 0);
             counts[entry] += count;
-            if (isSumming()) {
+            if (hasSums) {
                 sums.merge(entry, in);
-            } else if (reduce != Reduce.COUNT) {
+            } else if (hasExtremes) {
                 extremes[entry] = Math.max(extremes[entry], in.readDouble());
             }
         }
@@ -170,9 +193,5 @@ public final class PartnerTotals implements PartnerSequence {
             valuesSincePause = 0;
             YieldPoint.offer();
         }
-    }
-
-    private boolean isSumming() {
-        return reduce == Reduce.SUM || reduce == Reduce.MEAN;
     }
 }

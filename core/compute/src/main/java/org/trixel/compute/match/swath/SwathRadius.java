@@ -46,7 +46,8 @@ public final class SwathRadius implements JoinMatcher {
     @Override
     public Partners partnersOf(Patch driver) {
         return (step, cells, count, values) -> {
-            PartnerTotals totals = count * MIN_SHARE < driver.cellCount() ? null : reduceByBruteForce((PointPatch) driver);
+            PartnerTotals totals =
+                    count * MIN_SHARE < driver.cellCount() ? null : reduceByBruteForce((PointPatch) driver);
             if (totals == null) {
                 return general.get().partnersOf(driver).gather(step, cells, count, values);
             }
@@ -76,14 +77,15 @@ public final class SwathRadius implements JoinMatcher {
                                 * near.stream().mapToLong(Patch::cellCount).sum());
         double[][][] values = new double[near.size()][][];
         driver.locate(points);
-        boolean isDone = bruteForce.search(driver, points, near, patches.eligible(driver), (patch, cell, from, queries) -> {
-            if (values[patch] == null) {
-                values[patch] = decoded.get(near.get(patch), this::decode);
-            }
-            for (int rest = queries; rest != 0; rest &= rest - 1) {
-                totals.add(from + Integer.numberOfTrailingZeros(rest), values[patch], cell, cell + 1);
-            }
-        });
+        boolean isDone =
+                bruteForce.search(driver, points, near, patches.eligible(driver), (patch, cell, from, queries) -> {
+                    if (values[patch] == null) {
+                        values[patch] = decoded.get(near.get(patch), this::decode);
+                    }
+                    for (int rest = queries; rest != 0; rest &= rest - 1) {
+                        totals.add(from + Integer.numberOfTrailingZeros(rest), values[patch], cell, cell + 1);
+                    }
+                });
         return isDone ? totals : null;
     }
 
