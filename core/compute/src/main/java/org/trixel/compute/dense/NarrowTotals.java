@@ -1,8 +1,11 @@
 package org.trixel.compute.dense;
 
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Optional;
+import java.util.Set;
 import org.trixel.compute.scan.GroupRouter;
+import org.trixel.compute.state.GroupState;
 import org.trixel.compute.state.Moments;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
@@ -16,6 +19,9 @@ import org.trixel.piece.codec.bitmap.BitStreams;
  * bits, straight from the stored codes: the low 27 are then the mantissas' sum, and the top five tell their number.
  */
 public final class NarrowTotals {
+    private static final Set<Moments.Part> SUPPORTED_PARTS =
+            EnumSet.of(Moments.Part.SUM, Moments.Part.SQUARES, Moments.Part.MIN, Moments.Part.MAX);
+
     private static final int MAX_STEPS = 16;
 
     private final Moments state;
@@ -34,6 +40,11 @@ public final class NarrowTotals {
         this.state = state;
         bins = new NarrowBins(state, router, bands);
         totals = NarrowBins.partsFor(state, RankLoops.LENGTH);
+    }
+
+    /** Whether these totals compute all that a state needs. */
+    public static boolean supports(GroupState state) {
+        return state instanceof Moments moments && moments.needsOnly(SUPPORTED_PARTS);
     }
 
     /** Takes some of a step's non-zero cells, or returns false. */

@@ -1,8 +1,11 @@
 package org.trixel.compute.dense;
 
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.trixel.compute.scan.GroupRouter;
+import org.trixel.compute.state.GroupState;
 import org.trixel.compute.state.Moments;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
@@ -12,6 +15,9 @@ import org.trixel.model.work.MemoryUse;
  * small for the bins go to their groups one by one. If they are many, the ceiling moves.
  */
 public final class StripTotals {
+    private static final Set<Moments.Part> SUPPORTED_PARTS =
+            EnumSet.of(Moments.Part.SUM, Moments.Part.SQUARES, Moments.Part.MIN, Moments.Part.MAX);
+
     /** A float64 of this share of the ceiling, or more, is a multiple of what the bins can take. */
     private static final double FLOOR = 0x1p-23;
     /** And so is its square, and what rounding that loses. */
@@ -65,6 +71,16 @@ public final class StripTotals {
         maxima = new double[minima.length];
         Arrays.fill(minima, Double.POSITIVE_INFINITY);
         Arrays.fill(maxima, Double.NEGATIVE_INFINITY);
+    }
+
+    /**
+     * Whether these totals compute all that a state needs. Squares are exact only together with sums, since it is the
+     * loop for sums that sets aside the values that do not fit the bins.
+     */
+    public static boolean supports(GroupState state) {
+        return state instanceof Moments moments
+                && moments.needsOnly(SUPPORTED_PARTS)
+                && (moments.needsSums() || !moments.needsSquares());
     }
 
     /** @param areFloats whether the values are known to be float32, whose squares are float64 */

@@ -1,8 +1,11 @@
 package org.trixel.compute.grid;
 
 import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.GroupRouter;
+import org.trixel.compute.state.GroupState;
 import org.trixel.compute.state.Moments;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
@@ -15,6 +18,8 @@ import org.trixel.piece.Layer;
  * drained before one could need more bits than a double has.
  */
 final class ColumnTotals {
+    private static final Set<Moments.Part> SUPPORTED_PARTS = EnumSet.of(Moments.Part.SUM);
+
     /** A bit fewer than there are, since the bounds themselves are added with rounding. */
     private static final double MAX_QUANTA = 0x1p52;
 
@@ -40,6 +45,11 @@ final class ColumnTotals {
         this.state = state;
         this.router = router;
         this.times = times;
+    }
+
+    /** Whether these totals compute all that a state needs. */
+    static boolean supports(GroupState state) {
+        return state instanceof Moments moments && moments.needsOnly(SUPPORTED_PARTS);
     }
 
     /** Takes the cells of a row bitmap, or returns false and leaves them to the caller. */

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.compute.dense.CellStrips;
 import org.trixel.compute.dense.NarrowTotals;
 import org.trixel.compute.dense.RowBands;
+import org.trixel.compute.dense.StripTotals;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.ScanState;
@@ -34,7 +35,7 @@ final class DenseCollector implements GridCollector {
     private final GroupRouter router;
     private final Expression.@Nullable Value sparse;
     private final GridCollector others;
-    private final boolean isBare;
+    private final boolean suitsNarrow;
     private final boolean suitsStrips;
     private final long[] chosen = new long[GridPatch.ROWS];
     private final long[] zeros = new long[GridPatch.ROWS];
@@ -65,8 +66,11 @@ final class DenseCollector implements GridCollector {
         this.sparse = sparse;
         this.targets = targets;
         this.router = router;
-        isBare = targets.size() == 1 && targets.getFirst().argument().equals(sparse);
-        suitsStrips = targets.stream().allMatch(target -> StripCollector.suits(target.argument()));
+        suitsNarrow = targets.size() == 1
+                && targets.getFirst().argument().equals(sparse)
+                && NarrowTotals.supports(targets.getFirst().state());
+        suitsStrips = targets.stream()
+                .allMatch(target -> StripTotals.supports(target.state()) && StripCollector.suits(target.argument()));
     }
 
     @Override
@@ -110,7 +114,7 @@ final class DenseCollector implements GridCollector {
     }
 
     private boolean addNarrow(GridStep at, DriverFrame frame, long[] cells) {
-        if (!isBare) {
+        if (!suitsNarrow) {
             return false;
         }
         RowBands bands = bandsOf(at.layout());

@@ -40,10 +40,8 @@ final class SparseCollector implements GridCollector {
         grain = CellClasses.Grain.of(ExpressionInputs.of(arguments));
         missings = arguments.stream().allMatch(this::isMissingWithValue) ? null : new ClassCounts();
         totals = arguments.equals(List.of(value))
-                        && targets.getFirst().state() instanceof Moments state
-                        && !state.needsSquares()
-                        && !state.needsExtremes()
-                ? new ColumnTotals(state, router, times)
+                        && ColumnTotals.supports(targets.getFirst().state())
+                ? new ColumnTotals((Moments) targets.getFirst().state(), router, times)
                 : null;
     }
 

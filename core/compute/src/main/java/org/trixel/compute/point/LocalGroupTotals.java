@@ -1,7 +1,9 @@
 package org.trixel.compute.point;
 
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.GroupRouter;
@@ -18,6 +20,8 @@ import org.trixel.piece.codec.bitmap.BitStreams;
  * and then 2,048 of them leave room for their count in the highest bits.
  */
 final class LocalGroupTotals {
+    private static final Set<Moments.Part> SUPPORTED_PARTS = EnumSet.of(Moments.Part.SUM);
+
     private static final int VALUE_BITS = 40;
     private static final int COUNT_SHIFT = 52;
 
@@ -110,8 +114,7 @@ final class LocalGroupTotals {
 
     private static boolean takes(GroupState state, LocalGroups placed, int count) {
         return state instanceof Moments moments
-                && !moments.needsExtremes()
-                && !moments.needsSquares()
+                && moments.needsOnly(SUPPORTED_PARTS)
                 && placed.sheets().size() == 1
                 && placed.groups().length <= count;
     }

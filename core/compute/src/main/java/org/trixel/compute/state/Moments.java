@@ -1,6 +1,7 @@
 package org.trixel.compute.state;
 
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Set;
 import org.trixel.compute.exact.ExactSums;
 import org.trixel.compute.wire.WireReader;
@@ -10,13 +11,15 @@ import org.trixel.model.work.MemoryUse;
 
 /** The count of an expression's values in each group, and whichever of their sums and extremes the job needs. */
 public final class Moments implements GroupState {
-    enum Part {
+    /** What may be kept besides the count. A new part is computed here alone, until a fast path lists it. */
+    public enum Part {
         SUM,
         SQUARES,
         MIN,
         MAX
     }
 
+    private final EnumSet<Part> parts = EnumSet.noneOf(Part.class);
     private final boolean hasSum;
     private final boolean hasSquares;
     private final boolean hasMin;
@@ -28,7 +31,8 @@ public final class Moments implements GroupState {
     private double[] minima = {};
     private double[] maxima = {};
 
-    Moments(Set<Part> parts) {
+    public Moments(Set<Part> parts) {
+        this.parts.addAll(parts);
         hasSum = parts.contains(Part.SUM);
         hasSquares = parts.contains(Part.SQUARES);
         hasMin = parts.contains(Part.MIN);
@@ -91,6 +95,14 @@ public final class Moments implements GroupState {
                 addExtremes(groupIndexes[i], values[i], values[i]);
             }
         }
+    }
+
+    /**
+     * Whether a fast path that computes these parts and the count may serve this state. Every caller of {@link
+     * #addCounts} and its like must ask first, since it would leave any other part out.
+     */
+    public boolean needsOnly(Set<Part> supported) {
+        return supported.containsAll(parts);
     }
 
     public boolean needsExtremes() {
