@@ -87,7 +87,7 @@ public final class RowMap {
                 if (!link.isOutside()) {
                     test(link, partner, partner.tested(link.block(), test), steps, from, passed);
                 }
-                LinkLoops.KERNELS.best().carry(link, passed, from, bitmaps);
+                LinkLoops.best().carry(link, passed, from, bitmaps);
             }
         }
     }

@@ -63,7 +63,7 @@ final class NarrowBins {
             drain(mantissaRange);
         }
         terms += steps * bands.tallest;
-        RankLoops loops = RankLoops.KERNELS.best();
+        RankLoops loops = RankLoops.best();
         loops.foldCounted(totals[SUM], cells, bands, parts[SUM], counts);
         for (int part = HIGHS; state.needsSquares() && part <= LOWS; part++) {
             loops.foldSums(totals[part], cells, bands, parts[part]);

@@ -77,7 +77,7 @@ public final class NarrowTotals {
     }
 
     private void addTerms() {
-        RankLoops.KERNELS.best().addTerms(step, totals[NarrowBins.SUM]);
+        RankLoops.best().addTerms(step, totals[NarrowBins.SUM]);
         if (state.needsSquares()) {
             step.addSquares(totals[NarrowBins.HIGHS], totals[NarrowBins.MIXED], totals[NarrowBins.LOWS]);
         }

@@ -32,7 +32,7 @@ public final class PlacedFloats {
         }
         layer.floats(step, numbers, MARGIN);
         if (hasGaps) {
-            RankLoops.KERNELS.best().spread(numbers, MARGIN, cells, SPREAD);
+            RankLoops.best().spread(numbers, MARGIN, cells, SPREAD);
         }
     }
 

@@ -118,7 +118,7 @@ public final class LayerCondition {
     }
 
     private void keep(long[] missing, long[] nonZero, long whenNonZero, long[] cells) {
-        RowLoops.KERNELS.best().keep(missing, nonZero, whenMissing, whenZero, whenNonZero, cells);
+        RowLoops.best().keep(missing, nonZero, whenMissing, whenZero, whenNonZero, cells);
     }
 
     private void narrowByPalette(Layer stored, int step, int size, long[] nonZero, long[] cells) {

@@ -20,7 +20,7 @@ public final class RowBitmaps {
     private RowBitmaps() {}
 
     public static boolean isEmpty(long[] cells) {
-        return RowLoops.KERNELS.best().isEmpty(cells);
+        return RowLoops.best().isEmpty(cells);
     }
 
     public static int count(long[] cells) {
@@ -29,21 +29,21 @@ public final class RowBitmaps {
 
     /** Writes the cells that two bitmaps share, and returns how many there are. */
     public static int intersect(long[] left, long[] right, long[] both) {
-        return RowLoops.KERNELS.best().intersect(left, right, both);
+        return RowLoops.best().intersect(left, right, both);
     }
 
     /** Writes those of some cells that are in a bitmap that starts at index {@code at}. Returns whether there are any. */
     public static boolean select(long[] cells, long[] allowed, int at, long[] selected) {
-        return RowLoops.KERNELS.best().select(cells, allowed, at, selected);
+        return RowLoops.best().select(cells, allowed, at, selected);
     }
 
     public static void addAll(long[] more, long[] cells) {
-        RowLoops.KERNELS.best().addAll(more, cells);
+        RowLoops.best().addAll(more, cells);
     }
 
     /** Writes those of some cells that are in neither of two other bitmaps, from index {@code at} on. */
     public static void subtract(long[] cells, long[] first, long[] second, long[] rest, int at) {
-        RowLoops.KERNELS.best().subtract(cells, first, second, rest, at);
+        RowLoops.best().subtract(cells, first, second, rest, at);
     }
 
     /**
@@ -53,7 +53,7 @@ public final class RowBitmaps {
      * @param count a multiple of four, up to 32
      */
     public static void addUp(long[] bitmaps, int count, long[] digits) {
-        RowLoops.KERNELS.best().addUp(bitmaps, count, digits);
+        RowLoops.best().addUp(bitmaps, count, digits);
     }
 
     /** Writes the places of the cells, ascending, from index {@code at} on. */

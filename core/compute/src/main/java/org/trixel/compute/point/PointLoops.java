@@ -12,12 +12,11 @@ import org.trixel.piece.simd.VectorKernels;
  * whole vectors: arrays must have room for whole words of cells.
  */
 class PointLoops {
-    private static final VectorKernels<PointLoops> KERNELS =
-            new VectorKernels<>(new PointLoops(), () -> new VectorPointLoops(), PointLoops::warmUp);
+    /** Kept apart, since a class whose initialiser makes an instance of its own subclass can deadlock. */
+private static final class Holder { static final VectorKernels<PointLoops> KERNELS =
+            new VectorKernels<>(new PointLoops(), () -> new VectorPointLoops(), PointLoops::warmUp); }
 
-    static PointLoops best() {
-        return KERNELS.best();
-    }
+static PointLoops best() { return Holder.KERNELS.best(); }
 
     void divide(int[] values, int count, IntervalDivider divider, int[] intervals) {
         for (int i = 0; i < count; i++) {
