@@ -312,8 +312,10 @@ public final class PartnerGrid {
         return open.values;
     }
 
-    /** A step covers its whole grid, so a hole is a fault in what the tile was given, and never a missing partner. */
-    TrixelException haloIsIncomplete() {
+    TrixelException haloIsIncomplete() { return haloIsIncomplete(tile, join); }
+
+    /** A step covers its whole grid, so a hole is a fault in the tile's input, and never a missing partner. */
+    public static TrixelException haloIsIncomplete(Tile tile, Join join) {
         return new TrixelException(
                 ErrorCode.INTERNAL,
                 "%s lacks cells of dataset '%s' that its halo should hold, so join '%s' has no exact answer.",

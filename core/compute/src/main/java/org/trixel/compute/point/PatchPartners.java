@@ -1,5 +1,7 @@
 package org.trixel.compute.point;
 
+import org.trixel.compute.cell.PartnerGrid;
+
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.LayerCondition;
@@ -91,7 +93,7 @@ final class PatchPartners {
             System.arraycopy(own, 0, outcomes, page * PartnerPage.OUTCOME_WORDS, PartnerPage.OUTCOME_WORDS);
         }
         if (!PointLoops.best().lookUp(links, outcomes, cells, scratch)) {
-            throw haloIsIncomplete();
+            throw PartnerGrid.haloIsIncomplete(tile, join);
         }
     }
 
@@ -110,18 +112,8 @@ final class PatchPartners {
             }
             found[i] = page == 0 ? Double.NaN : values[page][link % PartnerPage.CELLS];
             if (found[i] == PartnerPage.ABSENT) {
-                throw haloIsIncomplete();
+                throw PartnerGrid.haloIsIncomplete(tile, join);
             }
         }
-    }
-
-    /** A step covers its whole grid, so a hole is a fault in what the tile was given, and never a missing partner. */
-    private TrixelException haloIsIncomplete() {
-        return new TrixelException(
-                ErrorCode.INTERNAL,
-                "%s lacks cells of dataset '%s' that its halo should hold, so join '%s' has no exact answer.",
-                tile,
-                join.dataset().name(),
-                join.alias());
     }
 }
