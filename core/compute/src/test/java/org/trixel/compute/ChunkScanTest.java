@@ -1,5 +1,6 @@
 package org.trixel.compute;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -113,8 +114,9 @@ class ChunkScanTest {
     }
 
     private static TileInput withoutHalo(TileInput tile) {
-        List<Patch> owned =
-                tile.partners().get("p").stream().filter(Patch::isOwned).toList();
+        List<Patch> owned = requireNonNull(tile.partners().get("p")).stream()
+                .filter(Patch::isOwned)
+                .toList();
         return new TileInput(tile.tile(), tile.driving(), Map.of("p", owned), Map.of());
     }
 

@@ -1,7 +1,5 @@
 package org.trixel.compute;
 
-import org.trixel.job.group.Grouping;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
@@ -29,6 +27,7 @@ import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
 import org.trixel.job.Job;
 import org.trixel.job.group.Chunk;
+import org.trixel.job.group.Grouping;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
@@ -87,7 +86,10 @@ class FastPathPartsTest {
     /** Scans the job's one argument, for its one group, into a state with these parts. */
     private static Map<String, Double> scan(
             Job job, Store store, Set<Moments.Part> parts, BiFunction<Job, ScanState, TileScanner> scanners) {
-        Chunk chunk = new Grouping(job.timeGroups(), job.spaceGroups(), job.region(), job.groupsPerChunk()).chunks(store.tiling()).iterator().next();
+        Chunk chunk = new Grouping(job.timeGroups(), job.spaceGroups(), job.region(), job.groupsPerChunk())
+                .chunks(store.tiling())
+                .iterator()
+                .next();
         ScanState state = new ScanState(job, chunk, new byte[0], true);
         Moments moments = new Moments(parts);
         state.targets().replaceAll(target -> new ScanState.Target(target.argument(), moments));

@@ -1,5 +1,6 @@
 package org.trixel.compute;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -75,8 +76,9 @@ class MatchersTest {
     void cachedMatchesServeOnlyTheirOwnJoin(@ForAll Random random) {
         long seed = random.nextLong();
         RandomJoins.Case drawn = new RandomJoins(random).drawNearTies(40);
-        Archive.Field scan = drawn.archives().get("b").fields().getFirst();
-        Archive.Field driving = drawn.archives().get("a").fields().getFirst();
+        Archive.Field scan = requireNonNull(drawn.archives().get("b")).fields().getFirst();
+        Archive.Field driving =
+                requireNonNull(drawn.archives().get("a")).fields().getFirst();
         List<LayerValues> swapped = scan.layers().reversed();
         for (String join :
                 List.of("km: 30, within: 1h", "km: 0.02, within: 1h", "km: 30, within: 1h, direction: backward")) {
@@ -101,7 +103,7 @@ class MatchersTest {
 
     private static RandomJoins.Case with(RandomJoins.Case drawn, String job, String name, Archive.Field... fields) {
         Map<String, Archive> archives = new HashMap<>(drawn.archives());
-        archives.put(name, new Archive(archives.get(name).dataset(), List.of(fields)));
+        archives.put(name, new Archive(requireNonNull(archives.get(name)).dataset(), List.of(fields)));
         return new RandomJoins.Case(job, archives);
     }
 
@@ -122,10 +124,10 @@ class MatchersTest {
         Job job = Job.bind(
                 JobSpec.parse(drawn.job()),
                 "",
-                name -> Optional.of(drawn.archives().get(name).dataset()));
+                name -> Optional.of(requireNonNull(drawn.archives().get(name)).dataset()));
         Join join = job.joins().getFirst();
         Tiling tiling = new Tiling(random.nextInt(4), Calendar.DAY_MILLIS);
-        Archive partner = drawn.archives().get(join.dataset().name());
+        Archive partner = requireNonNull(drawn.archives().get(join.dataset().name()));
         Dataset widened =
                 new Dataset(partner.dataset().name(), partner.dataset().schema(), join.reach(), Map.of());
         Map<Tile, List<Patch>> partners = (random.nextBoolean() && RandomJoins.HALO.covers(join.reach())
@@ -134,10 +136,10 @@ class MatchersTest {
                 .cut(tiling, random);
         BruteForceJoin oracle = new BruteForceJoin(join, partner);
         double share = (double) MAX_CHECKED
-                / drawn.archives().get("a").fields().stream()
+                / requireNonNull(drawn.archives().get("a")).fields().stream()
                         .mapToInt(field -> field.latitudes().length)
                         .sum();
-        drawn.archives().get("a").cut(tiling, random).forEach((tile, patches) -> {
+        requireNonNull(drawn.archives().get("a")).cut(tiling, random).forEach((tile, patches) -> {
             TileInput input = input(join, tile, patches, partners);
             JoinMatcher matcher = JoinMatchers.of(job, join, input);
             for (Patch driver : input.driving()) {
@@ -191,7 +193,8 @@ class MatchersTest {
             List<byte[]> summaries = partners.keySet().stream()
                     .filter(other ->
                             other.trixel().ancestor(level).equals(tile.trixel().ancestor(level)))
-                    .map(other -> TrixelSummary.of(join, tile.trixel().ancestor(level), owned(partners.get(other))))
+                    .map(other -> TrixelSummary.of(
+                            join, tile.trixel().ancestor(level), owned(requireNonNull(partners.get(other)))))
                     .toList();
             return new TileInput(tile, owned(driving), Map.of(), Map.of(join.alias(), summaries));
         }

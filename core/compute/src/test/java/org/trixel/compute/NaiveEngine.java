@@ -1,5 +1,7 @@
 package org.trixel.compute;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
@@ -36,7 +38,8 @@ final class NaiveEngine {
 
     static Answer run(Job job, Map<String, Archive> archives) {
         NaiveEngine engine = new NaiveEngine(job, archives);
-        for (Archive.Field field : archives.get(job.driver().name()).fields()) {
+        for (Archive.Field field :
+                requireNonNull(archives.get(job.driver().name())).fields()) {
             for (int cell = 0; cell < field.times().length; cell++) {
                 engine.visit(field, cell);
             }
@@ -93,7 +96,8 @@ final class NaiveEngine {
         int row = extents.rowOf(latitude);
         int column = extents.columnOf(longitude);
         Archive.Field best = null;
-        for (Archive.Field field : archives.get(join.dataset().name()).fields()) {
+        for (Archive.Field field :
+                requireNonNull(archives.get(join.dataset().name())).fields()) {
             IngestUnit.Step step = (IngestUnit.Step) field.unit();
             if (join.eligibility().admits(time, step.time(), step.bounds())
                     && (best == null || Math.abs(step.time() - time) < Math.abs(best.times()[0] - time))) {

@@ -78,14 +78,15 @@ final class RandomArchives {
             int south = (granule == 2 ? 78 : 17) * DEGREE + random.nextInt(DEGREE);
             int west = 167 * DEGREE + random.nextInt(DEGREE);
             int grain = List.of(1, 1, 50_000).get(random.nextInt(3));
-            long first = START + 20 * HOUR + granule * 3 * HOUR + random.nextInt(30) * HOUR / 60;
+            long first = START + 20 * HOUR + granule * 3L * HOUR + random.nextInt(30) * HOUR / 60;
             long duration = List.of(HOUR / 60, HOUR / 2, 3 * HOUR).get(random.nextInt(3));
             int count = pixels * lines;
             int[] latitudes = new int[count];
             int[] longitudes = new int[count];
             long[] times = new long[count];
             for (int cell = 0; cell < count; cell++) {
-                double along = (double) (cell / pixels) / lines;
+                int line = cell / pixels;
+                double along = (double) line / lines;
                 double across = (double) (cell % pixels) / pixels;
                 int latitude = south + (int) (DEGREE * (12 * along + across * across));
                 latitudes[cell] = Math.min(latitude / grain * grain, 90 * DEGREE);

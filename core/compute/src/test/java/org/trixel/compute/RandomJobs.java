@@ -1,5 +1,7 @@
 package org.trixel.compute;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +71,7 @@ final class RandomJobs {
     private String joins() {
         StringBuilder text = new StringBuilder();
         for (String name : List.of("p", "q", "d")) {
-            Schema schema = archives.get(name).dataset().schema();
+            Schema schema = requireNonNull(archives.get(name)).dataset().schema();
             boolean mayJoin = schema.geometry() instanceof RectilinearGrid && (schema.isTimeless() || !isTimeless());
             if (mayJoin && random.nextInt(4) < (name.equals("d") ? 1 : 3)) {
                 aliases.add(name + "j");
@@ -95,7 +97,7 @@ final class RandomJobs {
     }
 
     private boolean isTimeless() {
-        return archives.get("d").dataset().schema().isTimeless();
+        return requireNonNull(archives.get("d")).dataset().schema().isTimeless();
     }
 
     private String group() {

@@ -1,5 +1,6 @@
 package org.trixel.compute;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMap;
@@ -65,8 +66,9 @@ class RandomJobsTest {
         for (int i = 0; i < JOBS_PER_SEED; i++) {
             String text = jobs.next();
             Job job = RandomJobs.bind(text, archives);
-            Answer expected = ShuffledRun.run(job, store, random, SCANS.get("plain"));
-            assertThat(ShuffledRun.run(job, store, random, SCANS.get("fastest")).firstDifferenceFrom(expected))
+            Answer expected = ShuffledRun.run(job, store, random, requireNonNull(SCANS.get("plain")));
+            assertThat(ShuffledRun.run(job, store, random, requireNonNull(SCANS.get("fastest")))
+                            .firstDifferenceFrom(expected))
                     .as("seed %s:%n%s", seed, text)
                     .isEmpty();
         }

@@ -1,5 +1,7 @@
 package org.trixel.compute;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +33,7 @@ final class Store {
 
     List<TileInput> tilesOf(Job job, Chunk chunk) {
         List<TileInput> inputs = new ArrayList<>();
-        patches.get(job.driver().name()).forEach((tile, all) -> {
+        requireNonNull(patches.get(job.driver().name())).forEach((tile, all) -> {
             if (chunk.mayTouch(tile)) {
                 Map<String, List<Patch>> partners =
                         job.joins().stream().collect(Collectors.toMap(Join::alias, join -> partnersOf(join, tile)));
@@ -44,6 +46,6 @@ final class Store {
 
     private List<Patch> partnersOf(Join join, Tile tile) {
         Tile home = join.dataset().schema().isTimeless() ? Tile.timeless(tile.trixel()) : tile;
-        return patches.get(join.dataset().name()).getOrDefault(home, List.of());
+        return requireNonNull(patches.get(join.dataset().name())).getOrDefault(home, List.of());
     }
 }

@@ -52,7 +52,7 @@ final class SwathMaps {
         if (!(join.match() instanceof Match.Nearest(long millimetres)) || !PointScanner.canScan(job)) {
             return;
         }
-        NearestMaps maps = new NearestMaps(join, millimetres, input.partners().get(join.alias()));
+        NearestMaps maps = new NearestMaps(join, millimetres, input.partnersOf(join));
         BruteForceNearest bruteForce = new BruteForceNearest((TimeEligibility.Within) join.eligibility(), millimetres);
         PointBuffer points = new PointBuffer();
         for (Patch patch : input.driving()) {

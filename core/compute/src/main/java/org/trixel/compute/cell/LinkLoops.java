@@ -8,10 +8,14 @@ import org.trixel.piece.simd.VectorKernels;
 /** Carries a partner's bitmap over to the driver's cells. This is the plain way, and {@link VectorLinkLoops} is its twin. */
 class LinkLoops {
     /** Kept apart, since a class whose initialiser makes an instance of its own subclass can deadlock. */
-private static final class Holder { static final VectorKernels<LinkLoops> KERNELS =
-            new VectorKernels<>(new LinkLoops(), () -> new VectorLinkLoops(), LinkLoops::warmUp); }
+    private static final class Holder {
+        static final VectorKernels<LinkLoops> KERNELS =
+                new VectorKernels<>(new LinkLoops(), () -> new VectorLinkLoops(), LinkLoops::warmUp);
+    }
 
-static LinkLoops best() { return Holder.KERNELS.best(); }
+    static LinkLoops best() {
+        return Holder.KERNELS.best();
+    }
 
     /**
      * Gives each of a link's cells its partner's bit, at each step from one on.

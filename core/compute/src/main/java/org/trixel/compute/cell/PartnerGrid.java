@@ -155,6 +155,7 @@ public final class PartnerGrid {
         }
     }
 
+    @SuppressWarnings("ReferenceEquality") // Parts and bitmaps are shared by identity.
     private void index(Source source) {
         GridPatch patch = source.patch;
         int number = blocks.add(blockOf(gridOf(join), patch.firstRow(), patch.firstColumn()));
@@ -312,7 +313,9 @@ public final class PartnerGrid {
         return open.values;
     }
 
-    TrixelException haloIsIncomplete() { return haloIsIncomplete(tile, join); }
+    TrixelException haloIsIncomplete() {
+        return haloIsIncomplete(tile, join);
+    }
 
     /** A step covers its whole grid, so a hole is a fault in the tile's input, and never a missing partner. */
     public static TrixelException haloIsIncomplete(Tile tile, Join join) {

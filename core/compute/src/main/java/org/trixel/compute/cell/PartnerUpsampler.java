@@ -15,7 +15,11 @@ public final class PartnerUpsampler implements PartnerGrid.Taker {
     private final long[] found = new long[GridPatch.ROWS];
     private int openLeaders;
     private int foundLeaders;
+
+    @SuppressWarnings("NullAway.Init") // Set by add().
     private CellLink link;
+
+    @SuppressWarnings("NullAway.Init") // Set by begin().
     private int[] sourceColumns;
 
     public StretchedFloats floats() {

@@ -92,6 +92,7 @@ public final class RowMap {
         }
     }
 
+    @SuppressWarnings("ReferenceEquality") // The very same bitmap need not be checked again.
     private void test(
             CellLink link, PartnerGrid partner, PartnerGrid.TestedBlock block, int[] steps, int from, long[][] passed) {
         long[] enough = null;

@@ -1,5 +1,6 @@
 package org.trixel.compute.cell;
 
+import static java.util.Objects.requireNonNull;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.ROL;
 import static org.trixel.piece.simd.PreferredSpecies.LONGS;
@@ -26,7 +27,7 @@ final class VectorLinkLoops extends LinkLoops {
     /** Takes the link's rows from the first up to the end of its vector. */
     private static void stretch(CellLink link, int first, long[][] partners, int from, long[] bitmaps) {
         ColumnSegment segment = link.segment();
-        long[] moves = segment.moves();
+        long[] moves = requireNonNull(segment.moves());
         int row = first & -LANES;
         int top = Math.min(link.rows().inBlock(first), GridPatch.ROWS - LANES);
         LongVector sources =

@@ -10,17 +10,20 @@ import org.trixel.piece.simd.VectorKernels;
  */
 class RankLoops {
 
-
     static final int LENGTH = GridPatch.MAX_CELLS + Long.SIZE;
     static final int SUM_BITS = 27;
     /** Nine times this is one, modulo 32. */
     static final int TO_COUNT = 25;
 
     /** Kept apart, since a class whose initialiser makes an instance of its own subclass can deadlock. */
-private static final class Holder { static final VectorKernels<RankLoops> KERNELS =
-            new VectorKernels<>(new RankLoops(), () -> new VectorRankLoops(), RankLoops::warmUp); }
+    private static final class Holder {
+        static final VectorKernels<RankLoops> KERNELS =
+                new VectorKernels<>(new RankLoops(), () -> new VectorRankLoops(), RankLoops::warmUp);
+    }
 
-static RankLoops best() { return Holder.KERNELS.best(); }
+    static RankLoops best() {
+        return Holder.KERNELS.best();
+    }
 
     /** Copies numbers that lie by rank from one index on, so that they lie by place from another. */
     void spread(float[] numbers, int from, long[] cells, int to) {

@@ -68,7 +68,8 @@ final class FusedInstruction implements IntConsumer {
 
     @Override
     public void accept(int count) {
-        if (shape.loop instanceof LoopGenerator.Loop loop) {
+        LoopGenerator.Loop loop = shape.loop;
+        if (loop != null) {
             loop.run(arrays, constants, out, count);
             return;
         }

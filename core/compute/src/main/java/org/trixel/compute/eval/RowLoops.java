@@ -6,10 +6,14 @@ import org.trixel.piece.simd.VectorKernels;
 /** The loops of {@link RowBitmaps} that every frame needs. This is the plain way, and {@link VectorRowLoops} is its twin. */
 class RowLoops {
     /** Kept apart, since a class whose initialiser makes an instance of its own subclass can deadlock. */
-private static final class Holder { static final VectorKernels<RowLoops> KERNELS =
-            new VectorKernels<>(new RowLoops(), () -> new VectorRowLoops(), RowLoops::warmUp); }
+    private static final class Holder {
+        static final VectorKernels<RowLoops> KERNELS =
+                new VectorKernels<>(new RowLoops(), () -> new VectorRowLoops(), RowLoops::warmUp);
+    }
 
-static RowLoops best() { return Holder.KERNELS.best(); }
+    static RowLoops best() {
+        return Holder.KERNELS.best();
+    }
 
     boolean isEmpty(long[] cells) {
         long any = 0;

@@ -16,7 +16,10 @@ final class DriverFrame {
     private final int[] ranks;
     private final double[] decoded;
     private @Nullable Patch patch;
+
+    @SuppressWarnings("NullAway.Init") // Set by at().
     private Layer layer;
+
     private int step;
 
     /** The arrays are scratch space, which the frames of all layers share. */
@@ -26,6 +29,7 @@ final class DriverFrame {
         this.decoded = decoded;
     }
 
+    @SuppressWarnings("ReferenceEquality") // The layer belongs to this very patch.
     DriverFrame at(Patch patch, int step) {
         if (patch != this.patch) {
             layer = patch.layer(number, buffer);

@@ -32,8 +32,8 @@ final class GridLayout {
     private final List<long[]> sections;
     private final long bytesAllowed;
 
-    private final Map<Expression, double[]> positionalValues = new IdentityHashMap<>(2);
-    private final Map<Expression, long[]> positionalTruths = new IdentityHashMap<>(2);
+    private final IdentityHashMap<Expression, double[]> positionalValues = new IdentityHashMap<>(2);
+    private final IdentityHashMap<Expression, long[]> positionalTruths = new IdentityHashMap<>(2);
     private final Map<CellClasses.Grain, CellClasses> classes = new EnumMap<>(CellClasses.Grain.class);
 
     GridLayout(Chunk chunk, PatchFootprint footprint, RectangleAxes axes, PositionalValues.Programs programs) {

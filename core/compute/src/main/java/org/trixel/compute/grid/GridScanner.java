@@ -49,7 +49,7 @@ public final class GridScanner implements TileScanner {
             new RecentValues<>(LAYOUT_BYTES, (_, layout) -> layout.bytesAllowed());
 
     /** For the tile in hand, by the very array of a patch's times. */
-    private final Map<long[], StepMatches> schedules = new IdentityHashMap<>();
+    private final IdentityHashMap<long[], StepMatches> schedules = new IdentityHashMap<>();
 
     private final long[] kept = new long[GridPatch.ROWS];
     private @Nullable Trixel trixel;

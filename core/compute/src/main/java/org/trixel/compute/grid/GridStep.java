@@ -21,10 +21,19 @@ final class GridStep {
     private final int[] partnerSteps;
     private final int[] cellsOutside;
     private List<PartnerGrid> partners = List.of();
+
+    @SuppressWarnings("NullAway.Init") // Set by enter().
     private GridLayout layout;
+
+    @SuppressWarnings("NullAway.Init") // Set by enter().
     private long[] section;
+
+    @SuppressWarnings("NullAway.Init") // Set by enter().
     private Patch patch;
+
+    @SuppressWarnings("NullAway.Init") // Set by enter().
     private StepMatches stepMatches;
+
     private long patchNumber;
     private int cellCount;
     private int step;

@@ -112,6 +112,7 @@ final class StripCollector {
         strips.read(frame.layer(), frame.step(), floats[input], inputs[input].values());
     }
 
+    @SuppressWarnings("ReferenceEquality") // A layer without packing gives Packing.NONE itself.
     private static boolean isFloat32(GridStep at, Expression argument) {
         if (argument instanceof Expression.Value value && value.join() == Expression.Value.DRIVER) {
             DriverFrame frame = at.driver(value.layer());

@@ -20,6 +20,8 @@ final class NearestLinker implements PartnerLinker {
     private final RecentValues<PointPatch, PartnerPage> pages;
     private final BlockBuffer buffer = new BlockBuffer();
     private List<PointPatch> near = List.of();
+
+    @SuppressWarnings("NullAway.Init") // Set by link().
     private JoinMap map;
 
     NearestLinker(Job job, Join join, long millimetres, TileInput tile) {
@@ -31,11 +33,16 @@ final class NearestLinker implements PartnerLinker {
 
     @Override
     public @Nullable Linked link(PointPatch driver, PointBuffer points, int[] links) {
-        near = maps.patches().of(driver);
-        map = near == null ? null : maps.mapOf(driver, points, near);
-        if (map == null) {
+        List<PointPatch> candidates = maps.patches().of(driver);
+        if (candidates == null) {
             return null;
         }
+        JoinMap found = maps.mapOf(driver, points, candidates);
+        if (found == null) {
+            return null;
+        }
+        near = candidates;
+        map = found;
         PointLoops.best().expand(map.starts(), map.partners(), driver.cellCount(), links);
         return new Linked(1 + map.patchCount(), map.lacksPartners());
     }

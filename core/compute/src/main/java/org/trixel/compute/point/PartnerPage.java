@@ -28,7 +28,7 @@ public abstract class PartnerPage {
     /** A condition may have thousands of parts. */
     private static final int MAX_TESTS_KEPT = 16;
 
-    private final Map<LayerCondition, int[]> outcomes = new IdentityHashMap<>(1);
+    private final IdentityHashMap<LayerCondition, int[]> outcomes = new IdentityHashMap<>(1);
     private final Map<Integer, double[]> values = new HashMap<>(2);
 
     /** Roughly the most that one holds for a join. */

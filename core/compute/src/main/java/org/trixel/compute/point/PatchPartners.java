@@ -1,16 +1,15 @@
 package org.trixel.compute.point;
 
-import org.trixel.compute.cell.PartnerGrid;
+import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.eval.LayerCondition;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
 import org.trixel.job.join.Join;
-import org.trixel.model.error.ErrorCode;
-import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointBuffer;
@@ -27,9 +26,15 @@ final class PatchPartners {
     private int[] outcomes = {};
 
     private final double[] @Nullable [] values = new double[PartnerLinker.MAX_PAGES][];
+
+    @SuppressWarnings("NullAway.Init") // Set by enter().
     private Tile tile;
+
     private @Nullable PartnerLinker linker;
+
+    @SuppressWarnings("NullAway.Init") // Set by link().
     private PartnerLinker.Linked linked;
+
     private int count;
     private int step;
 
@@ -49,16 +54,20 @@ final class PatchPartners {
     }
 
     PartnerLinker linker() {
-        return linker;
+        return requireNonNull(linker);
     }
 
     /** Returns false if the patch must be scanned in another way. */
     boolean link(PointPatch driver, PointBuffer points) {
         count = driver.cellCount();
-        linked = linker.link(driver, points, links);
+        PartnerLinker.Linked found = linker().link(driver, points, links);
+        if (found == null) {
+            return false;
+        }
+        linked = found;
         // Links are looked up a word of cells at a time.
         Arrays.fill(links, count, count + (-count & Long.SIZE - 1), 0);
-        return linked != null;
+        return true;
     }
 
     void moveTo(int partnerStep) {
@@ -89,7 +98,7 @@ final class PatchPartners {
         }
         Arrays.fill(outcomes, 0, PartnerPage.OUTCOME_WORDS, test.holdsForMissing() ? -1 : PartnerPage.PRESENT);
         for (int page = 1; page < linked.pages(); page++) {
-            int[] own = linker.page(page, step).outcomes(test);
+            int[] own = linker().page(page, step).outcomes(test);
             System.arraycopy(own, 0, outcomes, page * PartnerPage.OUTCOME_WORDS, PartnerPage.OUTCOME_WORDS);
         }
         if (!PointLoops.best().lookUp(links, outcomes, cells, scratch)) {
@@ -108,7 +117,7 @@ final class PatchPartners {
             int link = links[cells[i]];
             int page = link / PartnerPage.CELLS;
             if (page > 0 && values[page] == null) {
-                values[page] = linker.page(page, step).values(layer);
+                values[page] = linker().page(page, step).values(layer);
             }
             found[i] = page == 0 ? Double.NaN : values[page][link % PartnerPage.CELLS];
             if (found[i] == PartnerPage.ABSENT) {

@@ -47,7 +47,8 @@ record PatchSlice(int step, int period, int[] partnerSteps, long[] cells) {
             PointBuffer points, long[] cells, PeriodFinder periods, PatchPartners[] joins) {
         long[] times = points.times();
         List<PatchSlice> slices = new ArrayList<>();
-        long[] sliceCells = null;
+        // Replaced at the first cell.
+        long[] sliceCells = {};
         for (int cell = 0; cell < points.count(); cell++) {
             if (cell == 0 || times[cell] != times[cell - 1]) {
                 sliceCells = find(slices, periods.periodOf(times[cell]), stepsAt(times[cell], joins)).cells;

@@ -13,10 +13,14 @@ import org.trixel.piece.simd.VectorKernels;
  */
 class PointLoops {
     /** Kept apart, since a class whose initialiser makes an instance of its own subclass can deadlock. */
-private static final class Holder { static final VectorKernels<PointLoops> KERNELS =
-            new VectorKernels<>(new PointLoops(), () -> new VectorPointLoops(), PointLoops::warmUp); }
+    private static final class Holder {
+        static final VectorKernels<PointLoops> KERNELS =
+                new VectorKernels<>(new PointLoops(), () -> new VectorPointLoops(), PointLoops::warmUp);
+    }
 
-static PointLoops best() { return Holder.KERNELS.best(); }
+    static PointLoops best() {
+        return Holder.KERNELS.best();
+    }
 
     void divide(int[] values, int count, IntervalDivider divider, int[] intervals) {
         for (int i = 0; i < count; i++) {

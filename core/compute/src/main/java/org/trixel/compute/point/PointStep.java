@@ -25,8 +25,13 @@ final class PointStep {
     private final double[] decoded = new double[Patch.MAX_CELLS];
     private final float[] floats = new float[Patch.MAX_CELLS + Long.SIZE];
     private final int[] firstRanks = new int[Layer.WORDS];
+
+    @SuppressWarnings("NullAway.Init") // Set by enter().
     private PointPatch patch;
+
+    @SuppressWarnings("NullAway.Init") // Set by enter().
     private PositionalValues positional;
+
     private int step;
 
     PointStep(int layerCount, PatchPartners[] joins) {
@@ -71,6 +76,7 @@ final class PointStep {
         program.run(count);
     }
 
+    @SuppressWarnings("ReferenceEquality") // A layer without packing gives Packing.NONE itself.
     private void read(Layer layer, int[] cells, int count, double[] values) {
         if (!layer.givesFloats(step)) {
             layer.decode(step, decoded);
@@ -88,6 +94,7 @@ final class PointStep {
         }
     }
 
+    @SuppressWarnings("ReferenceEquality") // A layer without packing gives Packing.NONE itself.
     private void pickByRank(Layer layer, Packing packing, int[] cells, int count, double[] values) {
         long[] nonZero = layer.nonZero(step);
         long[] missing = layer.missing(step);

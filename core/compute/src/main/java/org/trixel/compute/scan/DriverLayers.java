@@ -9,6 +9,8 @@ import org.trixel.piece.Patch;
 public final class DriverLayers {
     private final Map<Integer, Layer> opened = new HashMap<>();
     private final double[] decoded = new double[Patch.MAX_CELLS];
+
+    @SuppressWarnings("NullAway.Init") // Set by enter().
     private Patch patch;
 
     public void enter(Patch patch) {

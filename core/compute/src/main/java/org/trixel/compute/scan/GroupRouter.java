@@ -28,7 +28,10 @@ public final class GroupRouter {
     private final ScanState state;
     private final int[] groupIndexes = new int[Patch.MAX_CELLS];
     private int[] indexOfLocalGroup = {};
+
+    @SuppressWarnings("NullAway.Init") // Set by enter().
     private LocalGroups localGroups;
+
     private int period;
     private boolean knowsAllIndexes;
     private int feedsSincePause;

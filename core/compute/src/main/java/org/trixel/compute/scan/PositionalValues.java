@@ -3,7 +3,6 @@ package org.trixel.compute.scan;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.job.expression.Expression;
@@ -14,7 +13,7 @@ import org.trixel.model.work.MemoryUse;
 public final class PositionalValues {
     /** The programs, which all patches of a scan share. */
     public static final class Programs {
-        private final Map<Expression, ExpressionProgram> programs = new IdentityHashMap<>();
+        private final IdentityHashMap<Expression, ExpressionProgram> programs = new IdentityHashMap<>();
 
         public int count() {
             return programs.size();
@@ -31,7 +30,7 @@ public final class PositionalValues {
 
     private final Programs programs;
     private final Supplier<CellCentres> centres;
-    private final Map<Expression, double[]> columns = new IdentityHashMap<>(2);
+    private final IdentityHashMap<Expression, double[]> columns = new IdentityHashMap<>(2);
 
     public PositionalValues(Programs programs, Supplier<CellCentres> centres) {
         this.programs = programs;

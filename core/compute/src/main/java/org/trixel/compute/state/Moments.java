@@ -243,10 +243,18 @@ public final class Moments implements GroupState {
         return isEmpty(groupIndex) ? Double.NaN : finite(sums.round(groupIndex));
     }
 
+    double mean(int groupIndex) {
+        return sum(groupIndex) / count(groupIndex);
+    }
+
     double variance(int groupIndex) {
         return isEmpty(groupIndex)
                 ? Double.NaN
                 : finite(ExactSums.variance(sums, squares, groupIndex, counts[groupIndex]));
+    }
+
+    double standardDeviation(int groupIndex) {
+        return Math.sqrt(variance(groupIndex));
     }
 
     double min(int groupIndex) {

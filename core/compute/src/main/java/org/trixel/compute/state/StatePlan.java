@@ -1,5 +1,7 @@
 package org.trixel.compute.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -7,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import org.trixel.job.expression.Aggregate;
 import org.trixel.job.expression.BinaryOperator;
@@ -77,18 +80,19 @@ public final class StatePlan {
     /** Gives an aggregate's value for each slot, NaN if it is missing, from the merged states of this plan. */
     public IntToDoubleFunction finisher(
             Aggregate aggregate, Map<Expression, Moments> moments, List<IntToDoubleFunction> selected) {
-        Moments own = moments.get(aggregate.argument());
+        Function<Expression, Moments> stateOf = argument -> requireNonNull(moments.get(argument));
+        Expression x = aggregate.argument();
         return switch (aggregate) {
-            case Aggregate.Count _ -> own::count;
-            case Aggregate.Min _ -> own::min;
-            case Aggregate.Max _ -> own::max;
-            case Aggregate.Sum _ -> own::sum;
-            case Aggregate.Mean _ -> groupIndex -> own.sum(groupIndex) / own.count(groupIndex);
-            case Aggregate.Variance _ -> own::variance;
-            case Aggregate.StandardDeviation _ -> groupIndex -> Math.sqrt(own.variance(groupIndex));
+            case Aggregate.Count _ -> stateOf.apply(x)::count;
+            case Aggregate.Min _ -> stateOf.apply(x)::min;
+            case Aggregate.Max _ -> stateOf.apply(x)::max;
+            case Aggregate.Sum _ -> stateOf.apply(x)::sum;
+            case Aggregate.Mean _ -> stateOf.apply(x)::mean;
+            case Aggregate.Variance _ -> stateOf.apply(x)::variance;
+            case Aggregate.StandardDeviation _ -> stateOf.apply(x)::standardDeviation;
             case Aggregate.WeightedMean mean -> {
-                Moments products = moments.get(productOf(mean));
-                Moments weights = moments.get(weightOf(mean));
+                Moments products = stateOf.apply(productOf(mean));
+                Moments weights = stateOf.apply(weightOf(mean));
                 yield groupIndex -> Moments.finite(products.sum(groupIndex) / weights.sum(groupIndex));
             }
             case Aggregate.Quantile quantile -> selected.get(quantiles.indexOf(quantile));

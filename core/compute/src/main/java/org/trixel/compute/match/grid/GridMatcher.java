@@ -121,7 +121,11 @@ public final class GridMatcher implements JoinMatcher {
                         new QueryPoints(driver, cells, count), queryPoints -> find(queryPoints, driver.extent()));
             }
             if (driver.unit(step) instanceof IngestUnit.Step(long time, var _)) {
-                return finish(stepTotals.over(found.reached, stepsFor(time)), IndexSorting.identity(count), values);
+                return finish(
+                        found.targets,
+                        stepTotals.over(found.reached, stepsFor(time)),
+                        IndexSorting.identity(count),
+                        values);
             }
             List<Group> groups = groupBySteps(QueryPoints.times(driver, step, cells, count));
             int unmatched = 0;
@@ -132,26 +136,26 @@ public final class GridMatcher implements JoinMatcher {
                 List<PartnerTotals> parts = mayReduceTimeFirst && steps > STEPS_FOR_TIME_FIRST * groups.size()
                         ? List.of(stepTotals.timeFirst(found.reached, group.spans))
                         : stepTotals.over(found.reached, group.spans);
-                unmatched += finish(parts, group.queries, values);
+                unmatched += finish(found.targets, parts, group.queries, values);
             }
             return unmatched;
         }
 
-        private int finish(List<PartnerTotals> parts, int[] queries, double[][] values) {
+        private int finish(int[] targets, List<PartnerTotals> parts, int[] queries, double[][] values) {
             boolean isMerged = parts.size() != 1;
-            PartnerTotals totals = isMerged ? merge(parts, queries) : parts.getFirst();
+            PartnerTotals totals = isMerged ? merge(targets, parts, queries) : parts.getFirst();
             int unmatched = 0;
             for (int i = 0; i < queries.length; i++) {
-                unmatched += totals.finish(isMerged ? i : found.targets[queries[i]], values, queries[i]) ? 0 : 1;
+                unmatched += totals.finish(isMerged ? i : targets[queries[i]], values, queries[i]) ? 0 : 1;
             }
             return unmatched;
         }
 
-        private PartnerTotals merge(List<PartnerTotals> parts, int[] queries) {
+        private PartnerTotals merge(int[] targets, List<PartnerTotals> parts, int[] queries) {
             PartnerTotals totals = stepTotals.empty(queries.length);
             for (PartnerTotals part : parts) {
                 for (int i = 0; i < queries.length; i++) {
-                    int target = found.targets[queries[i]];
+                    int target = targets[queries[i]];
                     part.addTo(totals, i, target, target + 1);
                 }
             }

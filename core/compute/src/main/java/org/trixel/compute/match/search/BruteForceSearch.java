@@ -43,6 +43,7 @@ abstract class BruteForceSearch {
     private final TimeEligibility.Within within;
     private final float[] scratch = new float[MAX_PARTNERS];
 
+    @SuppressWarnings("NullAway.Init") // Set by prepare().
     BruteForceLoops loops;
 
     /** Chords that differ by more than this and the {@link #SLACK} belong to different whole millimetres. */
@@ -68,10 +69,13 @@ abstract class BruteForceSearch {
     /** Returns false if it declines the patch. */
     final boolean prepare(
             PointPatch driver, PointBuffer points, List<PointPatch> near, TimeRange eligible, long reach) {
-        loops = LOOPS.best().orElse(null);
+        BruteForceLoops compiled = LOOPS.best().orElse(null);
+        if (compiled == null) {
+            return false;
+        }
+        loops = compiled;
         Box box = TrixelCover.around(driver.extent(), reach + 2);
-        if (loops == null
-                || eligible.end() - eligible.start() > Integer.MAX_VALUE
+        if (eligible.end() - eligible.start() > Integer.MAX_VALUE
                 || !partners.collect(near, box, eligible, points.count(), loops)) {
             return false;
         }
