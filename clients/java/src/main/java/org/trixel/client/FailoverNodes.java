@@ -19,7 +19,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Dialer;
@@ -240,7 +239,7 @@ final class FailoverNodes implements AutoCloseable {
                 avoidedSite = "";
             }
             if (!currentAnswers) {
-                PingOutcome chosen = hasSearched ? firstToAnswer() : firstSearch();
+                Answered chosen = hasSearched ? firstToAnswer() : firstSearch();
                 if (chosen.node() != current && currentSite.isEmpty()) {
                     // A cold client's first handshake is slow by itself. That must not send its work to a far site.
                     chosen = firstToAnswer();
@@ -259,7 +258,7 @@ final class FailoverNodes implements AutoCloseable {
     }
 
     /** On a busy machine a cold JVM may spend the pings' deadlines on its own start. That says nothing of the nodes. */
-    private PingOutcome firstSearch() {
+    private Answered firstSearch() {
         hasSearched = true;
         Stopwatch searched = new Stopwatch();
         try {
@@ -287,11 +286,14 @@ final class FailoverNodes implements AutoCloseable {
         }
     }
 
-    private record PingOutcome(
-            int node, @Nullable Pong pong, @Nullable Throwable failure) {}
+    private sealed interface PingOutcome {}
+
+    private record Answered(int node, Pong pong) implements PingOutcome {}
+
+    private record Failed(Throwable failure) implements PingOutcome {}
 
     /** Asks in the order listed, ever more at once while they are silent. Prefers a node that has caught up. */
-    private PingOutcome firstToAnswer() {
+    private Answered firstToAnswer() {
         BlockingQueue<PingOutcome> outcomes = new LinkedBlockingQueue<>();
         List<PingOutcome> passedOver = new ArrayList<>();
         int asked = 0;
@@ -302,23 +304,20 @@ final class FailoverNodes implements AutoCloseable {
                 int node = (current + asked) % urls.size();
                 var _ = connection(node)
                         .ping()
-                        .whenComplete((pong, failure) -> outcomes.add(new PingOutcome(node, pong, failure)));
+                        .whenComplete((pong, failure) -> outcomes.add(failure == null ? new Answered(node, pong) : new Failed(failure)));
             }
             PingOutcome outcome = InterruptibleWaits.poll(outcomes, hedgeDelay);
             more = outcome == null ? 2 * asked : 1;
-            if (outcome != null
-                    && outcome.pong() != null
-                    && outcome.pong().getReady()
-                    && !outcome.pong().getSite().equals(avoidedSite)) {
-                return outcome;
+            if (outcome instanceof Answered answered && answered.pong().getReady() && !answered.pong().getSite().equals(avoidedSite)) {
+ return answered;
             } else if (outcome != null) {
                 passedOver.add(outcome);
             }
         }
         return passedOver.stream()
-                .filter(outcome -> outcome.pong() != null)
+                .filter(Answered.class::isInstance).map(Answered.class::cast)
                 .min(Comparator.comparing(outcome -> !outcome.pong().getReady()))
-                .orElseThrow(() -> noneAnswered(passedOver));
+                .orElseThrow(() -> noneAnswered(passedOver.stream().map(outcome -> ((Failed) outcome).failure()).toList()));
     }
 
     /**
@@ -333,9 +332,9 @@ final class FailoverNodes implements AutoCloseable {
                 Comparators.max(MIN_HEDGE_DELAY, loading.elapsed().multipliedBy(2)));
     }
 
-    private TrixelException noneAnswered(List<PingOutcome> outcomes) {
-        for (PingOutcome outcome : outcomes) {
-            if (outcome.failure() instanceof TrixelException e && e.code().isRefusal()) {
+    private TrixelException noneAnswered(List<Throwable> failures) {
+ for (Throwable failure : failures) {
+            if (failure instanceof TrixelException e && e.code().isRefusal()) {
                 return e;
             }
         }
@@ -343,7 +342,7 @@ final class FailoverNodes implements AutoCloseable {
                 ErrorCode.NODE_UNREACHABLE,
                 "None of the %d nodes in TRIXEL_URL answers. %s Check that the federation is running, and can be reached from here.",
                 urls.size(),
-                outcomes.getFirst().failure().getMessage());
+                failures.getFirst().getMessage());
     }
 
     private NodeConnection connection(int node) {

@@ -35,7 +35,7 @@ final class ParcelRoundRobin {
     /** Empty when it is the turn of the client's own node. Never waits, but may begin to look for one more. */
     synchronized OptionalInt next(int own, String site) {
         List<Integer> near = sitesOfReadyNodes.keySet().stream()
-                .filter(node -> node != own && sitesOfReadyNodes.get(node).equals(site))
+                .filter(node -> node != own && site.equals(sitesOfReadyNodes.get(node)))
                 .limit(MAX_NEIGHBOURS)
                 .toList();
         if (++turns > TURNS_ALONE && near.size() < MAX_NEIGHBOURS) {

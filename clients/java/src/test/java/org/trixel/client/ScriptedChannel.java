@@ -1,5 +1,6 @@
 package org.trixel.client;
 
+import static java.util.Objects.requireNonNull;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
@@ -7,6 +8,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.RpcFailures;
@@ -33,16 +35,17 @@ final class ScriptedChannel extends Dialer.CloseableChannel {
     public void close() {}
 
     private final class ScriptedCall<Q, R> extends ClientCall<Q, R> {
-        private Listener<R> caller;
+        private @Nullable Listener<R> listener;
 
         @Override
         public void start(Listener<R> listener, Metadata headers) {
-            caller = listener;
+            this.listener = listener;
         }
 
         @Override
         @SuppressWarnings("unchecked") // Each request is answered with its method's reply.
         public void sendMessage(Q request) {
+            Listener<R> caller = requireNonNull(listener, "The call has not started");
             try {
                 caller.onMessage((R) answers.apply(request));
                 caller.onClose(Status.OK, new Metadata());

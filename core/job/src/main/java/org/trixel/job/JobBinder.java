@@ -1,5 +1,6 @@
 package org.trixel.job;
 
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,7 +44,7 @@ final class JobBinder {
         List<Join> joins = new ArrayList<>();
         spec.get("join")
                 .members()
-                .forEach((alias, field) -> joins.add(new JoinReader(field, driver, aliases.get(alias))
+                .forEach((alias, field) -> joins.add(new JoinReader(field, driver, requireNonNull(aliases.get(alias)))
                         .read(alias, formulas.layersOf(joins.size()))));
 
         GroupReader groups = new GroupReader(spec.get("group"), driver);

@@ -21,19 +21,20 @@ public final class TileSetWire {
     public static TileSetProto encode(Collection<Tile> tiles) {
         TileSetProto.Builder set = TileSetProto.newBuilder();
         TileSetProto.Period.Builder period = null;
-        Tile last = null;
+        TimeRange times = null;
+        long lastId = 0;
         for (Tile tile : new TreeSet<>(tiles)) {
-            boolean samePeriod = last != null && last.period().equals(tile.period());
-            if (!samePeriod) {
-                period = set.addPeriodsBuilder().setPeriod(ModelWire.encode(tile.period()));
-            }
-            if (samePeriod && tile.trixel().id() == last.trixel().id() + 1) {
+            long id = tile.trixel().id();
+            if (period == null || !tile.period().equals(times)) {
+                times = tile.period();
+                period = set.addPeriodsBuilder().setPeriod(ModelWire.encode(times)).addRuns(id).addRuns(1);
+            } else if (id == lastId + 1) {
                 int length = period.getRunsCount() - 1;
                 period.setRuns(length, period.getRuns(length) + 1);
             } else {
-                period.addRuns(tile.trixel().id()).addRuns(1);
+                period.addRuns(id).addRuns(1);
             }
-            last = tile;
+            lastId = id;
         }
         return set.build();
     }

@@ -1,5 +1,6 @@
 package org.trixel.job.expression;
 
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +90,7 @@ final class ExpressionBuilder {
         }
         List<Expression> links = new ArrayList<>();
         for (int i = 0; i < node.operators.size(); i++) {
-            links.add(new Binary(OPERATORS.get(node.operators.get(i).getText()), operands.get(i), operands.get(i + 1)));
+            links.add(new Binary(operatorOf(node.operators.get(i)), operands.get(i), operands.get(i + 1)));
         }
         return join(BinaryOperator.AND, links.isEmpty() ? operands : links);
     }
@@ -172,9 +173,13 @@ final class ExpressionBuilder {
     private static <T> Expression fold(List<Token> operators, List<T> operands, Function<T, Expression> build) {
         Expression result = build.apply(operands.getFirst());
         for (int i = 0; i < operators.size(); i++) {
-            result = new Binary(OPERATORS.get(operators.get(i).getText()), result, build.apply(operands.get(i + 1)));
+            result = new Binary(operatorOf(operators.get(i)), result, build.apply(operands.get(i + 1)));
         }
         return result;
+    }
+
+    private static BinaryOperator operatorOf(Token token) {
+        return requireNonNull(OPERATORS.get(token.getText()), "The grammar admits no other operator");
     }
 
     private static Expression join(BinaryOperator operator, List<Expression> operands) {

@@ -1,5 +1,6 @@
 package org.trixel.job.expression;
 
+import static java.util.Objects.requireNonNull;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ public final class NameResolver {
         this.datasets = datasets;
         this.aliases = List.copyOf(datasets.keySet());
         this.select = select.withKeys(aliases.toArray(String[]::new));
-        select.members().forEach((alias, choices) -> checkChoices(datasets.get(alias), choices));
+        select.members().forEach((alias, choices) -> checkChoices(requireNonNull(datasets.get(alias)), choices));
     }
 
     /** @param place where the name is used, for messages */
@@ -67,7 +68,7 @@ public final class NameResolver {
         }
         choices.withKeys(dimensions.keySet().toArray(String[]::new))
                 .members()
-                .forEach((name, choice) -> indexOf(choice, dimensions.get(name)));
+                .forEach((name, choice) -> indexOf(choice, requireNonNull(dimensions.get(name))));
     }
 
     private static Variable.Dimension union(List<Variable.Dimension> namesakes) {

@@ -124,7 +124,7 @@ public final class JobField {
     }
 
     @FormatMethod
-    public TrixelException refusal(String format, Object... arguments) {
+    public TrixelException refusal(String format, @Nullable Object... arguments) {
         String place = path.isEmpty() ? "the job" : "the job's '" + path + "'";
         return new TrixelException(ErrorCode.BAD_JOB, "In %s: %s", place, format.formatted(arguments));
     }

@@ -1,13 +1,14 @@
 package org.trixel.model.error;
 
 import com.google.errorprone.annotations.FormatMethod;
+import org.jspecify.annotations.Nullable;
 
 /** A failure whose message is fit for a user: it says what is wrong and what to do. */
 public final class TrixelException extends RuntimeException {
     private final ErrorCode code;
 
     @FormatMethod
-    public TrixelException(ErrorCode code, String format, Object... arguments) {
+    public TrixelException(ErrorCode code, String format, @Nullable Object... arguments) {
         super(format.formatted(arguments));
         this.code = code;
     }

@@ -56,7 +56,7 @@ public enum Calendar {
         long years = (long) year - EPOCH_YEAR;
         long days = switch (this) {
             case STANDARD -> LocalDate.of(year, month, day).toEpochDay();
-            case DAY_360 -> years * 360 + (month - 1) * 30 + day - 1;
+            case DAY_360 -> years * 360 + (month - 1) * 30L + day - 1;
             case ALL_LEAP -> years * 366 + Month.of(month).firstDayOfYear(true) - 1 + day - 1;
         };
         return days * DAY_MILLIS;

@@ -1,11 +1,12 @@
 package org.trixel.model.work;
 
+import com.google.common.util.concurrent.Runnables;
 import java.util.function.Supplier;
 import org.trixel.model.error.TrixelException;
 
 /** Lets whoever runs a long computation hold it still, so that more urgent work can have its core, or cancel it. */
 public final class YieldPoint {
-    private static final Runnable NEVER = () -> {};
+    private static final Runnable NEVER = Runnables.doNothing();
     private static final ScopedValue<Runnable> OFFERS = ScopedValue.newInstance();
 
     private YieldPoint() {}

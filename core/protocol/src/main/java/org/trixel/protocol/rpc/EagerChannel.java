@@ -43,7 +43,7 @@ final class EagerChannel extends Dialer.CloseableChannel {
             current.shutdown();
             current = builder.build();
         }
-        if (watched != current && current.getState(false) != ConnectivityState.READY) {
+        if (!current.equals(watched) && current.getState(false) != ConnectivityState.READY) {
             ManagedChannel connecting = current;
             watched = connecting;
             Thread.startVirtualThread(() -> {
@@ -56,7 +56,7 @@ final class EagerChannel extends Dialer.CloseableChannel {
 
     /** gRPC waits for ever for a handshake that is never answered, and every call on the channel waits with it. */
     private synchronized void replaceIfStuck(ManagedChannel connecting) {
-        if (connecting != current) {
+        if (!connecting.equals(current)) {
             return;
         }
         watched = null;

@@ -1,5 +1,6 @@
 package org.trixel.protocol.rpc;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
@@ -63,8 +64,9 @@ public final class InterruptibleWaits {
         } catch (InterruptedException e) {
             throw TrixelException.interrupted();
         } catch (ExecutionException e) {
-            Throwables.throwIfUnchecked(e.getCause());
-            throw new IllegalStateException(e.getCause());
+            Throwable cause = requireNonNull(e.getCause());
+            Throwables.throwIfUnchecked(cause);
+            throw new IllegalStateException(cause);
         }
     }
 }
