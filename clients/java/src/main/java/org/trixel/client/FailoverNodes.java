@@ -304,20 +304,26 @@ final class FailoverNodes implements AutoCloseable {
                 int node = (current + asked) % urls.size();
                 var _ = connection(node)
                         .ping()
-                        .whenComplete((pong, failure) -> outcomes.add(failure == null ? new Answered(node, pong) : new Failed(failure)));
+                        .whenComplete((pong, failure) ->
+                                outcomes.add(failure == null ? new Answered(node, pong) : new Failed(failure)));
             }
             PingOutcome outcome = InterruptibleWaits.poll(outcomes, hedgeDelay);
             more = outcome == null ? 2 * asked : 1;
-            if (outcome instanceof Answered answered && answered.pong().getReady() && !answered.pong().getSite().equals(avoidedSite)) {
- return answered;
+            if (outcome instanceof Answered answered
+                    && answered.pong().getReady()
+                    && !answered.pong().getSite().equals(avoidedSite)) {
+                return answered;
             } else if (outcome != null) {
                 passedOver.add(outcome);
             }
         }
         return passedOver.stream()
-                .filter(Answered.class::isInstance).map(Answered.class::cast)
+                .filter(Answered.class::isInstance)
+                .map(Answered.class::cast)
                 .min(Comparator.comparing(outcome -> !outcome.pong().getReady()))
-                .orElseThrow(() -> noneAnswered(passedOver.stream().map(outcome -> ((Failed) outcome).failure()).toList()));
+                .orElseThrow(() -> noneAnswered(passedOver.stream()
+                        .map(outcome -> ((Failed) outcome).failure())
+                        .toList()));
     }
 
     /**
@@ -333,7 +339,7 @@ final class FailoverNodes implements AutoCloseable {
     }
 
     private TrixelException noneAnswered(List<Throwable> failures) {
- for (Throwable failure : failures) {
+        for (Throwable failure : failures) {
             if (failure instanceof TrixelException e && e.code().isRefusal()) {
                 return e;
             }

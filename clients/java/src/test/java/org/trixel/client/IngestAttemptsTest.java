@@ -2,6 +2,8 @@ package org.trixel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.client.OneCellIngest.SCHEMA;
+import static org.trixel.client.OneCellIngest.describe;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,25 +12,14 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.trixel.model.cells.CellPositions;
-import org.trixel.model.cells.CellSource;
-import org.trixel.model.cells.IngestUnit;
-import org.trixel.model.cells.LayerValues;
-import org.trixel.model.cells.Packing;
 import org.trixel.model.dataset.Dataset;
-import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
-import org.trixel.model.dataset.Schema;
-import org.trixel.model.dataset.Variable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.time.Calendar;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.v1.CommitRequest;
 import org.trixel.protocol.v1.Committed;
-import org.trixel.protocol.v1.DatasetDescription;
 import org.trixel.protocol.v1.DatasetList;
 import org.trixel.protocol.v1.DescribeRequest;
 import org.trixel.protocol.v1.Empty;
@@ -37,12 +28,10 @@ import org.trixel.protocol.v1.LeaseRequest;
 import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.Receipts;
 import org.trixel.protocol.v1.ReplicateRequest;
-import org.trixel.testing.fixtures.ArraySource;
 
 /** The coordinator's view of the dataset may be behind the catalog's. */
 @Timeout(60)
 class IngestAttemptsTest {
-    private static final Schema SCHEMA = schema("K");
     private static final Dataset FIRST = new Dataset("track", SCHEMA, Halo.NONE, Map.of());
 
     private final List<IngestManifest> committed = new ArrayList<>();
@@ -76,7 +65,7 @@ class IngestAttemptsTest {
 
     @Test
     void aFileIsNotRefusedForTheSchemaOfADroppedDataset() {
-        known = new Dataset("track", schema("mm"), Halo.NONE, Map.of());
+        known = new Dataset("track", OneCellIngest.schemaIn("mm"), Halo.NONE, Map.of());
         current = atCommit = madeAnew();
         assertThat(ingest().version()).isEqualTo(1);
     }
@@ -88,29 +77,13 @@ class IngestAttemptsTest {
         assertThat(committed).isEmpty();
     }
 
-    private static Schema schema(String units) {
-        return new Schema(
-                new Geometry.Swath(),
-                Schema.Timing.INSTANTS,
-                Calendar.STANDARD,
-                List.of(new Variable("v", units, List.of())));
-    }
-
     private static Dataset madeAnew() {
         return DatasetWire.decode(
                 DatasetWire.encode(FIRST).toBuilder().setGeneration(1).build());
     }
 
     private IngestReport ingest() {
-        CellSource file = ArraySource.ofPoints(
-                SCHEMA,
-                List.of(new IngestUnit.Granule("g")),
-                new CellPositions(new int[1], new int[1], new long[1]),
-                List.of(List.of(new LayerValues.Doubles(new double[1], Packing.NONE))));
-        Dialer dialer = (_, _) -> new ScriptedChannel(this::answer);
-        try (TrixelClient client = new TrixelClient(List.of("node:1"), dialer, Duration.ofSeconds(30))) {
-            return client.ingest("track", List.of(_ -> file), ProgressListener.NONE);
-        }
+        return OneCellIngest.run(this::answer, Duration.ofSeconds(30));
     }
 
     private Object answer(Object request) {
@@ -131,14 +104,6 @@ class IngestAttemptsTest {
             throw TrixelException.interrupted();
         }
         return describe(current);
-    }
-
-    private static DatasetList describe(Dataset dataset) {
-        return DatasetList.newBuilder()
-                .addDatasets(DatasetDescription.newBuilder().setDataset(DatasetWire.encode(dataset)))
-                .setBucketMillis(Calendar.DAY_MILLIS)
-                .setRenewalMillis(Calendar.DAY_MILLIS)
-                .build();
     }
 
     private Committed commit(IngestManifest manifest) {

@@ -1,6 +1,7 @@
 package org.trixel.client;
 
 import static java.util.Objects.requireNonNull;
+
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;

@@ -27,7 +27,10 @@ public final class TileSetWire {
             long id = tile.trixel().id();
             if (period == null || !tile.period().equals(times)) {
                 times = tile.period();
-                period = set.addPeriodsBuilder().setPeriod(ModelWire.encode(times)).addRuns(id).addRuns(1);
+                period = set.addPeriodsBuilder()
+                        .setPeriod(ModelWire.encode(times))
+                        .addRuns(id)
+                        .addRuns(1);
             } else if (id == lastId + 1) {
                 int length = period.getRunsCount() - 1;
                 period.setRuns(length, period.getRuns(length) + 1);

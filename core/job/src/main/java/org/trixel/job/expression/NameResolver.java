@@ -1,6 +1,7 @@
 package org.trixel.job.expression;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,7 @@
 package org.trixel.protocol.rpc;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;

@@ -1,0 +1,56 @@
+package org.trixel.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.trixel.model.cells.CellPositions;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
+import org.trixel.model.cells.Packing;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.time.Calendar;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.v1.DatasetDescription;
+import org.trixel.protocol.v1.DatasetList;
+import org.trixel.testing.fixtures.ArraySource;
+
+/** A loader's ingest of a single cell into the dataset {@code track}, at a node whose answers the test gives. */
+final class OneCellIngest {
+    static final Schema SCHEMA = schemaIn("K");
+
+    private OneCellIngest() {}
+
+    static Schema schemaIn(String units) {
+        return new Schema(
+                new Geometry.Swath(),
+                Schema.Timing.INSTANTS,
+                Calendar.STANDARD,
+                List.of(new Variable("v", units, List.of())));
+    }
+
+    static IngestReport run(Function<Object, Object> answers, Duration timeout) {
+        CellSource file = ArraySource.ofPoints(
+                SCHEMA,
+                List.of(new IngestUnit.Granule("g")),
+                new CellPositions(new int[1], new int[1], new long[1]),
+                List.of(List.of(new LayerValues.Doubles(new double[1], Packing.NONE))));
+        Dialer dialer = (_, _) -> new ScriptedChannel(answers);
+        try (TrixelClient client = new TrixelClient(List.of("node:1"), dialer, timeout)) {
+            return client.ingest("track", List.of(_ -> file), ProgressListener.NONE);
+        }
+    }
+
+    /** The node's answer when it is asked to describe the dataset. */
+    static DatasetList describe(Dataset dataset) {
+        return DatasetList.newBuilder()
+                .addDatasets(DatasetDescription.newBuilder().setDataset(DatasetWire.encode(dataset)))
+                .setBucketMillis(Calendar.DAY_MILLIS)
+                .setRenewalMillis(Calendar.DAY_MILLIS)
+                .build();
+    }
+}
