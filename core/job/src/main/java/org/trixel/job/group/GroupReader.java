@@ -94,7 +94,7 @@ public final class GroupReader {
             return new TimeGroups.Whole(range);
         }
         if (driver.schema().isTimeless()) {
-            throw time.refusal("the driver '%s' is timeless. Remove the grouping by time.", driver.name());
+            throw time.refusal("the driving dataset '%s' is timeless. Remove the grouping by time.", driver.name());
         }
         String name = time.oneOf("hour", "day", "month", "year", "hour_of_day", "day_of_year", "month_of_year")
                 .toUpperCase(Locale.ROOT);

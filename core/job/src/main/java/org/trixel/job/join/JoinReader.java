@@ -133,7 +133,7 @@ public final class JoinReader {
         }
         if (driver.schema().isTimeless()) {
             throw field.refusal(
-                    "the driver '%s' is timeless, but '%s' has times. Drive the job from '%s' instead.",
+                    "the driving dataset '%s' is timeless, but '%s' has times. Drive the job from '%s' instead.",
                     driver.name(), partner.name(), partner.name());
         }
         if (driver.schema().calendar() != partner.schema().calendar()) {
@@ -157,7 +157,7 @@ public final class JoinReader {
     private void checkGridIsShared() {
         if (!(driver.schema().geometry() instanceof RectilinearGrid grid)) {
             throw field.refusal(
-                    "windows and offsets need a rectilinear driver, and '%s' is not one. Use 'radius' or 'nearest'.",
+                    "windows and offsets need a rectilinear grid in 'from', and '%s' is not one. Use 'radius' or 'nearest'.",
                     driver.name());
         }
         if (!grid.equals(partner.schema().geometry())) {

@@ -6,25 +6,25 @@ public enum MemoryUse {
     TEXT("its text", Remedy.SHORTER_TEXT),
     REGIONS("the outlines of its regions", "Simplify the outlines, or split the regions file."),
     FORMULAS("evaluating its formulas", "Split the job into several with fewer or shorter formulas."),
-    GROUPS("the states of its groups", Remedy.FEWER_STATES),
+    GROUPS("the running totals of its groups", Remedy.FEWER_STATES),
     HISTOGRAMS("the histograms of its quantiles", Remedy.FEWER_STATES),
     WIDE_SUMS("exact sums of values of very different sizes", Remedy.FEWER_STATES),
-    PARTIALS("states on their way between nodes", Remedy.FEWER_STATES),
+    PARTIALS("partial results on their way between nodes", Remedy.FEWER_STATES),
     OVERLAPS("regions that overlap", "Split the regions file, so that fewer regions cover any one place."),
     LAYERS("the variables that it reads", Remedy.FEWER_VARIABLES),
-    BATCHES("the list of the batches in one bucket, or within a join's reach", Remedy.FEWER_BATCHES),
-    TILES("the list of its tiles", Remedy.SMALLER_REGION),
-    HEADER("the list of one piece's patches", Remedy.SMALLER_REGION),
-    PATCHES("the list of one tile's patches", Remedy.SMALLER_REGION),
-    PARTNERS("the partners of one tile", Remedy.FEWER_PARTNERS),
+    BATCHES("the list of the ingested batches of cells in one period, or within a join's reach", Remedy.FEWER_BATCHES),
+    TILES("the list of its tiles (the areas and periods that it reads)", Remedy.SMALLER_REGION),
+    HEADER("the index of the cells that one ingest stored for one area and period", Remedy.SMALLER_REGION),
+    PATCHES("the index of the cells in one area and period", Remedy.SMALLER_REGION),
+    PARTNERS("the partners of the cells in one area and period", Remedy.FEWER_PARTNERS),
     SEARCH("finding and reducing partners", Remedy.FEWER_VARIABLES),
-    HALOS("cells fetched from other tiles", Remedy.FEWER_PARTNERS),
-    PIECES("the pieces that it cuts, merges or copies", Remedy.SMALLER_BATCHES),
-    OPEN_BLOCKS("the decoded blocks of one patch", Remedy.SMALLER_BATCHES);
+    HALOS("cells fetched from neighbouring areas and periods", Remedy.FEWER_PARTNERS),
+    PIECES("the stored cells that it copies or rewrites", Remedy.SMALLER_BATCHES),
+    OPEN_BLOCKS("values that it has decompressed", Remedy.SMALLER_BATCHES);
 
     private static final class Remedy {
         static final String FEWER_BATCHES =
-                "Narrow the job's 'time' or its joins' 'within', or wait until compaction has merged the small ingests.";
+                "Narrow the job's 'time' or its joins' 'within', or wait until the federation has combined the small ingests.";
         static final String SMALLER_REGION = "Narrow the job's 'region' or 'time', or use fewer joins.";
         static final String SHORTER_TEXT = "Split the job, or its regions file, into several shorter ones.";
         static final String FEWER_STATES = "Split the job into several with fewer aggregates, or fewer regions.";
