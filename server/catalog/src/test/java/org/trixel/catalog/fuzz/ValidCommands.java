@@ -96,6 +96,12 @@ final class ValidCommands {
                     .put("leave", ValidCommands::leave)
                     .put("settle", (_, command) -> command.getAdoptSeatPlanBuilder())
                     .put("collect", (_, command) -> command.getCollectBuilder())
+                    .put(
+                            "disk report",
+                            (_, command) -> command.getDiskReportBuilder()
+                                    .setSeat("a1_disk")
+                                    .setIsFull(true)
+                                    .setReserveBytes(1 << 30))
                     .buildOrThrow();
 
     private static final TimeRange TIMES = new TimeRange(0, 1);
