@@ -19,7 +19,7 @@ import org.trixel.piece.verify.PieceVerifier;
 import org.trixel.testing.RandomSearch;
 
 /**
- * Whatever the bytes, the decoder reads them or reports damage; and if the verifier accepts them, all that scans are
+ * Whatever the bytes, the decoder reads them or reports corruption; and if the verifier accepts them, all that scans are
  * told about their values is true. Checksums are made right first, so that the fuzzer gets
  * past them. The suite replays the seeds; with {@code JAZZER_FUZZ=1} set, running this test searches for new inputs.
  */
@@ -30,7 +30,7 @@ class PieceFuzzTest {
 
     @MethodSource("seeds")
     @FuzzTest(maxDuration = "2m")
-    void onlyDamageIsEverReported(byte[] input) {
+    void onlyCorruptionIsEverReported(byte[] input) {
         if (input == null) {
             return;
         }
@@ -59,7 +59,7 @@ class PieceFuzzTest {
             for (int changes = 1 + random.nextInt(3); changes > 0; changes--) {
                 bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(256);
             }
-            onlyDamageIsEverReported(bytes);
+            onlyCorruptionIsEverReported(bytes);
         }
     }
 

@@ -115,7 +115,7 @@ class IndexRecoveryTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 30, 66, 70, 74, 80})
-    void damageToOneRecordHidesNoLaterOne(int offsetInRecord) throws IOException {
+    void aCorruptRecordHidesNoLaterOne(int offsetInRecord) throws IOException {
         fill(0, 10);
         flip(segmentsIn(folder).getFirst(), RecordHeader.BYTES + bytes(0).length + offsetInRecord);
         deleteIndex();
@@ -128,7 +128,7 @@ class IndexRecoveryTest {
 
     @ParameterizedTest
     @ValueSource(strings = {".sst", "MANIFEST", "CURRENT"})
-    void aDamagedIndexIsRebuilt(String name) throws IOException {
+    void aCorruptIndexIsRebuilt(String name) throws IOException {
         fill(0, 500);
         try (Stream<Path> files = Files.list(folder.resolve("index"))) {
             flip(

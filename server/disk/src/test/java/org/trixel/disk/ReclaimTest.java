@@ -159,7 +159,7 @@ class ReclaimTest {
         try (PieceStore store = open(folder);
                 ExecutorService threads = Executors.newSingleThreadExecutor()) {
             AtomicBoolean done = new AtomicBoolean();
-            Future<?> tidier = threads.submit(() -> {
+            Future<?> reclaimer = threads.submit(() -> {
                 while (!done.get()) {
                     store.reclaimSpace();
                 }
@@ -173,7 +173,7 @@ class ReclaimTest {
             } finally {
                 done.set(true);
             }
-            tidier.get();
+            reclaimer.get();
         }
     }
 
@@ -224,7 +224,7 @@ class ReclaimTest {
     }
 
     @Test
-    void aRewriteReportsADamagedPieceAsLost() throws IOException {
+    void aRewriteReportsACorruptPieceAsLost() throws IOException {
         try (PieceStore store = open(folder)) {
             put(store, 0, 10);
             store.remove(keys(3, 10));
@@ -256,7 +256,7 @@ class ReclaimTest {
     }
 
     @Test
-    void anIndexThatIsDamagedWhileRunningIsRebuilt() throws IOException {
+    void anIndexThatIsCorruptedWhileRunningIsRebuilt() throws IOException {
         try (PieceStore store = open(folder)) {
             put(store, 0, 2000);
             store.remove(keys(0, 1));

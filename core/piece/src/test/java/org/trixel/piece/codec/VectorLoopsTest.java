@@ -21,7 +21,7 @@ import org.trixel.piece.codec.value.VectorValueLoops;
 import org.trixel.piece.cut.RandomValues;
 import org.trixel.piece.simd.VectorModule;
 
-/** The vector loops against their plain twins, which the tests of layers hold to the values. */
+/** The vector loops against their scalar fallbacks, which the tests of layers hold to the values. */
 class VectorLoopsTest {
     private static final int TRIALS = 1_500;
 

@@ -31,7 +31,7 @@ class CutterLimitsTest {
     void halvingBandsChangesNoTilesCells(@ForAll long seed) {
         Scenario scenario = Scenario.random(seed);
         Assume.that(!scenario.cells().isEmpty());
-        List<Batch> batches = cutWithLeastAllowance(scenario);
+        List<Batch> batches = cutWithMinAllowance(scenario);
 
         for (boolean isOwned : List.of(true, false)) {
             Map<Tile, List<Cell>> found = new HashMap<>();
@@ -51,7 +51,7 @@ class CutterLimitsTest {
                 .hasMessageContaining("TRIXEL_LOADER_TOKEN");
     }
 
-    private static List<Batch> cutWithLeastAllowance(Scenario scenario) {
+    private static List<Batch> cutWithMinAllowance(Scenario scenario) {
         for (long bytes = 1 << 10; ; bytes *= 2) {
             try {
                 return cut(scenario, bytes);

@@ -140,7 +140,7 @@ class PieceSplitterPropertiesTest {
     }
 
     @Property(tries = 20)
-    void aPieceCutToItsOwnTileIsUnchangedAndItsDamageIsNoticed(@ForAll long seed) {
+    void aPieceCutToItsOwnTileIsUnchangedAndItsCorruptionIsNoticed(@ForAll long seed) {
         Scenario scenario = Scenario.random(seed);
         List<Batch> batches = scenario.cut();
         for (Tile tile : someTiles(batches, new Random(seed))) {

@@ -35,7 +35,7 @@ class WideHaloMemoryTest {
     private static final long BUDGET_BYTES = 24 << 20;
     private static final int LAYERS = 16;
     private static final Halo WHOLE_GLOBE = new Halo(20_100_000_000L, 0);
-    private static final Halo LONGEST = new Halo(0, (HaloCost.MAX_COPIES - 1) * 2 * DAY_MILLIS);
+    private static final Halo MAX_TIME_HALO = new Halo(0, (HaloCost.MAX_COPIES - 1) * 2 * DAY_MILLIS);
     private static final int QUARTER_TURN = 90_000_000;
 
     enum Case {
@@ -104,10 +104,10 @@ class WideHaloMemoryTest {
     static void main(String[] arguments) {
         switch (Case.valueOf(arguments[0])) {
             case GRID_IN_SPACE -> cut(WHOLE_GLOBE, grid());
-            case GRID_IN_TIME -> cut(LONGEST, grid());
+            case GRID_IN_TIME -> cut(MAX_TIME_HALO, grid());
             case CURVILINEAR_IN_SPACE -> cut(WHOLE_GLOBE, curvilinear(100, 160));
             case SWATH_IN_SPACE -> cut(WHOLE_GLOBE, swath(100, 160));
-            case SWATH_IN_TIME -> cut(LONGEST, swath(100, 80));
+            case SWATH_IN_TIME -> cut(MAX_TIME_HALO, swath(100, 80));
         }
     }
 

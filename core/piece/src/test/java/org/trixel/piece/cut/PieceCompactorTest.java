@@ -33,9 +33,9 @@ import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceCompactor;
 import org.trixel.testing.fixtures.ArraySource;
 
-/** A merged piece is compared with the pieces that went into it, and with a bulk ingest's. */
+/** A compacted piece is compared with the pieces that went into it, and with a bulk ingest's. */
 @PropertyDefaults(tries = 60, shrinking = ShrinkingMode.OFF)
-class PieceMergerTest {
+class PieceCompactorTest {
     /** More than any scenario has. */
     private static final int UNITS = 10;
 
@@ -54,15 +54,15 @@ class PieceMergerTest {
                 .boxed()
                 .toList());
 
-        byte[] merged = merge(pieces, leftOut);
+        byte[] compacted = compact(pieces, leftOut);
 
-        Piece.verify(merged);
-        assertThat(merge(pieces, leftOut)).isEqualTo(merged);
+        Piece.verify(compacted);
+        assertThat(compact(pieces, leftOut)).isEqualTo(compacted);
         for (int index = 0; index < pieces.size() * UNITS; index++) {
             int renumbered = index;
             for (boolean isOwned : List.of(true, false)) {
                 CutterPropertiesTest.assertSameCells(
-                        cells(scenario, merged, unit -> unit == renumbered, isOwned),
+                        cells(scenario, compacted, unit -> unit == renumbered, isOwned),
                         cells(
                                 scenario,
                                 pieces.get(index / UNITS),
@@ -90,36 +90,36 @@ class PieceMergerTest {
                 new Scenario(dataset, Tiling.DEFAULT, 500_000_000, hours).cut().getFirst();
 
         bulk.pieces().forEach((tile, expected) -> {
-            PieceCompactor merger = new PieceCompactor();
+            PieceCompactor compactor = new PieceCompactor();
             Streams.forEachPair(
                     piecesOf(hourly, tile).stream(),
                     IntStream.range(0, hours.size()).boxed(),
-                    (piece, hour) -> merger.add(PieceBytes.of(piece), _ -> hour));
-            assertThat(merger.toBytes()).hasSameSizeAs(expected);
+                    (piece, hour) -> compactor.add(PieceBytes.of(piece), _ -> hour));
+            assertThat(compactor.toBytes()).hasSameSizeAs(expected);
         });
     }
 
     @Property(tries = 20)
-    void damageIsNeverSealedUnderANewChecksum(@ForAll long seed) {
+    void corruptionNeverGetsANewChecksum(@ForAll long seed) {
         List<Batch> batches = Scenario.random(seed).cut();
         Assume.that(!batches.isEmpty());
         byte[] piece = batches.getFirst().pieces().firstEntry().getValue();
         piece[new Random(seed).nextInt(piece.length)] ^= 1;
 
-        assertThatThrownBy(() -> merge(List.of(piece), Set.of()))
+        assertThatThrownBy(() -> compact(List.of(piece), Set.of()))
                 .isInstanceOfSatisfying(
                         TrixelException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.CORRUPT_DATA));
     }
 
-    private static byte[] merge(List<byte[]> pieces, Set<Integer> leftOut) {
-        PieceCompactor merger = new PieceCompactor();
+    private static byte[] compact(List<byte[]> pieces, Set<Integer> leftOut) {
+        PieceCompactor compactor = new PieceCompactor();
         for (int piece = 0; piece < pieces.size(); piece++) {
             int first = piece * UNITS;
-            merger.add(
+            compactor.add(
                     PieceBytes.of(pieces.get(piece)),
                     unit -> leftOut.contains(first + unit) ? PieceCompactor.LEFT_OUT : first + unit);
         }
-        return merger.toBytes();
+        return compactor.toBytes();
     }
 
     private static List<Cell> cells(Scenario scenario, byte[] piece, IntPredicate units, boolean isOwned) {
