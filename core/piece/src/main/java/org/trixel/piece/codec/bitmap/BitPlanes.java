@@ -5,7 +5,7 @@ import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.LittleEndian;
-import org.trixel.piece.codec.value.PackedCodes;
+
 
 /**
  * A frame of <i>classes</i>, the whole numbers from 0 to 15 that masks and flags have, as a bitmap for each bit of their
@@ -59,8 +59,13 @@ public final class BitPlanes {
         BitmapLoops.KERNELS.best().retain(planes, count, grayCodes, missing, whenMissing, cells);
     }
 
-    /** The non-zero classes, as any other frame has its values. They are good until this is called again. */
-    public PackedCodes toCodes(long[] nonZero, int nonZeros) {
+    /** No cell's class is larger. */
+    public int maxClass() {
+        return (1 << count) - 1;
+    }
+
+    /** Packs the non-zero cells' classes into {@link #MAX_PLANES} bits each. The next call reuses the array. */
+    public byte[] packClasses(long[] nonZero, int nonZeros) {
         if (codes.length == 0) {
             codes = new byte[CellMask.MAX_CELLS * MAX_PLANES / Byte.SIZE + BlockBuffer.SPARE_BYTES];
         }
@@ -77,6 +82,6 @@ public final class BitPlanes {
                 LittleEndian.putLong(codes, at, LittleEndian.longAt(codes, at) | spread);
             }
         }
-        return new PackedCodes(codes, 0, 0, 0, MAX_PLANES, (1 << count) - 1);
+        return codes;
     }
 }

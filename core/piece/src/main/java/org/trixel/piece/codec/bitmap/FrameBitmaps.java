@@ -3,10 +3,15 @@ package org.trixel.piece.codec.bitmap;
 import org.jspecify.annotations.Nullable;
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.Corruption;
-import org.trixel.piece.codec.value.FrameEncoder;
+
 
 /** The bitmaps of one frame after another, over the same cells. Not thread-safe. */
 public final class FrameBitmaps {
+    /** Where a frame's flags hold the form of its non-zero bitmap. The form of its missing bitmap is below that. */
+    public static final int NON_ZERO_SHIFT = BitmapCodec.FORM_BITS;
+    /** Where a frame's flags hold the coding of its values, or else the number of its {@link BitPlanes}. */
+    public static final int CODING_SHIFT = 2 * BitmapCodec.FORM_BITS;
+
     /** As a form: an array holds what is left of an earlier frame. */
     private static final int STALE = -1;
 
@@ -24,11 +29,11 @@ public final class FrameBitmaps {
 
     /** How many {@link BitPlanes} a frame has. The number stands where a frame without non-zeros has no use for a coding. */
     public static int planesIn(int flags) {
-        return nonZeroFormIn(flags) == BitmapCodec.EMPTY ? flags >> FrameEncoder.CODING_SHIFT : 0;
+        return nonZeroFormIn(flags) == BitmapCodec.EMPTY ? flags >> CODING_SHIFT : 0;
     }
 
     private static int nonZeroFormIn(int flags) {
-        return flags >> FrameEncoder.NON_ZERO_SHIFT & BitmapCodec.FORM_MASK;
+        return flags >> NON_ZERO_SHIFT & BitmapCodec.FORM_MASK;
     }
 
     public void read(ByteReader in, int flags) {

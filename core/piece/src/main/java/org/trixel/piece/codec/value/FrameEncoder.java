@@ -25,8 +25,7 @@ public final class FrameEncoder {
 
     public static final double MAX_BYTES_PER_CELL = Double.BYTES + 0.25;
 
-    public static final int NON_ZERO_SHIFT = BitmapCodec.FORM_BITS;
-    public static final int CODING_SHIFT = 2 * BitmapCodec.FORM_BITS;
+    static final int CODING_SHIFT = FrameBitmaps.CODING_SHIFT;
     static final int PACKED_FLAG = 1 << 7;
 
     /** Decompressing planes costs several times as much as all else that a scan does with them. */

@@ -281,7 +281,8 @@ public final class FrameReader {
         nonZeros = bitmaps.countNonZeros();
         if (bitmaps.planes() instanceof BitPlanes planes) {
             packing = null;
-            codes = planes.toCodes(nonZero(), nonZeros);
+            byte[] classes = planes.packClasses(nonZero(), nonZeros);
+ codes = new PackedCodes(classes, 0, 0, 0, BitPlanes.MAX_PLANES, planes.maxClass());
             return codes;
         }
         in.moveTo(valuesStart, starts[current + 1]);

@@ -1,5 +1,6 @@
 package org.trixel.piece.codec.value;
 
+import org.trixel.piece.codec.bitmap.FrameBitmaps;
 import java.util.Arrays;
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.ByteWriter;
@@ -42,7 +43,7 @@ final class FrameWriter {
         boolean areWhole = flags == ValueCoding.INTEGER.ordinal() << FrameEncoder.CODING_SHIFT;
         int planeCount = areWhole && nonZeroForm != BitmapCodec.EMPTY ? writePlanes() : 0;
         if (planeCount == 0 || planes.size() >= out.size() - nonZeroStart) {
-            out.array()[0] = (byte) (missingForm | nonZeroForm << FrameEncoder.NON_ZERO_SHIFT | flags);
+            out.array()[0] = (byte) (missingForm | nonZeroForm << FrameBitmaps.NON_ZERO_SHIFT | flags);
             return out.toByteArray();
         }
         byte[] frame = Arrays.copyOf(out.array(), nonZeroStart + planes.size());
