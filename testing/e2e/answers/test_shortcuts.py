@@ -43,6 +43,18 @@ def test_grids_with_replaced_and_deleted_steps(mirror, landscape, seed, job_coun
     assert_most_found_something(mirror.check_all([jobs.of_grids() for _ in range(job_count)]))
 
 
+def test_status_says_that_the_vector_loops_are_in_use(mirror, landscape, seed):
+    jobs = EverydayJobs(landscape, seed)
+    mirror.check_all([jobs.of_swaths() for _ in range(3)])
+    if mirror.cluster.times_logged("this processor's vectors have"):
+        pytest.skip("this processor's vectors are too narrow")
+    if "trixel.vectors=never" in os.environ.get("JAVA_TOOL_OPTIONS", ""):
+        pytest.skip("the vector loops were switched off")
+    assert [node["vector_loops"] for node in mirror.cluster.status()["nodes"]] == ["in_use"]
+    assert "in use on 1 node" in mirror.cluster.call("status").stdout
+    assert mirror.cluster.times_logged("Vector loops have begun to take over") == 1
+
+
 def test_swaths(mirror, landscape, seed, job_count):
     jobs = EverydayJobs(landscape, seed)
     assert_most_found_something(mirror.check_all([jobs.of_swaths() for _ in range(job_count // 3)]))

@@ -9,7 +9,9 @@ import org.junit.jupiter.api.Timeout;
 
 class VectorKernelsTest {
     private volatile boolean isCompiled;
-    private volatile Object garbage;
+    
+    @SuppressWarnings("UnusedVariable") // Only written, so that the JIT cannot leave the allocation out.
+    private volatile Object garbage = "";
 
     @Test
     @Timeout(60)
@@ -31,5 +33,19 @@ class VectorKernelsTest {
         while (!kernels.best().equals("vectorised")) {
             Thread.sleep(1);
         }
+    }
+
+    @Test
+    void theTallySaysHowTheWarmUpsEnded() {
+        WarmUpTally tally = new WarmUpTally();
+        assertThat(tally.use()).isEqualTo(VectorUse.NOT_NEEDED_YET);
+        tally.noteStart();
+        assertThat(tally.use()).isEqualTo(VectorUse.WARMING_UP);
+        tally.noteFailure("of a test");
+        assertThat(tally.use()).isEqualTo(VectorUse.UNAVAILABLE);
+        tally.noteStart();
+        assertThat(tally.use()).isEqualTo(VectorUse.WARMING_UP);
+        tally.noteSuccess();
+        assertThat(tally.use()).isEqualTo(VectorUse.PARTLY_IN_USE);
     }
 }

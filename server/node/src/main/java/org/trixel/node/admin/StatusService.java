@@ -1,5 +1,7 @@
 package org.trixel.node.admin;
 
+import org.trixel.protocol.v1.VectorLoopUse;
+import org.trixel.piece.simd.VectorKernels;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -98,7 +100,19 @@ public final class StatusService {
                 .setBytesStored(pieces.bytesStored())
                 .setDiskFull(!pieces.hasRoom())
                 .setLeader(catalog.leads())
+                .setVectorLoops(vectorLoopUse())
                 .build();
+    }
+
+    private static VectorLoopUse vectorLoopUse() {
+        return switch (VectorKernels.use()) {
+            case NOT_NEEDED_YET -> VectorLoopUse.VECTOR_LOOP_USE_NOT_NEEDED_YET;
+            case WARMING_UP -> VectorLoopUse.VECTOR_LOOP_USE_WARMING_UP;
+            case IN_USE -> VectorLoopUse.VECTOR_LOOP_USE_IN_USE;
+            case PARTLY_IN_USE -> VectorLoopUse.VECTOR_LOOP_USE_PARTLY_IN_USE;
+            case UNAVAILABLE -> VectorLoopUse.VECTOR_LOOP_USE_UNAVAILABLE;
+            case OFF -> VectorLoopUse.VECTOR_LOOP_USE_OFF;
+        };
     }
 
     private static boolean isDrained(NodeStatus node) {

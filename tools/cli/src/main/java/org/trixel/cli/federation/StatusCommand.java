@@ -1,5 +1,8 @@
 package org.trixel.cli.federation;
 
+import org.trixel.protocol.v1.VectorLoopUse;
+import java.util.stream.Collectors;
+import java.util.TreeMap;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +61,8 @@ public final class StatusCommand extends ClientCommand {
             long missingPieces,
             long bytesStored,
             boolean diskFull,
-            Repaired repaired) {
+            Repaired repaired,
+ String vectorLoops) {
         static NodeRow of(NodeStatus node) {
             return new NodeRow(
                     node.getName(),
@@ -74,7 +78,20 @@ public final class StatusCommand extends ClientCommand {
                     node.getBytesStored(),
                     node.getDiskFull(),
                     new Repaired(
-                            node.getRepairedPieces(), node.getRepairBytesWithinSite(), node.getRepairBytesCrossSite()));
+                            node.getRepairedPieces(), node.getRepairBytesWithinSite(), node.getRepairBytesCrossSite()),
+ nameOf(node.getVectorLoops()));
+        }
+
+        private static String nameOf(VectorLoopUse use) {
+            return switch (use) {
+            case VECTOR_LOOP_USE_NOT_NEEDED_YET -> "not_needed_yet";
+            case VECTOR_LOOP_USE_WARMING_UP -> "warming_up";
+            case VECTOR_LOOP_USE_IN_USE -> "in_use";
+            case VECTOR_LOOP_USE_PARTLY_IN_USE -> "partly_in_use";
+            case VECTOR_LOOP_USE_UNAVAILABLE -> "unavailable";
+            case VECTOR_LOOP_USE_OFF -> "off";
+case VECTOR_LOOP_USE_UNKNOWN, UNRECOGNIZED -> "unknown";
+            };
         }
 
         List<String> cells() {
@@ -135,6 +152,17 @@ public final class StatusCommand extends ClientCommand {
                     nodes);
         }
 
+        /** Such as "in use on 3 nodes; not needed yet on 12 nodes". */
+        private String describeVectorLoops() {
+            return nodes.stream()
+                    .filter(NodeRow::up)
+                    .collect(Collectors.groupingBy(NodeRow::vectorLoops, TreeMap::new, Collectors.counting()))
+                    .entrySet()
+                    .stream()
+                    .map(use -> use.getKey().replace('_', ' ') + " on " + HumanFormat.count(use.getValue(), "node"))
+                    .collect(Collectors.joining("; "));
+        }
+
         private String describeNodes() {
             String full = disksFull == 0 ? "" : "; %d with a FULL DISK, which takes no more data".formatted(disksFull);
             return nodesUp + " up, " + nodesDown + " down" + full;
@@ -153,7 +181,8 @@ public final class StatusCommand extends ClientCommand {
                             List.of("fully replicated", fullyReplicated ? "yes" : "no"),
                             List.of("data survives", survives),
                             List.of("at risk", atRisk.describe()),
-                            List.of("rebalancing", rebalancing.describe())));
+                            List.of("rebalancing", rebalancing.describe()),
+List.of("vector loops", describeVectorLoops())));
         }
     }
 

@@ -7,6 +7,7 @@ import org.trixel.piece.simd.VectorKernels;
 
 /** The loops that read a frame's bitmaps. This is the plain way, and {@link VectorBitmapLoops} is its twin. */
 public class BitmapLoops {
+    @SuppressWarnings("ClassInitializationDeadlock") // The lambda runs only after this class is initialised.
     public static final VectorKernels<BitmapLoops> KERNELS =
             new VectorKernels<>(new BitmapLoops(), () -> new VectorBitmapLoops(), BitmapLoops::warmUpTask);
 

@@ -13,6 +13,7 @@ import org.trixel.piece.simd.VectorKernels;
 class CurveLoops {
     static final int MAX_LANES = 16;
 
+    @SuppressWarnings("ClassInitializationDeadlock") // The lambda runs only after this class is initialised.
     static final VectorKernels<CurveLoops> KERNELS =
             new VectorKernels<>(new CurveLoops(), () -> new VectorCurveLoops(), CurveLoops::warmUpTask);
 

@@ -6,6 +6,7 @@ import org.trixel.piece.simd.VectorKernels;
 
 /** Decodes the codes of a frame to float32. This is the plain way, and {@link VectorCodeUnpacker} is its twin. */
 class CodeUnpacker {
+    @SuppressWarnings("ClassInitializationDeadlock") // The lambda runs only after this class is initialised.
     static final VectorKernels<CodeUnpacker> KERNELS =
             new VectorKernels<>(new CodeUnpacker(), () -> new VectorCodeUnpacker(), CodeUnpacker::warmUpTask);
 

@@ -11,6 +11,7 @@ import org.trixel.piece.simd.VectorKernels;
  * VectorValueLoops} is its twin.
  */
 public class ValueLoops {
+    @SuppressWarnings("ClassInitializationDeadlock") // The lambda runs only after this class is initialised.
     static final VectorKernels<ValueLoops> KERNELS =
             new VectorKernels<>(new ValueLoops(), () -> new VectorValueLoops(), ValueLoops::warmUpTask);
 

@@ -1,0 +1,58 @@
+package org.trixel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** The JVM ignores a compile command that matches nothing, so after a rename scans would only be slower. */
+class JvmOptionsTest {
+    private static final Pattern COMMAND =
+            Pattern.compile("-XX:CompileCommand=\\w+,(?<type>[\\w.$]+)::(?<method>[\\w*]+)(,[\\d.]+)?");
+
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("org.trixel.piece", "org.trixel.compute");
+
+    @Test
+    void everyCompileCommandOfAllJvmsMatchesAMethod() throws IOException {
+        assertThat(compileCommandsIn("jvm.options")).isNotEmpty().allMatch(JvmOptionsTest::matchesAMethod);
+    }
+
+    @Test
+    void everyCompileCommandOfNodesMatchesAMethod() throws IOException {
+        assertThat(compileCommandsIn("node.options")).isNotEmpty().allMatch(JvmOptionsTest::matchesAMethod);
+    }
+
+    @Test
+    void aCommandForAMissingClassOrMethodIsNoticed() {
+        String command = "-XX:CompileCommand=dontinline,org.trixel.piece.";
+        assertThat(matchesAMethod(command + "Piece::open*")).isTrue();
+        assertThat(matchesAMethod(command + "Piece::close*")).isFalse();
+        assertThat(matchesAMethod(command + "Absent::*")).isFalse();
+    }
+
+    private static List<String> compileCommandsIn(String file) throws IOException {
+        return Files.readAllLines(Path.of("..", "..", "scripts", file)).stream()
+                .filter(line -> line.startsWith("-XX:CompileCommand=") && !line.endsWith("=quiet"))
+                .toList();
+    }
+
+    private static boolean matchesAMethod(String line) {
+        Matcher command = COMMAND.matcher(line);
+        if (!command.matches() || !CLASSES.contain(command.group("type"))) {
+            return false;
+        }
+        String names = command.group("method").replace("*", ".*");
+        return CLASSES.get(command.group("type")).getMethods().stream()
+                .anyMatch(method -> method.getName().matches(names));
+    }
+}
