@@ -33,6 +33,7 @@ public final class PointBuffer {
         this(Patch.MAX_CELLS);
     }
 
+    @SuppressWarnings("NullAway.Init") // open() sets the shape and the parts, before anything is read.
     PointBuffer(int capacity) {
         latitudes = new int[CurveReader.roomFor(capacity)];
         longitudes = new int[latitudes.length];

@@ -69,7 +69,7 @@ public final class PointWriter {
 
     private static long[] pick(int[] coordinates, int[] cells, int origin, long[] column) {
         for (int i = 0; i < cells.length; i++) {
-            column[i] = coordinates[cells[i]] - origin;
+            column[i] = (long) coordinates[cells[i]] - origin;
         }
         return column;
     }

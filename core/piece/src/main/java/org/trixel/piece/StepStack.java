@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.value.ByteAlignedCodes;
@@ -78,7 +77,7 @@ final class StepStack {
     }
 
     private static byte[] layer(List<Step> run, int block) {
-        Map<Source, FrameReader> opened = new IdentityHashMap<>();
+        IdentityHashMap<Source, FrameReader> opened = new IdentityHashMap<>();
         List<byte[]> frames = run.stream()
                 .map(step -> opened.computeIfAbsent(step.source(), source -> source.frames(block))
                         .at(step.frame()))

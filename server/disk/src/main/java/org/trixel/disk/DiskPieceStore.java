@@ -178,7 +178,7 @@ public final class DiskPieceStore implements PieceStore {
             }
             rewriter.run(isThorough);
         } catch (IOException e) {
-            throw failure("tidy", folder, e);
+            throw failure("reclaim space from", folder, e);
         }
     }
 
@@ -264,7 +264,7 @@ public final class DiskPieceStore implements PieceStore {
                                 + " has the same folder.",
                         verb,
                         folder,
-                        cause.getMessage())
+                        String.valueOf(cause.getMessage()))
                 .causedBy(cause);
     }
 }

@@ -1,5 +1,7 @@
 package org.trixel.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -12,9 +14,10 @@ final class FolderSync {
 
     static void create(Path folder) throws IOException {
         if (!Files.isDirectory(folder)) {
-            create(folder.toAbsolutePath().getParent());
+            Path parent = requireNonNull(folder.toAbsolutePath().getParent(), "The root is no folder");
+            create(parent);
             Files.createDirectories(folder);
-            sync(folder.toAbsolutePath().getParent());
+            sync(parent);
         }
     }
 

@@ -1,5 +1,7 @@
 package org.trixel.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -90,10 +92,11 @@ final class GroupCommitQueue implements AutoCloseable {
     }
 
     private static IOException unwrap(ExecutionException failure) {
-        if (failure.getCause() instanceof TrixelException cause) {
-            throw cause;
+        Throwable cause = requireNonNull(failure.getCause());
+        if (cause instanceof TrixelException known) {
+            throw known;
         }
-        return new IOException(failure.getCause().getMessage(), failure.getCause());
+        return new IOException(cause.getMessage(), cause);
     }
 
     private void writeWaiting() {

@@ -32,6 +32,10 @@ final class PieceIndex implements AutoCloseable {
     private static final int CACHE_BYTES = 16 << 20;
     private static final int MAX_OPEN_FILES = 64;
 
+    private interface Action {
+        void run() throws RocksDBException;
+    }
+
     private interface Call<T> {
         T run() throws RocksDBException;
     }
@@ -75,7 +79,7 @@ final class PieceIndex implements AutoCloseable {
     }
 
     Optional<RecordLocation> find(byte[] key) {
-        return Optional.ofNullable(call(() -> database.get(key))).map(PieceIndex::decode);
+        return call(() -> Optional.ofNullable(database.get(key))).map(PieceIndex::decode);
     }
 
     Optional<RecordLocation> lastIndexed() {
@@ -84,28 +88,26 @@ final class PieceIndex implements AutoCloseable {
 
     /** The records must be synced, and later than all that came before. */
     void add(List<RecordHeader> records) {
-        call(() -> {
+        run(() -> {
             try (WriteBatch batch = new WriteBatch()) {
                 for (RecordHeader record : records) {
                     batch.put(record.key(), encode(record.location()));
                 }
                 batch.put(LAST_INDEXED, encode(records.getLast().location()));
                 database.write(unlogged, batch);
-                return null;
             }
         });
     }
 
     void remove(byte[] key) {
-        call(() -> {
+        run(() -> {
             database.delete(unlogged, key);
-            return null;
         });
     }
 
     /** Visits the pieces in the order of their keys, from a bound on, until the visitor returns false. */
     void scan(byte[] bound, BiPredicate<byte[], RecordLocation> visitor) {
-        call(() -> {
+        run(() -> {
             try (RocksIterator rows = database.newIterator()) {
                 rows.seek(bound);
                 while (rows.isValid()
@@ -115,7 +117,6 @@ final class PieceIndex implements AutoCloseable {
                 }
                 // An iterator that fails looks like one that has ended.
                 rows.status();
-                return null;
             }
         });
     }
@@ -131,10 +132,9 @@ final class PieceIndex implements AutoCloseable {
     }
 
     private void flush(boolean wait) {
-        call(() -> {
+        run(() -> {
             try (FlushOptions flush = new FlushOptions().setWaitForFlush(wait).setAllowWriteStall(true)) {
                 database.flush(flush);
-                return null;
             }
         });
     }
@@ -172,6 +172,13 @@ final class PieceIndex implements AutoCloseable {
             opened.close();
             throw e;
         }
+    }
+
+    private void run(Action action) {
+        call(() -> {
+            action.run();
+            return true;
+        });
     }
 
     private <T> T call(Call<T> call) {

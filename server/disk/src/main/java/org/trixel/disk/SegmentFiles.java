@@ -1,5 +1,7 @@
 package org.trixel.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -185,7 +187,7 @@ final class SegmentFiles implements AutoCloseable {
             throw DiskPieceStore.closed();
         }
         try {
-            return Futures.getDone(channels.get(segment).read(buffer, offset));
+            return requireNonNull(Futures.getDone(channels.get(segment).read(buffer, offset)));
         } catch (ExecutionException e) {
             if (e.getCause() instanceof ClosedChannelException) {
                 return 0;

@@ -118,6 +118,7 @@ final class SegmentInventory implements AutoCloseable {
     }
 
     /** The records must be synced, and later than all that came before. */
+    @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole key, only to compare keys by content.
     void add(List<RecordHeader> records) {
         Map<ByteBuffer, RecordLocation> latest = new HashMap<>();
         records.forEach(record -> latest.put(ByteBuffer.wrap(record.key()), record.location()));
@@ -190,8 +191,8 @@ final class SegmentInventory implements AutoCloseable {
     private static TrixelException unavailable(IndexFailure cause) {
         return new TrixelException(
                         cause.isOutOfSpace() ? ErrorCode.DISK_FULL : ErrorCode.DATA_UNAVAILABLE,
-                        "The index of pieces failed, and the node is mending it: %s.",
-                        cause.getMessage())
+                        "The index of pieces failed, and the node is rebuilding it: %s.",
+                        String.valueOf(cause.getMessage()))
                 .causedBy(cause);
     }
 }

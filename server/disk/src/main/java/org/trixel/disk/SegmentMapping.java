@@ -54,6 +54,7 @@ final class SegmentMapping implements AutoCloseable {
     }
 
     @Override
+    @SuppressWarnings("ThreadPriorityCheck") // Yielding only lets a copy end sooner. The loop is right without it.
     public void close() {
         while (true) {
             try {

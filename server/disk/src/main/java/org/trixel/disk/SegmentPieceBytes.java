@@ -1,5 +1,7 @@
 package org.trixel.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
@@ -49,7 +51,7 @@ final class SegmentPieceBytes implements PieceBytes {
         this.segments = segments;
         this.inventory = inventory;
         this.latest = latest;
-        this.parts = new Parts(latest.get().location(), 0, 0, null);
+        this.parts = new Parts(requireNonNull(latest.get()).location(), 0, 0, null);
     }
 
     static Optional<PieceBytes> open(SegmentFiles segments, SegmentInventory inventory, byte[] key) {
@@ -59,7 +61,7 @@ final class SegmentPieceBytes implements PieceBytes {
 
     @Override
     public int length() {
-        return latest.get().location().length();
+        return requireNonNull(latest.get()).location().length();
     }
 
     @Override
@@ -69,7 +71,7 @@ final class SegmentPieceBytes implements PieceBytes {
             return;
         }
         while (true) {
-            RecordHeader record = latest.get();
+            RecordHeader record = requireNonNull(latest.get());
             RecordLocation location = record.location();
             if (readUnlessMoved(segments, location, RecordHeader.BYTES + offset, length, into)) {
                 return;
@@ -105,7 +107,7 @@ final class SegmentPieceBytes implements PieceBytes {
             parts = known;
         }
         return (wanted & ~known.inMemory()) == 0
-                && known.mapping().copy(known.location().pieceOffset() + offset, length, into);
+                && requireNonNull(known.mapping()).copy(known.location().pieceOffset() + offset, length, into);
     }
 
     private Parts ask(Parts known, long wanted, int partBits) {

@@ -77,13 +77,13 @@ class VectorTakeOverTest {
 
     private static List<String> kernelFields() {
         return new ClassFileImporter()
-                .withImportOption(new ImportOption.DoNotIncludeTests())
-                .importPackages("org.trixel.piece", "org.trixel.compute")
-                .stream()
-                .flatMap(type -> type.getFields().stream())
-                .filter(field -> field.getRawType().isEquivalentTo(VectorKernels.class))
-                .map(field -> field.getFullName())
-                .toList();
+                        .withImportOption(new ImportOption.DoNotIncludeTests())
+                        .importPackages("org.trixel.piece", "org.trixel.compute")
+                        .stream()
+                        .flatMap(type -> type.getFields().stream())
+                        .filter(field -> field.getRawType().isEquivalentTo(VectorKernels.class))
+                        .map(field -> field.getFullName())
+                        .toList();
     }
 
     private String run(List<String> options, Class<?> main, List<String> arguments)

@@ -1,5 +1,7 @@
 package org.trixel.piece.cut;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -77,7 +79,8 @@ final class PatchCutter {
         Division(Patch patch) {
             this.patch = patch;
             this.slicer = new PatchSlicer(patch, frameSlicer);
-            this.box = patch instanceof GridPatch grid ? gridShares.boxOf(grid) : patch.extent();
+            this.box =
+                    patch instanceof GridPatch grid ? requireNonNull(gridShares).boxOf(grid) : patch.extent();
             this.pointShares =
                     patch instanceof PointPatch points ? new PointShares(points, slicer::positions, rule) : null;
         }
@@ -94,7 +97,7 @@ final class PatchCutter {
             }
             CellShare share = shares.computeIfAbsent(tile.trixel(), this::shareOf);
             if (schema.geometry() instanceof Geometry.Swath) {
-                share = pointShares.during(period, share);
+                share = requireNonNull(pointShares).during(period, share);
             }
             List<Part> parts = new ArrayList<>();
             add(true, share.inside(), home, parts);
@@ -121,7 +124,9 @@ final class PatchCutter {
         }
 
         private CellShare shareOf(Trixel trixel) {
-            return patch instanceof GridPatch grid ? gridShares.of(grid, trixel) : pointShares.of(trixel);
+            return patch instanceof GridPatch grid
+                    ? requireNonNull(gridShares).of(grid, trixel)
+                    : requireNonNull(pointShares).of(trixel);
         }
 
         private int[] steps(IntPredicate isKept) {

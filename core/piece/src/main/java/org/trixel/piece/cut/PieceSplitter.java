@@ -1,5 +1,7 @@
 package org.trixel.piece.cut;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +34,8 @@ public final class PieceSplitter {
      * @param halo the one that the source was cut with
      */
     public static byte[] to(Tile target, Piece source, Dataset dataset, Halo halo, Tiling tiling) {
-        return toFirstThatFit(List.of(target), source, dataset, halo, tiling).get(target);
+        return requireNonNull(
+                toFirstThatFit(List.of(target), source, dataset, halo, tiling).get(target));
     }
 
     /**

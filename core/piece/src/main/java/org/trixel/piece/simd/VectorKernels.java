@@ -74,8 +74,8 @@ public final class VectorKernels<T> {
     public T best() {
         if (IS_FORCED) {
             if (!hasStarted.get()) {
- force();
- }
+                force();
+            }
             return ALTERNATES && ++uses * 0x9E3779B9 < 0 ? scalar : best;
         }
         if (!hasStarted.get() && ++uses > USES_BEFORE_WARM_UP && hasStarted.compareAndSet(false, true)) {

@@ -98,7 +98,7 @@ public final class PieceVerifier {
                     "Dataset '%s' cannot take the piece for %s. %s %s",
                     dataset.name(),
                     tile,
-                    e.getMessage(),
+                    String.valueOf(e.getMessage()),
                     REMEDY);
         }
     }

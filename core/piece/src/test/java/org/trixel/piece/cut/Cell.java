@@ -1,5 +1,7 @@
 package org.trixel.piece.cut;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -68,11 +70,13 @@ public record Cell(IngestUnit unit, long time, int latitude, int longitude, long
         CellPositions positions = grid == null ? source.positions(0, source.rows()) : null;
         for (int next = 0; next < source.rows() * source.columns(); next++) {
             int cell = next;
-            int latitude = grid == null ? positions.latitudes()[cell] : grid.latitude(cell / grid.columns());
-            int longitude = grid == null ? positions.longitudes()[cell] : grid.longitude(cell % grid.columns());
+            int latitude =
+                    grid == null ? requireNonNull(positions).latitudes()[cell] : grid.latitude(cell / grid.columns());
+            int longitude =
+                    grid == null ? requireNonNull(positions).longitudes()[cell] : grid.longitude(cell % grid.columns());
             long time = unit instanceof IngestUnit.Step step
                     ? step.time()
-                    : positions.times()[cell];
+                    : requireNonNull(positions).times()[cell];
             List<Double> values =
                     layers.stream().map(layer -> layer.value(cell)).toList();
             if (latitude != CellPositions.DROPPED) {

@@ -1,5 +1,6 @@
 package org.trixel.piece.cut;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,7 +41,8 @@ class CutterLimitsTest {
                             .addAll(Cell.of(piece, scenario.dataset(), patch -> patch.isOwned() == isOwned))));
             Map<Tile, List<Cell>> expected = scenario.storedCells((Patch patch) -> patch.isOwned() == isOwned);
             assertThat(found.keySet()).isEqualTo(expected.keySet());
-            expected.forEach((tile, cells) -> CutterPropertiesTest.assertSameCells(found.get(tile), cells));
+            expected.forEach(
+                    (tile, cells) -> CutterPropertiesTest.assertSameCells(requireNonNull(found.get(tile)), cells));
         }
     }
 

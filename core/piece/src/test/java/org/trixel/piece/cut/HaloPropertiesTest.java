@@ -1,5 +1,6 @@
 package org.trixel.piece.cut;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -67,7 +68,8 @@ class HaloPropertiesTest {
             byte[] supplement = gather(narrow, wide, target);
             Piece.verify(supplement);
             assertThat(Cell.of(supplement, wide.dataset(), Patch::isOwned)).isEmpty();
-            CutterPropertiesTest.assertSameCells(Cell.of(supplement, wide.dataset(), _ -> true), halos.get(target));
+            CutterPropertiesTest.assertSameCells(
+                    Cell.of(supplement, wide.dataset(), _ -> true), requireNonNull(halos.get(target)));
         }
     }
 

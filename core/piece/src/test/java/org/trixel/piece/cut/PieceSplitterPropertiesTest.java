@@ -1,5 +1,6 @@
 package org.trixel.piece.cut;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.model.time.Calendar.HOUR_MILLIS;
@@ -57,7 +58,7 @@ class PieceSplitterPropertiesTest {
             List<Tile> targets = children(base, tiling.level(), base.isTimeless() ? 1 : parts);
             Map<Tile, List<byte[]>> found = recut(coarse, piecesOf(batches, base), targets);
             for (Tile target : targets) {
-                assertSamePieces(coarse, found.get(target), piecesOf(expected, target));
+                assertSamePieces(coarse, requireNonNull(found.get(target)), piecesOf(expected, target));
             }
         }
     }
@@ -100,9 +101,14 @@ class PieceSplitterPropertiesTest {
         Tile target = new Tile(deep, hour);
 
         List<byte[]> pieces = piecesOf(scenario.cut(), base);
-        List<byte[]> direct = recut(scenario, pieces, List.of(target)).get(target);
-        List<byte[]> halfway = recut(scenario, pieces, List.of(middle)).get(middle);
-        assertSamePieces(scenario, recut(scenario, halfway, List.of(target)).get(target), direct);
+        List<byte[]> direct =
+                requireNonNull(recut(scenario, pieces, List.of(target)).get(target));
+        List<byte[]> halfway =
+                requireNonNull(recut(scenario, pieces, List.of(middle)).get(middle));
+        assertSamePieces(
+                scenario,
+                requireNonNull(recut(scenario, halfway, List.of(target)).get(target)),
+                direct);
         CutterPropertiesTest.assertSameCells(
                 cellsOf(scenario, direct, OWNED),
                 cells.stream()

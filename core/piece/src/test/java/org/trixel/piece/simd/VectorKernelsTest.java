@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Timeout;
 
 class VectorKernelsTest {
     private volatile boolean isCompiled;
-    
+
     @SuppressWarnings("UnusedVariable") // Only written, so that the JIT cannot leave the allocation out.
     private volatile Object garbage = "";
 

@@ -1,5 +1,6 @@
 package org.trixel.piece.verify;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -251,7 +252,7 @@ class PieceVerifierTest {
     private static String assertRefused(Sample sample) {
         TrixelException refusal = catchThrowableOfType(TrixelException.class, sample::verify);
         assertThat(refusal).isNotNull().extracting(TrixelException::code).isEqualTo(ErrorCode.BAD_PIECE);
-        return refusal.getMessage();
+        return requireNonNull(refusal.getMessage());
     }
 
     private static CellOwners ownersFor(Scenario scenario) {

@@ -1,7 +1,5 @@
 package org.trixel.node.admin;
 
-import org.trixel.protocol.v1.VectorLoopUse;
-import org.trixel.piece.simd.VectorKernels;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -24,11 +22,13 @@ import org.trixel.node.maintenance.repair.MissingPieces;
 import org.trixel.node.maintenance.repair.PieceFetcher;
 import org.trixel.node.maintenance.repair.RepairService;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.piece.simd.VectorKernels;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.protocol.v1.HealthRequest;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.VectorLoopUse;
 
 /** Answers {@code status} by asking every node now, rather than from what it last heard. */
 public final class StatusService {

@@ -1,17 +1,17 @@
 package org.trixel.cli.federation;
 
-import org.trixel.protocol.v1.VectorLoopUse;
-import java.util.stream.Collectors;
-import java.util.TreeMap;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.trixel.cli.command.ClientCommand;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.MembersClient;
 import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.Risk;
+import org.trixel.protocol.v1.VectorLoopUse;
 import picocli.CommandLine.Command;
 
 @Command(name = "status", description = "Shows which nodes are up, and whether all data has all its copies.")
@@ -62,7 +62,7 @@ public final class StatusCommand extends ClientCommand {
             long bytesStored,
             boolean diskFull,
             Repaired repaired,
- String vectorLoops) {
+            String vectorLoops) {
         static NodeRow of(NodeStatus node) {
             return new NodeRow(
                     node.getName(),
@@ -79,18 +79,18 @@ public final class StatusCommand extends ClientCommand {
                     node.getDiskFull(),
                     new Repaired(
                             node.getRepairedPieces(), node.getRepairBytesWithinSite(), node.getRepairBytesCrossSite()),
- nameOf(node.getVectorLoops()));
+                    nameOf(node.getVectorLoops()));
         }
 
         private static String nameOf(VectorLoopUse use) {
             return switch (use) {
-            case VECTOR_LOOP_USE_NOT_NEEDED_YET -> "not_needed_yet";
-            case VECTOR_LOOP_USE_WARMING_UP -> "warming_up";
-            case VECTOR_LOOP_USE_IN_USE -> "in_use";
-            case VECTOR_LOOP_USE_PARTLY_IN_USE -> "partly_in_use";
-            case VECTOR_LOOP_USE_UNAVAILABLE -> "unavailable";
-            case VECTOR_LOOP_USE_OFF -> "off";
-case VECTOR_LOOP_USE_UNKNOWN, UNRECOGNIZED -> "unknown";
+                case VECTOR_LOOP_USE_NOT_NEEDED_YET -> "not_needed_yet";
+                case VECTOR_LOOP_USE_WARMING_UP -> "warming_up";
+                case VECTOR_LOOP_USE_IN_USE -> "in_use";
+                case VECTOR_LOOP_USE_PARTLY_IN_USE -> "partly_in_use";
+                case VECTOR_LOOP_USE_UNAVAILABLE -> "unavailable";
+                case VECTOR_LOOP_USE_OFF -> "off";
+                case VECTOR_LOOP_USE_UNKNOWN, UNRECOGNIZED -> "unknown";
             };
         }
 
@@ -182,7 +182,7 @@ case VECTOR_LOOP_USE_UNKNOWN, UNRECOGNIZED -> "unknown";
                             List.of("data survives", survives),
                             List.of("at risk", atRisk.describe()),
                             List.of("rebalancing", rebalancing.describe()),
-List.of("vector loops", describeVectorLoops())));
+                            List.of("vector loops", describeVectorLoops())));
         }
     }
 

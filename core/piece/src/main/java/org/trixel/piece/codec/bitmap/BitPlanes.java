@@ -6,7 +6,6 @@ import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.LittleEndian;
 
-
 /**
  * A frame of <i>classes</i>, the whole numbers from 0 to 15 that masks and flags have, as a bitmap for each bit of their
  * Gray codes. Neighbouring classes differ in one such bit, so the bitmaps have few edges and need no compressing. Any
@@ -28,6 +27,7 @@ public final class BitPlanes {
         return number ^ number >> 1;
     }
 
+    @SuppressWarnings("ReferenceEquality") // UNUSED is a sentinel.
     void read(ByteReader in, int planeCount, CellMask cells) {
         Corruption.check(planeCount <= MAX_PLANES, "a frame has too many planes");
         int forms = in.readByte();

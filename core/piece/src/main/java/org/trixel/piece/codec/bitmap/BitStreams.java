@@ -36,7 +36,7 @@ public final class BitStreams {
             int next = bit + Long.bitCount(places[row]);
             word |= bits << bit;
             stream[bit >> 6] = word;
-            long isFull = (bit >> 6) - (next >> 6);
+            int isFull = (bit >> 6) - (next >> 6);
             word = word & ~isFull | bits >>> 1 >>> ~bit;
             bit = next;
         }

@@ -1,9 +1,10 @@
 package org.trixel.piece.codec.bitmap;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.Corruption;
-
 
 /** The bitmaps of one frame after another, over the same cells. Not thread-safe. */
 public final class FrameBitmaps {
@@ -64,7 +65,7 @@ public final class FrameBitmaps {
 
     public long[] nonZero() {
         if (nonZeroForm == STALE) {
-            planes.findNonZeros(nonZero);
+            requireNonNull(planes).findNonZeros(nonZero);
             nonZeroForm = BitmapCodec.PLAIN;
         }
         return nonZero;

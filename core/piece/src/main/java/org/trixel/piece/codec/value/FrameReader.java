@@ -110,7 +110,7 @@ public final class FrameReader {
 
     /** A power of two that divides every value, or 0 unless they are the very {@link #floats}. */
     public double floatQuantum() {
-        return packing() == null && givesFloats() ? coding().quantum(codes) : 0;
+        return packing() == null && givesFloats() ? coding().quantum(codes()) : 0;
     }
 
     public boolean hasMissing() {
@@ -127,7 +127,8 @@ public final class FrameReader {
 
     /** Returns false, and does nothing, unless the frame is stored as {@link BitPlanes}. */
     public boolean retainClasses(int classes, long whenMissing, long[] kept) {
-        if (bitmaps.planes() instanceof BitPlanes planes) {
+        BitPlanes planes = bitmaps.planes();
+        if (planes != null) {
             planes.retain(classes, missing(), whenMissing, kept);
             return true;
         }
@@ -177,9 +178,10 @@ public final class FrameReader {
 
     /** Writes the value of each offset that the codes could have, and returns their number; 0 if there are too many. */
     public int palette(double[] values) {
-        int count = codes().width() > PackedCodes.MAX_MATCHED_WIDTH ? 0 : (int) codes.largest() + 1;
+        PackedCodes stored = codes();
+        int count = stored.width() > PackedCodes.MAX_MATCHED_WIDTH ? 0 : (int) stored.largest() + 1;
         for (int offset = 0; offset < count; offset++) {
-            values[offset] = coding().numberOf(codes.codeOf(offset));
+            values[offset] = coding().numberOf(stored.codeOf(offset));
         }
         unpack(values, 0, count);
         return count;
@@ -201,7 +203,7 @@ public final class FrameReader {
     /** Writes each non-zero cell's number, as it was before unpacking, and may overwrite 16 more. */
     public int floats(float[] numbers, int at) {
         checkState(givesFloats(), "These values cannot be had as floats");
-        CodeUnpacker.KERNELS.best().unpack(coding(), codes, nonZeros, numbers, at);
+        CodeUnpacker.KERNELS.best().unpack(coding(), codes(), nonZeros, numbers, at);
         return nonZeros;
     }
 
@@ -209,7 +211,7 @@ public final class FrameReader {
     public boolean addBits(long[] kept, float scale, float addend, int[] totals) {
         boolean canAdd = coding() == ValueCoding.FLOAT32 && CodeUnpacker.canAdd(codes(), nonZeros);
         if (canAdd) {
-            CodeUnpacker.KERNELS.best().addBits(codes, nonZeros, kept, scale, addend, totals);
+            CodeUnpacker.KERNELS.best().addBits(codes(), nonZeros, kept, scale, addend, totals);
         }
         return canAdd;
     }
@@ -279,10 +281,11 @@ public final class FrameReader {
 
     private PackedCodes readValues() {
         nonZeros = bitmaps.countNonZeros();
-        if (bitmaps.planes() instanceof BitPlanes planes) {
+        BitPlanes planes = bitmaps.planes();
+        if (planes != null) {
             packing = null;
             byte[] classes = planes.packClasses(nonZero(), nonZeros);
- codes = new PackedCodes(classes, 0, 0, 0, BitPlanes.MAX_PLANES, planes.maxClass());
+            codes = new PackedCodes(classes, 0, 0, 0, BitPlanes.MAX_PLANES, planes.maxClass());
             return codes;
         }
         in.moveTo(valuesStart, starts[current + 1]);

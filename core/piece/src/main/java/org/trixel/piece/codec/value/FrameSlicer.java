@@ -31,7 +31,8 @@ public final class FrameSlicer {
         int nonZeros = gatherCodes(frame, kept);
         if (nonZeros > 0) {
             flags |= frame.coding().ordinal() << FrameEncoder.CODING_SHIFT;
-            if (frame.packing() instanceof Packing packing) {
+            Packing packing = frame.packing();
+            if (packing != null) {
                 flags |= FrameEncoder.writePacking(packing, out);
             }
             PackedCodes.write(codes, nonZeros, out);

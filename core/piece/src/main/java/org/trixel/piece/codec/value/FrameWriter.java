@@ -1,6 +1,5 @@
 package org.trixel.piece.codec.value;
 
-import org.trixel.piece.codec.bitmap.FrameBitmaps;
 import java.util.Arrays;
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.ByteWriter;
@@ -8,6 +7,7 @@ import org.trixel.piece.codec.bitmap.BitPlanes;
 import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.codec.bitmap.BitmapCodec;
 import org.trixel.piece.codec.bitmap.CellMask;
+import org.trixel.piece.codec.bitmap.FrameBitmaps;
 
 /** Lays out a frame: flags, bitmaps, and the values that its caller writes; or {@link BitPlanes}, if those are shorter. */
 final class FrameWriter {

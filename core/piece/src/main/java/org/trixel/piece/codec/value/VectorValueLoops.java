@@ -60,6 +60,7 @@ public final class VectorValueLoops extends ValueLoops {
         PackedCodes unpacked;
 
         /** Returns false if so few octets are not worth it. */
+        @SuppressWarnings("ReferenceEquality") // Equal codes may be of another frame, in a buffer that was reused.
         boolean unpack(FrameReader frame, int octetCount) {
             if (unpacked == frame.codes()) {
                 return true;
