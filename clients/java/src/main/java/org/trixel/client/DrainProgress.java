@@ -5,9 +5,15 @@ import java.util.Map;
 import org.trixel.protocol.v1.MemberList;
 import org.trixel.protocol.v1.NodeStatus;
 
-/** Tells whether a drain advances. In a large archive, one slot may take hours to move. */
+/**
+ * Detects whether a drain is still making progress, from the successive answers that {@link MembersClient#drain} polls.
+ * In a large archive one slot may take hours to move, so it counts as progress too when a receiving node awaits fewer
+ * pieces.
+ */
 final class DrainProgress {
-    /** By receiver, under the present map. Only a new low counts, since ingests feed a stuck drain's receivers for ever. */
+    /**
+     * By receiver, under the present map. Only a new low counts, since ingests feed a stuck drain's receivers for ever.
+     */
     private final Map<String, Long> minAwaited = new HashMap<>();
 
     private MemberList last;

@@ -32,7 +32,12 @@ import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.Pong;
 
-/** The nodes that a client knows. It stays with one while that answers, and moves on when it does not. Thread-safe. */
+/**
+ * Client-side failover over the nodes listed in {@code TRIXEL_URL}; every request of a {@link TrixelClient} goes
+ * through here. It picks a node by hedged pings, preferring those listed first, and stays with it while it answers.
+ * When a request fails in a way that another node might not, it is repeated at the next, until the user's timeout
+ * passes without progress. Every request of the protocol is safe to repeat. Thread-safe.
+ */
 final class FailoverNodes implements AutoCloseable {
     /** How long one node may wait for the catalog or for copies, at first and at most: it may be the one cut off. */
     private static final Duration MIN_TRY = Duration.ofSeconds(4);
@@ -49,8 +54,8 @@ final class FailoverNodes implements AutoCloseable {
     private static final Duration FAILBACK_AFTER = Duration.ofMinutes(1);
 
     /**
-     * A node that is lost later than this into a call has wasted the request's time, in its queue or by freezing. Quicker
-     * failures count against the timeout, or they could go on for ever.
+     * A node that is lost later than this into a call has wasted the request's time, in its queue or by freezing.
+     * Quicker failures count against the timeout, or they could go on for ever.
      */
     private static final Duration SLOW_FAILURE = Duration.ofSeconds(2);
 
@@ -131,12 +136,14 @@ final class FailoverNodes implements AutoCloseable {
         }
     }
 
-    /** Notes a version that a node has told of. */
+    /** Notes a version that a node has reported, for the {@code seen_version} of later writes. */
     void noteVersion(long version) {
         seenVersion.accumulateAndGet(version, Math::max);
     }
 
-    /** As {@link #call}, but the first try may go to one of the {@link ParcelRoundRobin}. */
+    /**
+     * As {@link #call}, but the first try may go to another node of the site, chosen by the {@link ParcelRoundRobin}.
+     */
     <Q, R> R callRoundRobin(MethodDescriptor<Q, R> method, LongFunction<Q> request, Duration timeout) {
         OptionalInt neighbour = nextNeighbour();
         if (neighbour.isPresent()) {
@@ -164,7 +171,10 @@ final class FailoverNodes implements AutoCloseable {
         }
     }
 
-    /** A starved node gets longer: it is slow rather than cut off, and the next one would only repeat its work. */
+    /**
+     * How long a node may wait during one try. A node that is short of processor time gets longer: it is slow rather
+     * than cut off, and the next one would only repeat its work.
+     */
     long millisForTry(IdleTimeout idleTimeout) {
         double stretch = currentStretch;
         long millis = Math.clamp(
@@ -292,7 +302,10 @@ final class FailoverNodes implements AutoCloseable {
 
     private record Failed(Throwable failure) implements PingOutcome {}
 
-    /** Asks in the order listed, ever more at once while they are silent. Prefers a node that has caught up. */
+    /**
+     * Hedged pings: asks the nodes in the order listed, and ever more at once while they are silent. Prefers a node
+     * that has caught up with the catalog.
+     */
     private Answered firstToAnswer() {
         BlockingQueue<PingOutcome> outcomes = new LinkedBlockingQueue<>();
         List<PingOutcome> passedOver = new ArrayList<>();
@@ -327,8 +340,8 @@ final class FailoverNodes implements AutoCloseable {
     }
 
     /**
-     * A cold JVM's first handshake takes about as long as loading TLS did. On a busy machine that is seconds, and asking
-     * more nodes meanwhile would only add handshakes.
+     * A cold JVM's first handshake takes about as long as loading TLS did. On a busy machine that is seconds, and
+     * asking more nodes meanwhile would only add handshakes.
      */
     private Duration hedgeDelay() {
         Stopwatch loading = new Stopwatch();

@@ -11,9 +11,13 @@ import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.DatasetList;
 
 /**
- * The attempts at one ingest. The first goes by what the coordinator knows of the dataset, since catching up with the
- * catalog takes as long as a commit, and the commit refuses a dataset that was dropped or whose halo has grown. The
- * catalog is asked meanwhile, and its answer says what a failure of that attempt means.
+ * The client's retry loop for one ingest. Each attempt, a {@link StreamedIngest} or a {@link LoaderIngest}, sends all
+ * the files and commits; one that the catalog refuses as stale is followed by another.
+ *
+ * <p>The first attempt is optimistic: it uses the coordinator's possibly stale definition of the dataset, since
+ * catching up with the catalog takes as long as a commit. That is safe, because the commit refuses a dataset that was
+ * dropped or whose halo has grown. The current definition is fetched meanwhile, and tells whether a refusal of that
+ * attempt is final or came from the stale one.
  */
 record IngestAttempts(Describer describer, Attempt attempt) {
     /** An ingest starts again if a halo was widened or a disk or its lease was lost, which seldom happens twice. */
@@ -50,7 +54,10 @@ record IngestAttempts(Describer describer, Attempt attempt) {
         return repeat(target);
     }
 
-    /** Only saves a long ingest from sending everything in vain, so it does not wait. */
+    /**
+     * Throws if the current definition has arrived and differs from the guess. That only saves a long ingest from
+     * sending everything in vain, so it does not wait.
+     */
     private static void checkGuess(Dataset guess, Future<Dataset> current) {
         if (current.isDone()) {
             Dataset dataset = InterruptibleWaits.join(current);

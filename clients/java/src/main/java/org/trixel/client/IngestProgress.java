@@ -2,7 +2,10 @@ package org.trixel.client;
 
 import org.trixel.model.cells.CellSource;
 
-/** Counts reading and storing as half of an ingest each, since a small file is read long before it is stored. */
+/**
+ * Works out the fraction done that a {@link LoaderIngest} reports. Reading the files and storing their cells count as
+ * half each, since a small file is read long before it is stored. The fraction never falls. Thread-safe.
+ */
 final class IngestProgress {
     private final ProgressListener listener;
     private final int files;

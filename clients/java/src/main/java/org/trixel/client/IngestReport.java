@@ -1,8 +1,10 @@
 package org.trixel.client;
 
 /**
- * An acknowledged ingest.
+ * The outcome of an ingest that has been committed and acknowledged.
  *
+ * @param version the first version that holds its cells
+ * @param dropped how many swath cells were left out for want of a valid position or time
  * @param replaced how many of its steps or granules the dataset had already
  */
 public record IngestReport(long version, long cells, long dropped, long replaced) {}

@@ -4,5 +4,11 @@ import java.util.Map;
 import org.trixel.model.result.JobId;
 import org.trixel.protocol.v1.Usage;
 
-/** What a finished job read and cost. */
+/**
+ * The statistics of a job whose result has been received.
+ *
+ * @param cellsScanned the driving cells in the job's time and region
+ * @param unmatched for each join's alias, how many of those cells had no partner
+ * @param usage the bytes that nodes sent each other for the job, and its retries
+ */
 public record JobReport(JobId job, long snapshot, long cellsScanned, Map<String, Long> unmatched, Usage usage) {}

@@ -15,7 +15,11 @@ import org.trixel.protocol.v1.LeaseRequest;
 import org.trixel.protocol.v1.Receipts;
 import org.trixel.protocol.v1.ReplicateRequest;
 
-/** The calls of one attempt at an ingest, by a client that cuts its own pieces. Each fails over between nodes. */
+/**
+ * The RPCs through which a bulk loader's {@link IngestPipeline} replicates parcels, renews its lease and commits, for
+ * one attempt at an ingest. Each call fails over between nodes. The seal that a node returns for each parcel is kept,
+ * and sent with the commit.
+ */
 final class LoaderCalls implements IngestCalls {
     /** The seals of some thousand parcels. */
     private static final int MAX_UNMERGED_SEAL_BYTES = 1 << 20;
@@ -31,7 +35,7 @@ final class LoaderCalls implements IngestCalls {
                 MAX_UNMERGED_SEAL_BYTES, some -> nodes.call(ClientsGrpc.getMergeSealsMethod(), _ -> some, timeout));
     }
 
-    /** Full parcels are those of a long ingest, which repays the handshakes with more nodes. */
+    /** Full parcels come from a long ingest, for which it pays to connect to more nodes and spread the load. */
     @Override
     public Receipts replicate(ReplicateRequest parcel) {
         LongFunction<ReplicateRequest> request =
@@ -53,7 +57,7 @@ final class LoaderCalls implements IngestCalls {
         call(ClientsGrpc.getAbandonMethod(), ingest, wait);
     }
 
-    /** The node takes no batch on a loader's word, and makes them from the seals instead. */
+    /** The node does not trust a loader's description of its batches, and builds them from the seals instead. */
     @Override
     public Committed commit(IngestManifest manifest) {
         return nodes.write(

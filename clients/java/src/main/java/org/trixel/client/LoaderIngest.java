@@ -12,7 +12,11 @@ import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.DatasetList;
 
-/** Cuts the files in this process, and sends the nodes their pieces. That takes a loader's token. */
+/**
+ * A bulk loader's attempt at an ingest: it runs the {@link IngestPipeline} in the client's own process, so the files
+ * are cut here and the nodes are sent finished pieces, which they verify. That needs the loader's token; other clients
+ * use a {@link StreamedIngest}.
+ */
 record LoaderIngest(
         FailoverNodes nodes, Duration timeout, List<Function<Dataset, CellSource>> files, ProgressListener progress)
         implements IngestAttempts.Attempt {

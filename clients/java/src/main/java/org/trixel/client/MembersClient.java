@@ -15,7 +15,10 @@ import org.trixel.protocol.v1.MemberList;
 import org.trixel.protocol.v1.MembersRequest;
 import org.trixel.protocol.v1.NodeStatus;
 
-/** The operator's requests. Each name is a node's, or a site's for all its nodes. Each changes all that it names, or none. */
+/**
+ * The operator's requests on membership: to weight, drain, resume and remove nodes. Each name in a request is a node's,
+ * or a site's for all its nodes. A request changes all the nodes that it names, or none.
+ */
 public final class MembersClient {
     private static final long MIN_POLL_MILLIS = 500;
     private static final long MAX_POLL_MILLIS = 3000;
@@ -67,12 +70,18 @@ public final class MembersClient {
         return now.getNodesList();
     }
 
-    /** For good. Refused unless they are drained; waits until all data is proven to have its copies without them. */
+    /**
+     * Removes the nodes for good. Refused unless they are drained; waits until all data is proven to have its copies
+     * without them.
+     */
     public List<NodeStatus> remove(List<String> names) {
         return call(names, MembersRequest.newBuilder().setLeave(Empty.getDefaultInstance()));
     }
 
-    /** A dead node cannot hand its hinted copies back. They end when it is removed. */
+    /**
+     * Whether a node is drained. A dead one cannot hand off its hinted copies, so they do not count; they end when it
+     * is removed.
+     */
     public static boolean holdsNothing(NodeStatus node) {
         return node.getSlots() == 0 && !node.getVoter() && !(node.getHasHintedCopies() && node.getUp());
     }

@@ -9,8 +9,9 @@ import java.util.function.IntFunction;
 import org.trixel.protocol.v1.Pong;
 
 /**
- * Other listed nodes at the site of a client's own, which take turns with it at the parcels of long ingests. The entry
- * node checks each parcel and sends it four times, so one small node would set the pace. Thread-safe.
+ * Load balancing for a bulk loader: spreads the parcels of a long ingest round-robin over the client's current node and
+ * up to five other listed nodes at the same site, which it finds by pings. The node that takes a parcel verifies it and
+ * sends it on four times, so one small node would otherwise set the pace. Thread-safe.
  */
 final class ParcelRoundRobin {
     /** A short ingest would not repay the handshakes. */
@@ -45,7 +46,7 @@ final class ParcelRoundRobin {
         return turn == near.size() ? OptionalInt.empty() : OptionalInt.of(near.get(turn));
     }
 
-    /** It is left out until it answers a later ping. */
+    /** Leaves the node out until it answers a later ping. */
     synchronized void failed(int node) {
         sitesOfReadyNodes.remove(node);
     }

@@ -8,7 +8,10 @@ import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Schema;
 
-/** Reports how much of a file has been read. */
+/**
+ * Wraps a {@link CellSource} during an ingest, and tells a {@link ProgressListener} what fraction of its rows has been
+ * read.
+ */
 final class ProgressReportingSource implements CellSource {
     private final CellSource source;
     private final ProgressListener progress;

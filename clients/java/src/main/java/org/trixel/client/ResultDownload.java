@@ -20,7 +20,12 @@ import org.trixel.protocol.v1.ResultFrame;
 import org.trixel.protocol.v1.SubmitRequest;
 import org.trixel.protocol.v1.Usage;
 
-/** Collects one result. After a failover it asks only for the chunks that it does not yet have whole. */
+/**
+ * The client's end of a job: streams the result from a coordinator into a {@link ResultSink}, and adds up the
+ * {@link JobReport}. For {@code run}, the same call also submits the job. If the coordinator fails, the download
+ * resumes at another node, and asks only for the chunks that it does not yet have whole. Each instance serves one
+ * result.
+ */
 final class ResultDownload {
     private final JobId job;
     private final ResultSink sink;
@@ -81,7 +86,10 @@ final class ResultDownload {
         }
     }
 
-    /** The node decides when a job has stalled. Our patience is for finding another node when that one fails. */
+    /**
+     * Restarts the idle timeout, which only bounds the search for another node: the coordinator decides when a job has
+     * stalled.
+     */
     private void advance(double fraction) {
         if (fraction > farthest) {
             farthest = fraction;

@@ -8,8 +8,9 @@ import org.trixel.protocol.v1.Seal;
 import org.trixel.protocol.v1.SealList;
 
 /**
- * Keeps the seals of an ingest's parcels for its commit. A batch has up to 40, so in a long ingest a node is asked to merge
- * them, which keeps the commit about as small as its manifest. Thread-safe.
+ * Collects the seals of a bulk loader's parcels for its commit. A seal is a node's signed statement of what it found in
+ * a parcel, and of which nodes stored it. A batch has up to 40, so in a long ingest a node is asked to merge them,
+ * which keeps the commit about as small as its manifest. Thread-safe.
  */
 final class SealCollector {
     private final int maxUnmergedBytes;

@@ -18,8 +18,9 @@ import org.trixel.protocol.v1.IngestReply;
 import org.trixel.protocol.v1.IngestRequest;
 
 /**
- * Streams plain cells to a node, which cuts, replicates and commits them. If that node fails, all cells are sent again to
- * another, which first settles whether the earlier attempt committed; so the ingest takes effect once.
+ * An ordinary client's attempt at an ingest: it streams plain cells to a coordinator, which cuts them into pieces,
+ * replicates those and commits. If that node fails, all cells are sent again to another, which first settles whether
+ * the earlier attempt committed; so the ingest takes effect once.
  */
 final class StreamedIngest implements IngestAttempts.Attempt {
     private final FailoverNodes nodes;
@@ -49,7 +50,7 @@ final class StreamedIngest implements IngestAttempts.Attempt {
         this.idleTimeout = new IdleTimeout(timeout);
     }
 
-    /** A lone file declares its size, so that a small one need not wait for large ingests to end. */
+    /** An ingest of one file declares its size, so that a small one need not wait for large ingests to end. */
     @Override
     public IngestReport run(DatasetList description, Runnable checkpoint) {
         Dataset dataset = IngestAttempts.datasetOf(description);
@@ -57,7 +58,7 @@ final class StreamedIngest implements IngestAttempts.Attempt {
             try (CellSource lone = files.getFirst().apply(dataset)) {
                 return stream(start(dataset, Math.max(1, cellsOf(lone))), call -> send(call, lone, 0));
             } catch (TrixelException e) {
-                // Its size earned it little memory, which may not do for scattered cells or a wide halo.
+                // Its small size got it little memory, which may be too little for scattered cells or a wide halo.
                 if (e.code() != ErrorCode.LIMIT_EXCEEDED) {
                     throw e;
                 }

@@ -17,7 +17,10 @@ import org.trixel.protocol.v1.SplittingRequest;
 import org.trixel.protocol.v1.TileProto;
 import org.trixel.protocol.v1.TileSelectionProto;
 
-/** What an operator may see and change of the tile map. Thread-safe. */
+/**
+ * The operator's requests on the tile map: to list its leaves, to split tiles by hand, and to configure automatic
+ * splitting. Thread-safe.
+ */
 public final class TileMapClient {
     private static final Duration POLL = Duration.ofSeconds(1);
 
@@ -37,8 +40,8 @@ public final class TileMapClient {
     }
 
     /**
-     * The {@link #map}, once none of those leaves is being split in another way. An automatic split may be under way at any
-     * time, and a request that meets one comes after it: it is then for the children.
+     * The {@link #map}, once none of those leaves is being split in another way. An automatic split may be under way at
+     * any time, and a request that meets one comes after it: it is then for the children.
      */
     public MapReply leavesToSplit(TileSelectionProto selection, int limit, int levels, int parts) {
         IdleTimeout idleTimeout = new IdleTimeout(timeout);

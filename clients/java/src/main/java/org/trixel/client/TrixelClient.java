@@ -47,8 +47,11 @@ import org.trixel.protocol.v1.RetentionStatus;
 import org.trixel.protocol.v1.SubmitRequest;
 
 /**
- * A federation, as its users see it. Any node takes any request, and dead or frozen ones are skipped. Thread-safe.
- * Failures are {@link TrixelException}s.
+ * The Java client of a federation, and the place to start reading: it creates datasets, ingests files and runs jobs.
+ * The command line is built on it. Any node takes any request and coordinates it; dead or frozen nodes are skipped
+ * ({@link FailoverNodes}).
+ *
+ * <p>Calls block, and fail with a {@link TrixelException}. Thread-safe.
  */
 public final class TrixelClient implements AutoCloseable {
     private final FailoverNodes nodes;
@@ -162,8 +165,8 @@ public final class TrixelClient implements AutoCloseable {
     }
 
     /**
-     * Widens a halo in space, in time or in both, and returns when jobs can use it. What is given replaces that part of a
-     * pending widening. If this fails or is interrupted, the widening may stay pending.
+     * Widens a halo in space, in time or in both, and returns when jobs can use it. What is given replaces that part of
+     * a pending widening. If this fails or is interrupted, the widening may stay pending.
      *
      * @param force as for {@link #createDataset(Dataset, boolean)}
      */

@@ -30,7 +30,11 @@ import org.trixel.model.time.Durations;
 import org.trixel.model.time.TimeRange;
 import org.trixel.model.work.YieldPoint;
 
-/** A job whose names are resolved, and which is known to make sense for its datasets. Immutable and thread-safe. */
+/**
+ * A bound job: its text is parsed, its names are resolved against the datasets, and it is known to make sense for them.
+ * Every node that works on a job binds the same text to the same datasets, and so comes to the same joins, aggregates,
+ * groups and chunks. It says nothing of where the cells are stored. Immutable and thread-safe.
+ */
 public final class Job {
     /** Every other character may be a node of an expression. */
     private static final long BYTES_PER_CHARACTER = 24;

@@ -23,7 +23,10 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
-/** Resolves a job's names against datasets, and has each section of its text read and checked. */
+/**
+ * The binder, or semantic analysis, behind {@link Job#bind}. It looks up the datasets that a {@link JobSpec} names, and
+ * has {@link FormulaReader}, {@link JoinReader} and {@link GroupReader} read and check their sections of the text.
+ */
 final class JobBinder {
     private static final Pattern ALIAS = Pattern.compile("[A-Za-z_]\\w*");
     private static final int MAX_JOINS = 64;

@@ -4,7 +4,10 @@ import java.util.Optional;
 import org.trixel.job.text.JobField;
 import org.trixel.job.text.JobTextParser;
 
-/** A job as it was written, before it is {@link Job#bind bound} to datasets. Immutable. */
+/**
+ * A job as it was written: parsed, but not yet {@link Job#bind bound} to datasets. That takes no catalog, so a client
+ * can use it to find the job's regions file. Immutable.
+ */
 public final class JobSpec {
     private final String text;
     private final JobField root;
@@ -14,7 +17,7 @@ public final class JobSpec {
         this.root = root;
     }
 
-    /** Takes YAML or JSON. Only its outline is checked here. */
+    /** Takes YAML or JSON. Only its syntax and its outermost keys are checked here. */
     public static JobSpec parse(String text) {
         JobField root = JobTextParser.read(text)
                 .withKeys("from", "join", "select", "time", "region", "where", "group", "compute", "halo");

@@ -1,10 +1,13 @@
 package org.trixel.mesh;
 
 /**
- * A distance as an angle, rounded up by one or two microdegrees (at most 23 cm). That is far more than any rounding
- * error in the tests that use it, and than the half millimetre by which distances are rounded.
+ * A distance on the ground as an angle at the Earth's centre, in the three forms that {@link TrixelCover}'s tests
+ * compare with. It is rounded up by one or two microdegrees (at most 23 cm), so that a cover errs only on the side of
+ * too many trixels. That is far more than any rounding error in those tests, and than the half millimetre by which
+ * distances are rounded.
  *
  * @param sine of the angle, or 2 from a quarter turn on, when no side of a great circle is out of reach
+ * @param chordSquared the square of the straight line that spans the angle, on the unit sphere
  */
 record AngularReach(int microdegrees, double sine, double chordSquared) {
     private static final double MICRODEGREES_PER_MILLIMETRE =

@@ -5,7 +5,10 @@ import static org.trixel.mesh.Microdegrees.QUARTER_TURN;
 import static org.trixel.mesh.Trigonometry.quickCos;
 import static org.trixel.mesh.Trigonometry.quickSin;
 
-/** All that lies within some distance of a box, prepared for testing many trixels. */
+/**
+ * A buffer in the GIS sense: all positions within some distance of a latitude-longitude {@link Box}. The sines and
+ * cosines of its sides are computed once, so that {@link TrixelCover} can test many trixels against it. Immutable.
+ */
 final class BufferedBox {
     private final Box outline;
     private final AngularReach reach;

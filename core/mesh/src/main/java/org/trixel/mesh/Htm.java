@@ -1,6 +1,10 @@
 package org.trixel.mesh;
 
-/** The Hierarchical Triangular Mesh: every position has exactly one trixel at each level. See docs/mesh.md. */
+/**
+ * Point location in the Hierarchical Triangular Mesh (HTM), which divides the sphere into eight triangles, and each
+ * triangle into four at every further level. Every position, given in microdegrees, has exactly one {@link Trixel} at
+ * each level, and the same on every machine. See docs/mesh.md.
+ */
 public final class Htm {
     private Htm() {}
 

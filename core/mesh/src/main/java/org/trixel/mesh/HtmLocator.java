@@ -3,8 +3,9 @@ package org.trixel.mesh;
 import static com.google.common.base.Preconditions.checkArgument;
 
 /**
- * Finds the trixels of many positions, resuming from the last one's: neighbours in a row or a swath share most of
- * their descent. The ids do not depend on the order of the positions. Not thread-safe.
+ * Finds the HTM trixels of many positions in a row. It keeps the last position's path from the root and resumes from
+ * there, since neighbours in a grid's row or a swath share most of their descent. The ids do not depend on the order of
+ * the positions. Not thread-safe.
  */
 public final class HtmLocator {
     private final int level;

@@ -3,7 +3,11 @@ package org.trixel.mesh;
 import java.math.BigDecimal;
 import java.util.List;
 
-/** A trixel's corners, counter-clockwise, and the rule that gives each position to exactly one of its children. */
+/**
+ * The geometry of one trixel: its corners as unit vectors, counter-clockwise, and the rule that gives each position in
+ * it to exactly one of its four children. The side of an edge is decided by a filtered predicate: in doubles where that
+ * is clear, and in exact arithmetic otherwise.
+ */
 record Triangle(long id, Vector3 a, Vector3 b, Vector3 c) {
     /**
      * A side that is clear by this many radians needs no exact arithmetic. The error is under 1e-14: 2e-15 from {@link
@@ -47,7 +51,9 @@ record Triangle(long id, Vector3 a, Vector3 b, Vector3 c) {
         };
     }
 
-    /** Tests the three inner edges only, so that no position can be lost. {@code near} is {@link Vector3#near} of it. */
+    /**
+     * Tests the three inner edges only, so that no position can be lost. {@code near} is {@link Vector3#near} of it.
+     */
     Triangle childHolding(int latitude, int longitude, Vector3 near) {
         Vector3 bc = b.midpoint(c);
         Vector3 ac = a.midpoint(c);

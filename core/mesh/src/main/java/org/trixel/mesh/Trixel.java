@@ -5,7 +5,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.List;
 import java.util.stream.LongStream;
 
-/** A standard HTM id: a 1 bit, three bits for the root triangle, then two bits a level. The roots are 8 to 15. */
+/**
+ * A trixel: one spherical triangle of the Hierarchical Triangular Mesh ({@link Htm}). Its id is the standard HTM id: a
+ * 1 bit, three bits for the root triangle, then two bits a level. The roots are 8 to 15.
+ */
 public record Trixel(long id) implements Comparable<Trixel> {
     public static final int MAX_LEVEL = 20;
 

@@ -7,9 +7,12 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Which trixels a shape may meet, across poles and the antimeridian. An answer may be yes too often, which costs
- * bytes; it is never no when some position says yes, which would change a result. Answers are the same on every
- * machine, and lists are in order of id.
+ * Region coverings: finds the trixels that a box, a cap or the surroundings of another trixel may meet, across poles
+ * and the antimeridian. Ingests use it to decide which tiles need a cell in their halo, and jobs to decide which tiles
+ * to scan.
+ *
+ * <p>The tests are conservative. A cover may list too many trixels, which costs bytes; it never lists too few, which
+ * would change a result. Answers are the same on every machine, and lists are in order of id.
  */
 public final class TrixelCover {
     private TrixelCover() {}

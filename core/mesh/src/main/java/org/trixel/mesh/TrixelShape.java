@@ -5,7 +5,10 @@ import static org.trixel.mesh.Microdegrees.QUARTER_TURN;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** What covers need to know of a trixel. Coarse shapes are computed once and shared by all threads. */
+/**
+ * A trixel's edge normals and bounding box, precomputed for the intersection tests of {@link TrixelCover}. Shapes are
+ * immutable and shared by all threads: coarse ones are cached for good, and finer ones in a small table of recent use.
+ */
 final class TrixelShape {
     /** The finest level of base tiles. All shapes down to it take some 30 MB, but only those asked for are made. */
     private static final int MAX_CACHED_LEVEL = 6;

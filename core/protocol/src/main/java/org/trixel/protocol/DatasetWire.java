@@ -17,7 +17,10 @@ import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
 import org.trixel.protocol.v1.DatasetProto;
 
-/** Converts datasets to messages and back. */
+/**
+ * Converts a {@link Dataset} or its {@link Schema} to a protobuf message and back. Decoding throws if a model type
+ * rejects a value, but it leaves limits and the order of a grid's axes for the caller to check.
+ */
 public final class DatasetWire {
     private DatasetWire() {}
 

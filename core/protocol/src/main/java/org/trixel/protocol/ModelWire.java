@@ -15,7 +15,7 @@ import org.trixel.protocol.v1.PieceKeyProto;
 import org.trixel.protocol.v1.TileProto;
 import org.trixel.protocol.v1.TimeRangeProto;
 
-/** Converts the model's small values to messages and back. */
+/** Converts the model's small values, such as tiles, halos and piece keys, to protobuf messages and back. */
 public final class ModelWire {
     private ModelWire() {}
 

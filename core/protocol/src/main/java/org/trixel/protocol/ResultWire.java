@@ -15,7 +15,10 @@ import org.trixel.model.time.Calendar;
 import org.trixel.protocol.v1.BlockProto;
 import org.trixel.protocol.v1.LayoutProto;
 
-/** Converts results to messages and back. */
+/**
+ * Converts a result's layout and blocks to protobuf messages and back. A large block becomes several messages of about
+ * 512 KiB.
+ */
 public final class ResultWire {
     /** Small enough for flow control to bound what a slow client holds up, large enough to cost little. */
     private static final int BLOCK_BYTES = 512 << 10;

@@ -11,7 +11,10 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.TileSetProto;
 
-/** Sets of tiles as runs of trixel ids, so that a global footprint takes a few bytes. */
+/**
+ * Run-length encoding of sets of tiles: for each period, runs of consecutive trixel ids. A batch's footprint or a
+ * receipt that covers the whole globe thus takes a few bytes in a message or in the catalog.
+ */
 public final class TileSetWire {
     /** Bounds what a malformed message can make us allocate. */
     private static final int MAX_TILES = 1 << 22;

@@ -3,7 +3,10 @@ package org.trixel.protocol;
 import org.trixel.protocol.v1.Traffic;
 import org.trixel.protocol.v1.Usage;
 
-/** Arithmetic on byte counters. */
+/**
+ * Adds up the {@link Usage} counters that ride back on a job's replies: the bytes sent within and between sites, and
+ * the tasks that were retried.
+ */
 public final class UsageCounters {
     private UsageCounters() {}
 

@@ -1,6 +1,10 @@
 package org.trixel.job.expression;
 
-/** Turns the values that a formula has at the cells of a group into one number. Missing values are skipped. */
+/**
+ * An aggregate function in a job, such as {@code mean(x)}, with its arguments: it reduces the values that a formula has
+ * at the cells of a group to one number, skipping missing values. This only describes it; the {@code compute} module
+ * evaluates it. Switches over it list every kind, so that a new one fails to compile until it is handled.
+ */
 public sealed interface Aggregate {
     Expression argument();
 

@@ -3,7 +3,7 @@ package org.trixel.job.expression;
 import java.util.function.IntToDoubleFunction;
 
 /**
- * One line of a job's {@code compute}.
+ * One line of a job's {@code compute}, which becomes one variable of its result.
  *
  * @param text as the user wrote it
  * @param expression arithmetic on {@link Expression.Aggregated} values

@@ -4,11 +4,15 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 
 /**
- * A formula with its names resolved. Values are finite, or NaN for missing. Equal formulas are equal records, and a
- * chain such as {@code a < b < c} has become {@code a < b and b < c}. Trees are shallow enough to walk by recursion.
+ * The syntax tree of a formula, with its names resolved. Values are finite, or NaN for missing. Equal formulas are
+ * equal records, and a chain such as {@code a < b < c} has become {@code a < b and b < c}. Trees are shallow enough to
+ * walk by recursion.
  */
 public sealed interface Expression {
-    /** Evaluates it for one cell or group, asking {@code inputs} for what varies. The plain twin of faster kernels. */
+    /**
+     * Evaluates it for one cell or group, asking {@code inputs} for the values of its leaves. This defines the result
+     * that the faster kernels must give.
+     */
     default double evaluate(ToDoubleFunction<Input> inputs) {
         return switch (this) {
             case Constant(double value) -> value;
@@ -51,7 +55,7 @@ public sealed interface Expression {
         public static final int DRIVER = -1;
     }
 
-    /** An index into the job's aggregates. The only input that an {@link ComputeEntry} has, and found nowhere else. */
+    /** An index into the job's aggregates. The only input that a {@link ComputeEntry} has, and found nowhere else. */
     record Aggregated(int index) implements Input {}
 
     record Unary(UnaryOperator operator, Expression operand) implements Expression {}

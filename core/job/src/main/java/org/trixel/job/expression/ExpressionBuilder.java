@@ -22,7 +22,11 @@ import org.trixel.job.expression.syntax.FormulaParser.SumContext;
 import org.trixel.job.text.JobField;
 import org.trixel.model.work.YieldPoint;
 
-/** Turns one formula into an {@link Expression}. */
+/**
+ * Turns the parse tree of one formula into an {@link Expression}. It resolves names, checks that aggregates and
+ * variables stand only where they may, limits the tree's size, and adds the aggregates that it meets to the job's list.
+ * Each instance serves one formula.
+ */
 final class ExpressionBuilder {
     private static final int MAX_NODES = 10_000;
     private static final int MAX_DEPTH = 500;

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.trixel.job.text.JobField;
 
-/** Reads a job's {@code where} and {@code compute}. */
+/**
+ * Reads a job's {@code where} and {@code compute} into {@link JobFormulas}, while the job is bound. It refuses too many
+ * entries or aggregates, and entries whose names a result file could not hold.
+ */
 public final class FormulaReader {
     private static final int MAX_ENTRIES = 1000;
     private static final int MAX_AGGREGATES = 1000;

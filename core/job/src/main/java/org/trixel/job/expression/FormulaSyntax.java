@@ -16,7 +16,10 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
 
-/** Runs the generated parser, and refuses a formula at its first mistake. */
+/**
+ * Runs the parser that ANTLR generates from {@code Formula.g4}, within limits on depth and memory, and refuses a
+ * formula at its first syntax error.
+ */
 final class FormulaSyntax extends BaseErrorListener {
     /** A pair of brackets takes about eight rules. */
     private static final int MAX_RULE_DEPTH = 900;

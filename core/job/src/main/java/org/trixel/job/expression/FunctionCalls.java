@@ -4,7 +4,10 @@ import java.util.List;
 import java.util.Locale;
 import org.trixel.job.text.JobField;
 
-/** The functions and aggregates that a formula may call. */
+/**
+ * The table of the functions and aggregates that a formula may call. It checks a call's name and number of arguments,
+ * and makes its {@link Expression} or {@link Aggregate}.
+ */
 final class FunctionCalls {
     private static final List<String> AGGREGATES =
             List.of("count", "min", "max", "sum", "mean", "var", "std", "quantile");

@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** All that a job evaluates: {@code where} and the aggregates' arguments for each cell, the entries for each group. */
+/**
+ * All the formulas of a job. The {@code where} filter and the aggregates' arguments are evaluated for each cell, and
+ * the entries for each group, from its aggregates.
+ */
 public record JobFormulas(Optional<Expression> where, List<Aggregate> aggregates, List<ComputeEntry> entries) {
     /** The layers that are read from one join, or from {@link Expression.Value#DRIVER}, ascending. */
     public int[] layersOf(int join) {

@@ -6,7 +6,10 @@ import org.trixel.model.result.ResultAxis;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
-/** Every hour, day, month or year that overlaps a job's time range. */
+/**
+ * Grouping by {@code hour}, {@code day}, {@code month} or {@code year}: one period for each that overlaps the job's
+ * time range.
+ */
 public final class CalendarPeriods implements TimeGroups {
     private final CalendarStep step;
     private final Calendar calendar;

@@ -4,7 +4,10 @@ import java.util.OptionalLong;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
-/** A length of calendar time. Steps of each length are numbered consecutively through all time. */
+/**
+ * A unit of calendar time by which a job may group. The periods of each unit are numbered consecutively through all
+ * time, so that a time's group is its period's number less that of the job's first.
+ */
 public enum CalendarStep {
     HOUR,
     DAY,

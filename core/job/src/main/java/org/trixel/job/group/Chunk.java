@@ -14,7 +14,9 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 
 /**
- * A part of a result that is computed on its own: a range of periods by a range of space groups, ends excluded.
+ * A part of a result that is computed, delivered and retried on its own: a range of periods by a range of space groups,
+ * ends excluded. The coordinator of a job hands each chunk to a merger, which scans the tiles that it
+ * {@link #mayTouch(Tile) may touch}. A chunk is <i>sparse</i> if the job groups by trixel, and otherwise <i>dense</i>.
  *
  * <p>Every driving cell in the job's time and region belongs to exactly one chunk, which counts it as scanned: the one
  * that holds its period and its space group. With regions only the period decides, since every chunk has them all.
@@ -123,7 +125,9 @@ public record Chunk(Grouping grouping, int firstPeriod, int endPeriod, long firs
         return TrixelCover.mayTouch(trixel, box());
     }
 
-    /** Two chunks that between them hold the cells of this sparse one, for when it turns out to have too many groups. */
+    /**
+     * Two chunks that between them hold the cells of this sparse one, for when it turns out to have too many groups.
+     */
     public List<Chunk> halves() {
         checkState(isSparse() && groupCount() > 1, "%s cannot be halved", this);
         if (periodCount() > 1) {

@@ -9,9 +9,9 @@ import org.trixel.mesh.Box;
 import org.trixel.model.tile.Tiling;
 
 /**
- * Cuts a result into chunks, in row-major order, without holding them. A chunk is some whole periods if one period
- * fits; otherwise a band of rows of one period, or at worst a part of a row. A tile is read once for each chunk that
- * touches it, so cuts in time follow the buckets where they can.
+ * Divides a result into {@link Chunk}s, in row-major order, as a list whose elements are computed on demand. A chunk is
+ * some whole periods if one period fits; otherwise a band of rows of one period, or at worst a part of a row. A tile is
+ * read once for each chunk that touches it, so cuts in time follow the tiles' time buckets where they can.
  */
 final class ChunkList extends AbstractList<Chunk> implements RandomAccess {
     private final Grouping grouping;

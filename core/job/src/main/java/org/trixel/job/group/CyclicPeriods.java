@@ -6,7 +6,10 @@ import org.trixel.model.result.ResultAxis;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
-/** Periods that come round again. The result has all of them, whatever the job's time range. */
+/**
+ * Grouping by {@code hour_of_day}, {@code day_of_year} or {@code month_of_year}, as for a climatology. The result has
+ * all periods of the cycle, whatever the job's time range.
+ */
 public record CyclicPeriods(Kind kind, Calendar calendar, TimeRange range) implements TimeGroups {
     public enum Kind {
         HOUR_OF_DAY(CalendarStep.HOUR, 0, 24),

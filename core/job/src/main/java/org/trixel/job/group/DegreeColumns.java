@@ -4,8 +4,9 @@ import java.util.Arrays;
 import org.trixel.mesh.Box;
 
 /**
- * The bands of longitude, with edges at multiples of a size from the antimeridian, that overlap a region: each once,
- * eastward from the region's western edge.
+ * The longitude axis of a job that groups by {@code degrees}. Its columns are the bands of longitude, with edges at
+ * multiples of the size from the antimeridian, that overlap the job's region: each once, eastward from the region's
+ * western edge.
  */
 public final class DegreeColumns {
     private static final int HALF_TURN = Box.WORLD.east();

@@ -3,7 +3,10 @@ package org.trixel.job.group;
 import java.util.Arrays;
 import org.trixel.mesh.Box;
 
-/** The bands of latitude, with edges at multiples of a size from the south pole, that overlap a region. */
+/**
+ * The latitude axis of a job that groups by {@code degrees}. Its rows are the bands of latitude, with edges at
+ * multiples of the size from the south pole, that overlap the job's region.
+ */
 public final class DegreeRows {
     private static final int POLE = Box.WORLD.north();
 

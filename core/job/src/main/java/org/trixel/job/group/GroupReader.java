@@ -15,7 +15,10 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
-/** Reads a job's {@code time}, {@code region} and {@code group}. */
+/**
+ * Reads a job's {@code time}, {@code region} and {@code group} into a {@link Grouping}, while the job is bound. It also
+ * sets the size of the chunks: the more state the aggregates need for each group, the fewer groups a chunk has.
+ */
 public final class GroupReader {
     private static final int MAX_GROUPS_PER_CHUNK = 1 << 18;
 

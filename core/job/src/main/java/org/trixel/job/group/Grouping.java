@@ -8,10 +8,10 @@ import org.trixel.model.result.ResultAxis;
 import org.trixel.model.tile.Tiling;
 
 /**
- * All the groups of a job.
+ * A job's "group by": its groups are the product of its periods and its groups in space.
  *
- * @param region the job's
- * @param groupsPerChunk the most that a chunk should hold
+ * @param region the box to which the job restricts its driving cells
+ * @param groupsPerChunk the most groups that a {@link Chunk} should hold
  */
 public record Grouping(TimeGroups time, SpaceGroups space, Box region, int groupsPerChunk) {
     public Grouping {

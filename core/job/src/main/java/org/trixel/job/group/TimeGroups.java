@@ -17,7 +17,9 @@ public sealed interface TimeGroups permits TimeGroups.Whole, CalendarPeriods, Cy
     /** The longest range around a time that is all in its period, so that a scan of swath cells rarely asks again. */
     TimeRange stretchAround(long time);
 
-    /** Holds all of the job's times that fall in the periods from {@code first} up to, but not including, {@code end}. */
+    /**
+     * Holds all of the job's times that fall in the periods from {@code first} up to, but not including, {@code end}.
+     */
     TimeRange span(int first, int end);
 
     /** Whether any of the job's times in {@code times} falls in those periods. */

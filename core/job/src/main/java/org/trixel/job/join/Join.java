@@ -8,7 +8,11 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.work.YieldPoint;
 
-/** One alias of a job: where and when it finds the partners of a driving cell. Immutable. */
+/**
+ * One spatio-temporal join of a job. For each driving cell it finds <i>partners</i> in a dataset, by position
+ * ({@link Match}) and by time ({@link TimeEligibility}). Formulas name the partners' variables by the join's alias.
+ * Immutable.
+ */
 public final class Join {
     private final String alias;
     private final Dataset dataset;
@@ -41,7 +45,9 @@ public final class Join {
         return eligibility;
     }
 
-    /** The layers of the dataset that the job uses, ascending. There may be none: the join still counts as unmatched. */
+    /**
+     * The layers of the dataset that the job uses, ascending. There may be none: the join still counts as unmatched.
+     */
     public int[] layers() {
         return layers.clone();
     }

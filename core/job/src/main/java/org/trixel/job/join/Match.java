@@ -1,6 +1,10 @@
 package org.trixel.job.join;
 
-/** Which cells are a driving cell's partners, by position. {@link TimeEligibility} says which are by time. */
+/**
+ * The spatial condition of a {@link Join}: which cells are a driving cell's partners, by position.
+ * {@link TimeEligibility} is the condition on time. Switches over it list every kind, so that a new one fails to
+ * compile until it is handled.
+ */
 public sealed interface Match {
     /** A match that may find many partners. */
     sealed interface Reducing extends Match {

@@ -2,9 +2,14 @@ package org.trixel.job.join;
 
 import org.trixel.model.time.TimeRange;
 
-/** Which times may hold a driving cell's partners. */
+/**
+ * The temporal condition of a {@link Join}, from its {@code within} and {@code direction}: at which times a driving
+ * cell's partners may lie.
+ */
 public sealed interface TimeEligibility {
-    /** Whether a cell at {@code time}, of a step with those {@code bounds}, is eligible. Only {@link Bounds} reads them. */
+    /**
+     * Whether a cell at {@code time}, of a step with those {@code bounds}, is eligible. Only {@link Bounds} reads them.
+     */
     boolean admits(long drivingTime, long time, TimeRange bounds);
 
     /** How far in time the partner's halo must reach. */

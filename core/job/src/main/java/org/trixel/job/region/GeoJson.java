@@ -16,7 +16,8 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
 
 /**
- * What we need of any GeoJSON object. It is streamed, since a general JSON tree takes twenty times the file's size.
+ * A GeoJSON object, reduced to the members that {@link RegionFile} needs. It is read by a streaming parser, since a
+ * general JSON tree takes twenty times the file's size.
  *
  * @param children its features, its geometry or its geometries
  * @param coordinates nested lists; a list of positions is an {@code int[]} of latitudes and longitudes in turn

@@ -5,7 +5,10 @@ import java.util.stream.IntStream;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 
-/** An index of ranges of latitude: equal bands, each listing the ranges that reach into it. */
+/**
+ * An interval index over ranges of latitude: it cuts latitude into equal bands, and lists for each band the ranges that
+ * reach into it. It narrows a point-in-polygon test to a few polygons, and to a few edges of each. Immutable.
+ */
 final class LatitudeIndex {
     /** Long ranges are listed in many bands. Bands are widened until a range is listed about this often. */
     private static final int LISTINGS_PER_RANGE = 8;

@@ -9,7 +9,8 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * The regions of a GeoJSON file, in its order.
+ * The parsed GeoJSON file of a job that groups by {@code regions}. Each feature is a region, numbered in the file's
+ * order.
  *
  * @param names empty for a feature that has none
  */

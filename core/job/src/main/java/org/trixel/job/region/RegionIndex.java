@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.function.IntConsumer;
 
 /**
- * Finds the regions that hold a position, exactly, in whole microdegrees. A position is inside a polygon if a line
- * due east from it crosses an odd number of the polygon's edges. Immutable.
+ * Point-in-polygon search: finds the regions that hold a position, exactly, in whole microdegrees. It casts a ray: a
+ * position is inside a polygon if a line due east from it crosses an odd number of the polygon's edges. Immutable.
  */
 public final class RegionIndex {
     private static final int FULL_TURN = 360_000_000;

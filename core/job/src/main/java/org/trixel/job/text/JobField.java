@@ -13,8 +13,12 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.YieldPoint;
 
 /**
- * A place in a job's text, and what stands there, if anything. Scalars are kept as written, so that YAML's guesses at
- * types (is {@code on} a boolean? is {@code 010} octal?) never change a job. Asking for the wrong kind refuses the job.
+ * A node of the parsed text of a job: a scalar, a list, a map, or nothing if its key is absent. It knows its path, such
+ * as {@code join.cloud.km}, so that its {@link #refusal} tells the author where the mistake is. Asking for the wrong
+ * kind of content refuses the job.
+ *
+ * <p>Scalars are kept as written, so that YAML's guesses at types (is {@code on} a boolean? is {@code 010} octal?)
+ * never change a job.
  */
 public final class JobField {
     private static final Pattern NUMBER = Pattern.compile("[+-]?(\\d++\\.?+\\d*+|\\.\\d++)([eE][+-]?\\d++)?");

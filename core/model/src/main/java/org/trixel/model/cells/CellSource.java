@@ -7,11 +7,14 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.TrixelException;
 
 /**
- * The cells of one file, with everything particular to its format resolved. They form {@code rows} by {@code columns}
- * for each unit: in the order of {@link RectilinearGrid} for such a grid, and otherwise in the file's row-major order
- * (a track has one column). Any band of rows can be read, so that a file of any size fits in bounded memory.
+ * The input of an ingest: the cells of one file, with everything particular to its format resolved. The readers of file
+ * formats implement it, and the code that cuts cells into pieces or streams them to a node reads it.
  *
- * <p>Not thread-safe. Reads throw {@link TrixelException} if the file turns out to be damaged.
+ * <p>The cells of each unit form {@code rows} by {@code columns}: in the order of {@link RectilinearGrid} for such a
+ * grid, and otherwise in the file's row-major order (a track has one column). Any band of rows can be read, so that a
+ * file of any size fits in bounded memory.
+ *
+ * <p>Not thread-safe. Reads throw {@link TrixelException} if the file turns out to be corrupt.
  */
 public interface CellSource extends AutoCloseable {
     /** For messages. */
@@ -22,7 +25,7 @@ public interface CellSource extends AutoCloseable {
     /** The steps of a grid, in the file's order, or the one granule of a swath. */
     List<IngestUnit> units();
 
-    /** That of all its steps. */
+    /** The model experiment that all its steps come from. */
     default Experiment experiment() {
         return Experiment.UNKNOWN;
     }
@@ -32,15 +35,15 @@ public interface CellSource extends AutoCloseable {
     int columns();
 
     /**
-     * Says that the next reads lie within this band. The cutter takes steps in order of time and bands from the top, so a
-     * source whose cells come as a stream need hold only one band.
+     * Says that the next reads lie within this band. The cutter takes steps in order of time and bands from the top, so
+     * a source whose cells come as a stream need hold only one band.
      */
     default void fetch(int unit, int firstRow, int rowCount) {}
 
     /** Row by row. {@code unit} is an index into {@link #units}. */
     LayerValues read(int unit, int layer, int firstRow, int rowCount);
 
-    /** Says that what a {@link #read} gave is no longer used, so that a later one may overwrite it. */
+    /** Gives back the values of a {@link #read} that are no longer used, so that a later read may overwrite them. */
     default void recycle(LayerValues values) {}
 
     /** The fewest rows that are worth a {@link #read}, given that those around them may have to be decoded too. */

@@ -4,7 +4,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 
-/** A few arrays that a source has been given back. The processor's cache holds them, as it would no new one. */
+/**
+ * A small pool of the arrays that a {@link CellSource} was given back through {@link CellSource#recycle}. Its next read
+ * reuses one, which unlike a new array is likely still in the processor's cache. Not thread-safe.
+ */
 public final class FloatArrayPool {
     private static final int MAX_KEPT = 8;
     private static final int MAX_KEPT_LENGTH = 1 << 20;
@@ -20,7 +23,7 @@ public final class FloatArrayPool {
         }
     }
 
-    /** An array with any content: the last that was taken of this length, or else a new one. */
+    /** An array with any content: the last of this length that was recycled, or else a new one. */
     public float[] obtain(int length) {
         for (Iterator<float[]> all = spares.iterator(); all.hasNext(); ) {
             float[] spare = all.next();

@@ -3,7 +3,10 @@ package org.trixel.model.cells;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.TimeRange;
 
-/** What an ingest adds or replaces as a whole. */
+/**
+ * The unit of replacement: a grid's time step, or a swath's granule. An ingest adds whole units, and a later ingest of
+ * the same unit replaces the earlier one wholly.
+ */
 public sealed interface IngestUnit {
 
     /** A grid's time step. Its bounds are empty unless the dataset is {@link Schema.Timing#BOUNDED}. */

@@ -1,8 +1,9 @@
 package org.trixel.model.cells;
 
 /**
- * One layer of some cells, as the file stores it, with NaN for missing. Files of float32 and of integers up to 16 bits
- * give {@link Floats}; all others give {@link Doubles}.
+ * The values of one layer (one variable at one level: see {@code Schema}) for a run of cells. They are as the file
+ * stores them, still packed, with NaN for missing. Files of float32 and of integers up to 16 bits give {@link Floats};
+ * all others give {@link Doubles}.
  */
 public sealed interface LayerValues {
     int length();

@@ -7,7 +7,11 @@ import org.trixel.model.time.Calendar;
 import org.trixel.model.time.Durations;
 import org.trixel.model.time.TimeRange;
 
-/** The length of time over which each step of a dataset is summed. Sums of different lengths are not one series. */
+/**
+ * The accumulation period of a dataset whose values are sums over time, such as six-hourly rainfall. Sums over
+ * different lengths are not one series, so a file is refused unless this {@link #admits} the bounds of each of its
+ * steps.
+ */
 public record Accumulation(long millis) {
     private static final double MEAN_MONTH_MILLIS = 365.25 * DAY_MILLIS / 12;
     private static final long MAX_CALENDAR_SLACK_MILLIS = 3 * DAY_MILLIS;

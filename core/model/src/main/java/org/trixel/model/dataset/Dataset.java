@@ -7,13 +7,15 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * A named set of cells.
+ * The definition of a dataset, as the catalog keeps it: its name, schema and halo, but none of its cells. Immutable, so
+ * a job or an ingest keeps the definition with which it began.
  *
- * @param halo what jobs may rely on
- * @param ingestHalo what new ingests must store; wider than {@code halo} only while a widening is pending
+ * @param halo how far jobs may reach into the dataset; every stored cell has been copied that far
+ * @param ingestHalo the halo that new ingests must store; wider than {@code halo} only while a widening is pending
  * @param readerOptions how its files are to be read; only the readers give them a meaning
  * @param generation how many datasets of this name were dropped before it; the catalog sets it
- * @param cancelledWidenings how often {@code ingestHalo} was taken back; it fences off the commands of those widenings
+ * @param cancelledWidenings how often a widening was cancelled: a fencing token against late commands of those
+ *     widenings
  */
 public record Dataset(
         String name,
@@ -37,12 +39,12 @@ public record Dataset(
         this(name, schema, halo, halo, readerOptions, 0, 0);
     }
 
-    /** Whether a widening has begun, and is neither finished nor cancelled. Nobody need be working on it. */
+    /** Whether a widening has begun, and is neither finished nor cancelled. It may be that no node is working on it. */
     public boolean hasPendingWidening() {
         return !ingestHalo.equals(halo);
     }
 
-    /** What a request is told whose widening was cancelled. */
+    /** The error for a request whose widening another request has cancelled. */
     public TrixelException wideningCancelled() {
         return new TrixelException(
                 ErrorCode.WIDENING_CANCELLED,

@@ -1,6 +1,9 @@
 package org.trixel.model.dataset;
 
-/** Where a dataset's cells lie. */
+/**
+ * How a dataset's cells are laid out on the sphere: as a rectilinear grid, a curvilinear grid or a swath. It decides
+ * how they are stored, and which matches a job may use.
+ */
 public sealed interface Geometry permits RectilinearGrid, Geometry.CurvilinearGrid, Geometry.Swath {
 
     /** Any positions that are the same at every step. They are stored with the cells; this only identifies them. */

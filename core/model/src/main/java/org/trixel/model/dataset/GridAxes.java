@@ -9,7 +9,8 @@ import org.trixel.mesh.Box;
 import org.trixel.mesh.Microdegrees;
 
 /**
- * A file's latitudes and longitudes, put in the order of {@link RectilinearGrid}.
+ * A file's latitude and longitude axes, sorted into the canonical order of {@link RectilinearGrid}, with the
+ * permutations by which a reader puts the file's values into that order.
  *
  * @param fileRows for each of the grid's rows, its index along the file's latitudes
  * @param fileColumns for each of the grid's columns, its index along the file's longitudes

@@ -11,9 +11,12 @@ import org.trixel.mesh.Distance;
 import org.trixel.mesh.Microdegrees;
 
 /**
- * The extents of a rectilinear grid's cells. They end midway between centres and half a step beyond the outer ones;
- * south and west edges are included. An outer edge less than half its step from a pole reaches and includes the pole.
- * If the seam is at most 1.5 times the larger end step, the grid closes midway across it. Immutable.
+ * The area that each cell of a rectilinear grid covers, its <i>extent</i>. The {@code cell} match uses it to find the
+ * row and column that hold a position, and halos use it to know how far a cell reaches. Immutable.
+ *
+ * <p>Extents end midway between centres and half a step beyond the outer ones; south and west edges are included. An
+ * outer edge less than half its step from a pole reaches and includes the pole. If the seam (the widest gap between
+ * columns) is at most 1.5 times the larger end step, the grid closes round the globe, midway across it.
  */
 public final class GridExtents {
     private final int[] latitudes;

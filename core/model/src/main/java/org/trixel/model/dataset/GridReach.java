@@ -10,8 +10,9 @@ import org.trixel.mesh.Microdegrees;
 import org.trixel.model.work.YieldPoint;
 
 /**
- * How far a window or an offset reaches on one grid. Between any two rows, distance grows with the angle between the
- * columns, so the widest such angle is found first, and then the farthest pair of rows.
+ * Computes how far, in millimetres, a {@code window} or {@code offset} join reaches on one grid, and so how wide a halo
+ * it needs. Between any two rows, distance grows with the angle between the columns, so the widest such angle is found
+ * first, and then the farthest pair of rows.
  *
  * @param longitudes rising, and so not wrapped
  */

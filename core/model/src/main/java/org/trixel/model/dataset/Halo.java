@@ -5,7 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.Durations;
 
-/** How far from a driving cell a job may look, or does look, in space and in time. */
+/**
+ * A margin in space and in time, like the ghost cells of a stencil code. A dataset's halo says how far beyond its tile
+ * each piece holds copies of neighbouring cells, so that a join needs no other tile. The same type gives a join's
+ * <i>reach</i>: how far from a driving cell it looks, which the partner's halo must {@link #covers cover}.
+ */
 public record Halo(long millimetres, long millis) {
     public static final Halo NONE = new Halo(0, 0);
     public static final Halo DEFAULT = new Halo(0, Calendar.HOUR_MILLIS);

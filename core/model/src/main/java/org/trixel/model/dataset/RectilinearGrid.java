@@ -10,8 +10,9 @@ import java.util.stream.IntStream;
 import org.trixel.mesh.Microdegrees;
 
 /**
- * Latitudes by longitudes, in microdegrees, in one order whatever the file's: rows run northward, and columns
- * eastward from the seam. Longitudes are wrapped into [-180, 180) degrees, so they may fall once along a row.
+ * A grid given by a latitude axis and a longitude axis, in microdegrees. The order is canonical, whatever the file's:
+ * rows run northward, and columns eastward from the seam, which is the widest gap between them. Longitudes are wrapped
+ * into [-180, 180) degrees, so they may fall once along a row. Immutable.
  */
 public final class RectilinearGrid implements Geometry {
     private final int[] latitudes;

@@ -7,8 +7,9 @@ import java.util.Optional;
 import org.trixel.model.time.Calendar;
 
 /**
- * What all files of a dataset have in common. The values of a cell are numbered as <i>layers</i>: the variables in
- * order, each with one layer for every combination of its further dimensions.
+ * The structure of a dataset, which every file that is ingested into it must share: geometry, calendar and variables.
+ * The values of a cell are numbered as <i>layers</i>: the variables in order, each with one layer for every combination
+ * of its further dimensions, such as pressure levels.
  *
  * @param accumulation present if the values are sums over their steps' bounds, which must then all have its length
  */

@@ -1,7 +1,8 @@
 package org.trixel.model.dataset;
 
 /**
- * How a variable's steps sample time, as far as its file says. Each part is empty if it does not.
+ * Whether a variable's values are instantaneous or stand for a period, as in CF's {@code cell_methods}. It keeps daily
+ * and monthly means, say, from being ingested into one dataset. Each part is empty if the file does not say.
  *
  * @param method such as {@code point} or {@code mean}
  * @param period the time that each step stands for, such as {@code 1d} or {@code 1 month}
@@ -9,7 +10,9 @@ package org.trixel.model.dataset;
 public record TimeSampling(String method, String period) {
     public static final TimeSampling UNKNOWN = new TimeSampling("", "");
 
-    /** What only one of the two states contradicts nothing, since files of one series often differ in saying it. */
+    /**
+     * A part that only one of the two states is no contradiction, since files of one series often differ in giving it.
+     */
     public boolean contradicts(TimeSampling other) {
         return differ(method, other.method) || differ(period, other.period);
     }

@@ -8,7 +8,7 @@ public record Variable(
         String name, String units, List<Dimension> dimensions, List<ScalarCoordinate> scalars, TimeSampling sampling) {
 
     /**
-     * What all of a variable's values are for, such as one level or one ensemble member.
+     * A CF scalar coordinate, which all of a variable's values share, such as one level or one ensemble member.
      *
      * @param value with its units, if it has any: {@code 2 m}
      */

@@ -1,6 +1,9 @@
 package org.trixel.model.error;
 
-/** Why a request failed. The names are stable: they cross the wire, and scripts read them from {@code --json}. */
+/**
+ * Why a request failed. The names are stable: they cross the wire, and scripts read them from {@code --json}. Each code
+ * has an {@link ErrorKind}, which says whose problem it is.
+ */
 public enum ErrorCode {
     BAD_ARGUMENT(ErrorKind.BAD_INPUT),
     BAD_FILE(ErrorKind.BAD_INPUT),
@@ -31,7 +34,10 @@ public enum ErrorCode {
     NODE_UNREACHABLE(ErrorKind.UNAVAILABLE),
     /** Too many jobs, calls or bytes are waiting at a node. Another may have room. */
     OVERLOADED(ErrorKind.UNAVAILABLE),
-    /** What a write would replace or remove has changed since the version that its client saw. Nothing was done. */
+    /**
+     * The units that a write would replace or remove have changed since the version that its client saw. Nothing was
+     * done.
+     */
     WRITE_CONFLICT(ErrorKind.UNAVAILABLE),
     /** The catalog refused a commit since its halo, receipts or lease are out of date. A new attempt may succeed. */
     STALE_INGEST(ErrorKind.ABORTED),

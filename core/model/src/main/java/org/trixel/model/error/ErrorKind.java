@@ -1,8 +1,8 @@
 package org.trixel.model.error;
 
 /**
- * Says whose problem an {@link ErrorCode} is, and so whether trying again can help. Each front end derives its own status
- * from the kind, never from the code: the command line an exit status, and gRPC a status code.
+ * Says whose problem an {@link ErrorCode} is, and so whether trying again can help. Each front end derives its own
+ * status from the kind, never from the code: the command line an exit status, and gRPC a status code.
  */
 public enum ErrorKind {
     /** The request, or a file or job that it carries, is malformed. */

@@ -3,7 +3,10 @@ package org.trixel.model.error;
 import com.google.errorprone.annotations.FormatMethod;
 import org.jspecify.annotations.Nullable;
 
-/** A failure whose message is fit for a user: it says what is wrong and what to do. */
+/**
+ * The exception for every expected failure. Its {@link ErrorCode} is for programs, and its message is fit for a user:
+ * it says what is wrong and what to do. Both survive a call between nodes, or to a client.
+ */
 public final class TrixelException extends RuntimeException {
     private final ErrorCode code;
 
@@ -19,7 +22,7 @@ public final class TrixelException extends RuntimeException {
         return new TrixelException(ErrorCode.CANCELLED, "The request was cancelled.");
     }
 
-    /** For where a failure would otherwise be retried or passed over: it may only be this thread's own cancellation. */
+    /** Call this before retrying or ignoring a failure, which may only have been this thread's own cancellation. */
     public static void throwIfInterrupted() {
         if (Thread.currentThread().isInterrupted()) {
             throw interrupted();

@@ -10,11 +10,12 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tiling;
 
 /**
- * The nodes at one moment, and the tiling. The configurations give the initial members; the catalog knows the present ones.
+ * The federation's membership at one moment, and its tiling. The nodes' configurations give the initial members; the
+ * catalog knows the present ones. Immutable.
  *
- * @param members in the order in which they joined; draining ones too
- * @param settingsByName by name, where it is not the default
- * @param formerMembers those that have left. Old records still name them, so their names are never used again.
+ * @param members in the order in which they joined, including those that are draining
+ * @param settingsByName of the members whose settings are not the default
+ * @param formerMembers the nodes that have left. Old records still name them, so their names are never used again.
  */
 public record Federation(
         List<Member> members, Tiling tiling, Map<String, MemberSettings> settingsByName, List<Member> formerMembers) {
@@ -66,7 +67,7 @@ public record Federation(
         return members.stream().filter(this::isActive).toList();
     }
 
-    /** Adds a member, or changes its standing. */
+    /** Adds a member, or changes its settings. */
     public Federation with(Member member, MemberSettings memberSettings) {
         Map<String, MemberSettings> changed = new HashMap<>(settingsByName);
         changed.compute(member.name(), (_, _) -> memberSettings.equals(MemberSettings.DEFAULT) ? null : memberSettings);

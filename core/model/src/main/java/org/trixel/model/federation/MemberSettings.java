@@ -4,10 +4,10 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * What the operator wants of a member.
+ * The settings by which the operator controls how much data a member holds.
  *
  * @param weight its capacity, relative to the others'. Data is shared out in proportion to it.
- * @param draining whether it is to give up all that it holds
+ * @param draining whether it is to hand all its data to other nodes, as before it is removed
  */
 public record MemberSettings(double weight, boolean draining) {
     public static final MemberSettings DEFAULT = new MemberSettings(1, false);

@@ -7,8 +7,8 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * Identifies one submission of a job, and so its snapshot and its result. The client draws it, so that a submission that
- * is sent twice is confirmed once. On the wire and on disk an id is its {@link #toString() text}.
+ * Identifies one submission of a job, and so its snapshot and its result. The client draws it, so that a submission
+ * that is sent twice is confirmed once. On the wire and on disk an id is its {@link #toString() text}.
  *
  * @param text a UUID in lower case: one spelling only, since the catalog compares ids as text. Anything else is refused
  *     with {@code BAD_ARGUMENT}.

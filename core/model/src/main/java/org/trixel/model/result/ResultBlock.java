@@ -1,6 +1,9 @@
 package org.trixel.model.result;
 
-/** Finished groups of a result: {@code values[entry][group]}, with NaN for missing. */
+/**
+ * The unit in which a result is streamed to a client: the final values of some of its groups. They are indexed as
+ * {@code values[entry][group]}, with an entry for each line of the job's {@code compute}, and NaN for missing.
+ */
 public sealed interface ResultBlock {
     double[][] values();
 

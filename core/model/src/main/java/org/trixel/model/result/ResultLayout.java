@@ -3,7 +3,8 @@ package org.trixel.model.result;
 import java.util.List;
 
 /**
- * Everything about a result but its values.
+ * The header of a result: its axes and variables, and the job and snapshot that made it. A client receives it before
+ * any {@link ResultBlock}.
  *
  * @param axes in the order of the result's dimensions; none if the job does not group
  * @param jobText the job as it was submitted

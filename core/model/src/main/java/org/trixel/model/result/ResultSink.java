@@ -1,6 +1,9 @@
 package org.trixel.model.result;
 
-/** Receives a result in bounded memory. Calls come from one thread at a time. */
+/**
+ * Where a client puts a result as it streams in, such as a writer of NetCDF files. The result comes a block at a time,
+ * so it need not fit in memory. Calls come from one thread at a time.
+ */
 public interface ResultSink {
     /** Called once, first. */
     void begin(ResultLayout layout);

@@ -6,9 +6,12 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.time.TimeRange;
 
 /**
- * When the cells lie that a batch owns in one period. It tells which other periods a wider halo would give them to.
+ * The times of the cells that a batch owns (as opposed to its halo copies) in one time bucket. When a halo is widened,
+ * they tell which other buckets need copies of those cells, without any piece being read.
  *
- * @param times holds those cells' times, and their steps' bounds unless they are {@linkplain IngestUnit.Step#isLong long}
+ * @param period the bucket
+ * @param times holds those cells' times, and their steps' bounds unless they are {@linkplain IngestUnit.Step#isLong
+ *     long}
  */
 public record OwnedTimes(TimeRange period, TimeRange times) {
     public static final OwnedTimes TIMELESS = new OwnedTimes(TimeRange.ALWAYS, TimeRange.ALWAYS);

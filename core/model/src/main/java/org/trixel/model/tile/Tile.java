@@ -5,9 +5,11 @@ import org.trixel.mesh.Trixel;
 import org.trixel.model.time.TimeRange;
 
 /**
- * A trixel during a period: what is placed on nodes, with the cells of every dataset. The cells of timeless datasets
- * lie in tiles of their own, whose period is {@link TimeRange#ALWAYS}; so does a second copy of steps with long
- * bounds.
+ * The unit of partitioning: one trixel during one period. A node that holds a tile holds the cells of every dataset
+ * there, so it can run any job's joins for that tile alone.
+ *
+ * <p>The cells of timeless datasets lie in tiles of their own, whose period is {@link TimeRange#ALWAYS}; so does a
+ * second copy of steps with long bounds.
  */
 public record Tile(Trixel trixel, TimeRange period) implements Comparable<Tile> {
     private static final Comparator<Tile> ORDER = Comparator.<Tile>comparingLong(tile -> tile.period.start())

@@ -8,7 +8,10 @@ import org.trixel.model.time.Calendar;
 import org.trixel.model.time.Durations;
 import org.trixel.model.time.TimeRange;
 
-/** How the sphere and time are cut into tiles, alike for all datasets: trixels of one level, and buckets from 1970. */
+/**
+ * The partitioning scheme that all datasets of a federation share: trixels of one HTM level, by time buckets of one
+ * length counted from 1970. Its tiles are the <i>base</i> tiles; a hot one may later be split into smaller leaves.
+ */
 public record Tiling(int level, long bucketMillis) {
     public static final Tiling DEFAULT = new Tiling(2, 4 * Calendar.DAY_MILLIS);
 

@@ -6,7 +6,8 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * How long a federation keeps what is no longer current. Both are least times: an outage of the catalog adds to them.
+ * How long a federation keeps superseded versions and confirmed jobs. Both times are minimums: an outage of the catalog
+ * adds to them.
  *
  * @param versions how long a version can be read after the next one was made
  * @param jobs how long a job can be fetched after it was confirmed
@@ -31,7 +32,7 @@ public record RetentionPolicy(Duration versions, Duration jobs) {
         }
     }
 
-    /** What is left out stays as it is. */
+    /** Replaces the times that are given, and keeps the others. */
     public RetentionPolicy with(Optional<Duration> otherVersions, Optional<Duration> otherJobs) {
         return new RetentionPolicy(otherVersions.orElse(versions), otherJobs.orElse(jobs));
     }

@@ -3,8 +3,8 @@ package org.trixel.model.work;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * One task's part of a pool of memory for caches. Unlike a charge to its {@link MemoryAccount}, a request that finds no
- * room neither waits nor fails: the task caches less, and takes longer. Thread-safe.
+ * One task's share of a node's pool of memory for optional caches. Unlike a charge to its {@link MemoryAccount}, a
+ * request that finds no room neither waits nor fails: the task caches less, and takes longer. Thread-safe.
  */
 public final class CacheAllowance implements AutoCloseable {
     private final AtomicLong freeBytes;

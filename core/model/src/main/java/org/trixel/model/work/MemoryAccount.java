@@ -9,14 +9,14 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * Memory accounting for one task of a job, as in Trino or Spark. Code that is about to allocate an amount which a job or
- * a dataset controls charges it to the {@link #current} account first, outside its inner loops. The account draws on a
- * budget, and throws if the task cannot have that much. Amounts are estimates. Thread-safe.
+ * Memory accounting for one task of a job, as in Trino or Spark. Code that is about to allocate an amount which a job
+ * or a dataset controls charges it to the {@link #current} account first, outside its inner loops. The account draws on
+ * a budget, and throws if the task cannot have that much. Amounts are estimates. Thread-safe.
  */
 public final class MemoryAccount {
     private static final ScopedValue<MemoryAccount> CURRENT = ScopedValue.newInstance();
 
-    /** For work that is no job's. */
+    /** The account of work that belongs to no job. It has no limit. */
     private static final MemoryAccount UNCOUNTED =
             new MemoryAccount(Long.MAX_VALUE, _ -> Long.MAX_VALUE, new CacheAllowance(new AtomicLong(Long.MAX_VALUE)));
 
@@ -37,7 +37,7 @@ public final class MemoryAccount {
         this.budget = budget;
     }
 
-    /** That of the task which runs on this thread. Other threads do not inherit it. */
+    /** The account of the task that runs on this thread. Other threads do not inherit it. */
     public static MemoryAccount current() {
         return CURRENT.orElse(UNCOUNTED);
     }
@@ -78,7 +78,9 @@ public final class MemoryAccount {
         }
     }
 
-    /** What was granted stays granted, for the task's next charges. */
+    /**
+     * Sets the charges of these uses to 0. The account keeps its grant from the budget, for the task's next charges.
+     */
     public synchronized void release(MemoryUse... uses) {
         for (MemoryUse use : uses) {
             set(use, 0);

@@ -1,6 +1,9 @@
 package org.trixel.model.work;
 
-/** What a job takes memory for. Each knows what the job's author can do to make it need less. */
+/**
+ * The categories in which a {@link MemoryAccount} counts a task's memory. When a job needs too much, the error names
+ * the largest category, and gives that category's advice on how to need less.
+ */
 public enum MemoryUse {
     PARSING("reading its text and regions", Remedy.SHORTER_TEXT),
     TEXT("its text", Remedy.SHORTER_TEXT),

@@ -4,7 +4,11 @@ import com.google.common.util.concurrent.Runnables;
 import java.util.function.Supplier;
 import org.trixel.model.error.TrixelException;
 
-/** Lets whoever runs a long computation hold it still, so that more urgent work can have its core, or cancel it. */
+/**
+ * Cooperative preemption and cancellation. Long computations call {@link #offer} now and then, and the node's CPU
+ * scheduler, which installs its callback with {@link #during}, may block them there so that more urgent work gets the
+ * core. Code that computes thus needs no reference to the scheduler.
+ */
 public final class YieldPoint {
     private static final Runnable NEVER = Runnables.doNothing();
     private static final ScopedValue<Runnable> OFFERS = ScopedValue.newInstance();
@@ -16,7 +20,7 @@ public final class YieldPoint {
         ScopedValue.where(OFFERS, onOffer).run(work);
     }
 
-    /** As {@link #during}, but each offer first goes to whoever would have had it otherwise. */
+    /** As {@link #during}, but each offer first runs the callback that was installed already. */
     public static <T> T alsoDuring(Supplier<T> work, Runnable onOffer) {
         Runnable outer = OFFERS.orElse(NEVER);
         Runnable both = () -> {

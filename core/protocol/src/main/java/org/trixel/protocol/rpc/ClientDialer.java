@@ -12,8 +12,9 @@ import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A client's own threads for its sockets. gRPC's shared ones linger after the last channel has closed, and a JVM that
- * is asked to exit waits 300 ms for any thread that sits in a system call.
+ * The {@link Dialer} of a client, which has Netty event loop threads of its own and stops them when it is closed.
+ * gRPC's shared ones linger after the last channel has closed, and a JVM that is asked to exit waits 300 ms for any
+ * thread that sits in a system call.
  */
 public final class ClientDialer implements Dialer {
     /** One for calls and one for pings. */

@@ -12,8 +12,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Caps a class of connections by eviction, since refusing new ones would let whoever came first lock out everyone else.
- * The victim is from the address that has the most: its oldest idle connection, or else its oldest. Thread-safe.
+ * Caps the number of inbound connections of one class, such as those not yet authenticated. At the cap it evicts a
+ * connection, since refusing new ones would let whoever came first lock out everyone else. The victim is from the
+ * address that has the most: its oldest idle connection, or else its oldest. Thread-safe.
  */
 public final class ConnectionLimit {
     /** All the sockets that a federation of 200 nodes may open to one of them at once. */
@@ -39,8 +40,8 @@ public final class ConnectionLimit {
     private boolean isAccepting = true;
 
     /**
-     * @param setAccepting is told to stop when connections come faster than the evicted ones are closed, and later to go
-     *     on. Newcomers wait in the kernel's queue meanwhile, which takes no file.
+     * @param setAccepting is told to stop when connections come faster than the evicted ones are closed, and later to
+     *     go on. Newcomers wait in the kernel's queue meanwhile, which takes no file.
      */
     public ConnectionLimit(int max, Consumer<Boolean> setAccepting) {
         this.max = max;
@@ -52,7 +53,7 @@ public final class ConnectionLimit {
         return new ConnectionLimit((int) Math.min(MAX_ANONYMOUS, maxOpenFiles() / 16), setAccepting);
     }
 
-    /** Of this process. */
+    /** The limit on the file descriptors of this process. */
     public static long maxOpenFiles() {
         return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 ? unix.getMaxFileDescriptorCount()

@@ -4,10 +4,13 @@ import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 
-/** Opens the sockets under {@link NodeConnection}s. */
+/**
+ * The factory of the gRPC channels that {@link NodeConnection}s use. Tests and the simulation hand in their own, so
+ * that the real client and nodes run over a scripted or simulated network.
+ */
 public interface Dialer extends AutoCloseable {
 
-    /** One socket, which connects whenever a call needs it. */
+    /** A channel over one socket, which connects whenever a call needs it. */
     abstract class CloseableChannel extends Channel implements AutoCloseable {
         @Override
         public abstract void close();
@@ -15,12 +18,15 @@ public interface Dialer extends AutoCloseable {
 
     CloseableChannel dial(String host, int port);
 
-    /** By which calls over these sockets stretch their timeouts. Simulated sockets never wait for a processor. */
+    /**
+     * The health by which calls over these channels stretch their timeouts. By default it is always good, since
+     * simulated sockets never wait for a processor.
+     */
     default LocalHealth health() {
         return new LocalHealth();
     }
 
-    /** On gRPC's shared threads. */
+    /** A dialer whose channels run on gRPC's shared threads. */
     static Dialer with(ChannelCredentials credentials) {
         return new Dialer() {
             @Override

@@ -14,9 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A channel on which every call really tries to connect. Our callers pace their own retries, while gRPC's backoff would
- * go on refusing for minutes after a node is back. A failed channel is replaced, since {@code enterIdle} races with
- * calls that are starting.
+ * A gRPC channel without reconnection backoff: every call really tries to connect. Our callers pace their own retries,
+ * while gRPC's backoff would go on refusing for minutes after a node is back. A failed channel is replaced, since
+ * {@code enterIdle} races with calls that are starting.
  */
 final class EagerChannel extends Dialer.CloseableChannel {
     private static final Logger LOG = LoggerFactory.getLogger(EagerChannel.class);

@@ -2,7 +2,10 @@ package org.trixel.protocol.rpc;
 
 import java.time.Duration;
 
-/** How long a request may wait without progress. Thread-safe. */
+/**
+ * A timeout that restarts whenever the request makes progress, as the user's {@code --timeout} does: it bounds a stall,
+ * not the whole request. It interrupts nothing; its owner asks whether it {@link #isOver is over}. Thread-safe.
+ */
 public final class IdleTimeout {
     private final Duration timeout;
     private final Stopwatch sinceProgress = new Stopwatch();

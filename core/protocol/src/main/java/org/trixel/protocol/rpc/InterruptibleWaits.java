@@ -12,7 +12,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.TrixelException;
 
-/** Blocking waits that report an interruption as the cancellation that it is. */
+/**
+ * The JDK's blocking waits, without their checked exception. Work is cancelled by interrupting its thread, so an
+ * interruption is thrown as a {@link TrixelException} with the code {@code CANCELLED}, and the thread's flag stays set.
+ */
 public final class InterruptibleWaits {
     private InterruptibleWaits() {}
 

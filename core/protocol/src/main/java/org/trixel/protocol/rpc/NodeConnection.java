@@ -20,9 +20,10 @@ import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.Pong;
 
 /**
- * Blocking calls to one node. Calls have no deadline, since work may take any time. Instead a quiet call pings the
- * node, and fails if that goes unanswered: a frozen node is noticed in seconds, and an idle connection sends nothing.
- * A ping's deadline is stretched by {@link LocalHealth}.
+ * Blocking gRPC calls to one node, from a client or another node, with failure detection by pings. Calls have no
+ * deadline, since work may take any time. Instead a call that has been quiet for half a second pings the node over a
+ * second socket, and fails with {@code NODE_UNREACHABLE} if that goes unanswered. So a frozen node is noticed in
+ * seconds, and an idle connection sends nothing. A ping's deadline is stretched by {@link LocalHealth}. Thread-safe.
  */
 public final class NodeConnection implements AutoCloseable {
     public static final int MAX_MESSAGE_BYTES = 64 << 20;
@@ -101,7 +102,7 @@ public final class NodeConnection implements AutoCloseable {
         return ping;
     }
 
-    /** Shares none, so its answer takes a whole round trip. */
+    /** Always sends a new ping, so that its answer takes a whole round trip. */
     public CompletableFuture<Pong> pingAnew() {
         CompletableFuture<Pong> answer = new CompletableFuture<>();
         Thread.startVirtualThread(() -> sendPing(answer));
@@ -136,7 +137,7 @@ public final class NodeConnection implements AutoCloseable {
         pings.close();
     }
 
-    /** Runs each time a call has been quiet for a while. */
+    /** Runs each time a call has been quiet for a while: pings the node, and throws if the last ping failed. */
     private final class LivenessCheck implements Runnable {
         private @Nullable CompletableFuture<Pong> asked;
 

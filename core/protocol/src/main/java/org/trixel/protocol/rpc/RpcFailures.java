@@ -13,7 +13,11 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.security.PinnedTrust;
 
-/** Carries a {@link TrixelException} across a call, code and message intact. */
+/**
+ * Converts a {@link TrixelException} to a gRPC status and back, so that its code and message cross a call intact. The
+ * code travels in the trailer {@code trixel-error}. A failure of the transport itself mostly becomes
+ * {@code NODE_UNREACHABLE}, on which callers fail over.
+ */
 public final class RpcFailures {
     private static final Metadata.Key<String> CODE = Metadata.Key.of("trixel-error", Metadata.ASCII_STRING_MARSHALLER);
     /** The message travels in a header, escaped, and headers are limited in size. */

@@ -2,7 +2,7 @@ package org.trixel.protocol.rpc;
 
 import java.time.Duration;
 
-/** Time since a start, by a clock that is never set. Thread-safe. */
+/** Measures elapsed time by the monotonic clock, which setting the system's time does not affect. Thread-safe. */
 public final class Stopwatch {
     private volatile long startNanos = System.nanoTime();
 

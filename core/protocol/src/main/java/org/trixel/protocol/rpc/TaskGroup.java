@@ -14,8 +14,9 @@ import java.util.function.Supplier;
 import org.trixel.model.error.TrixelException;
 
 /**
- * Work that runs side by side on virtual threads and ends together: the first failure is thrown to the owner, and
- * closing interrupts what still runs. Only the owning thread may call it.
+ * Structured concurrency: tasks that run on virtual threads and never outlive their group. The first failure is thrown
+ * to the owner, and closing the group interrupts the tasks that still run, and waits for them. Only the owning thread
+ * may call it.
  */
 public final class TaskGroup implements AutoCloseable {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -59,7 +60,10 @@ public final class TaskGroup implements AutoCloseable {
         running++;
     }
 
-    /** Starts at once, whatever the width, and for any thread. Its failure is thrown only to whoever asks for its result. */
+    /**
+     * Starts at once, whatever the width, and for any thread. Its failure is thrown only to whoever asks for its
+     * result.
+     */
     public <R> Future<R> compute(Supplier<R> work) {
         return threads.submit(work::get);
     }

@@ -11,8 +11,8 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * A client's key to a federation, written {@code <authority>.<secret>}. It lets each side check the other, so a client
- * needs no certificate file.
+ * A client's bearer token, written {@code <authority>.<secret>}. It authenticates both sides: nodes check its hash, and
+ * the client pins the certificate authority that it names ({@link PinnedTrust}), and so needs no certificate file.
  *
  * @param authority the SHA-256 of the certificate that signed the nodes' certificates
  */

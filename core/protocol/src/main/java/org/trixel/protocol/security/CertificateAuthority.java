@@ -41,7 +41,11 @@ import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
 
-/** A federation's own certificate authority. Its key stays with the operator, who admits nodes with it: they never see it. */
+/**
+ * A federation's private certificate authority. The operator's tools use it to issue each node's
+ * {@link NodeCredentials} for mutual TLS, and the clients' {@link AccessToken}s. Its key stays with the operator: nodes
+ * never see it.
+ */
 public final class CertificateAuthority {
     private static final X500Name NAME = commonName("Trixel federation");
     private static final String KEY_FILE = "authority.key";
@@ -50,8 +54,8 @@ public final class CertificateAuthority {
     private static final Duration CLOCK_SLACK = Duration.ofDays(365);
 
     /**
-     * Every command checks a signature of this key in a cold JVM, which takes a tenth as long for RSA as for an elliptic
-     * curve. Nodes' own keys sign handshakes, in native code, and there the curve is the quicker.
+     * Every command checks a signature of this key in a cold JVM, which takes a tenth as long for RSA as for an
+     * elliptic curve. Nodes' own keys sign handshakes, in native code, and there the curve is the quicker.
      */
     private static final AlgorithmParameterSpec AUTHORITY_KEYS =
             new RSAKeyGenParameterSpec(3072, RSAKeyGenParameterSpec.F4);

@@ -7,7 +7,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * What a client shows with each call.
+ * The bearer tokens that a client sends with each call.
  *
  * @param token every client has it
  * @param loaderToken a bulk loader has this one too, which lets it cut and commit pieces itself

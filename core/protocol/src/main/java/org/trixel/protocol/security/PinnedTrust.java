@@ -12,8 +12,9 @@ import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 
 /**
- * Trusts the one authority that a token names. It only picks that certificate out of the server's chain; the JDK then
- * checks the chain and the host name against it as usual.
+ * Certificate pinning for clients: trusts only the certificate authority whose fingerprint is in the client's
+ * {@link AccessToken}. It merely picks that certificate out of the server's chain; the JDK then checks the chain and
+ * the host name against it as usual.
  */
 public final class PinnedTrust extends X509ExtendedTrustManager {
     private final String authority;

@@ -5,7 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 
-/** Folders that only their owner can enter. That covers whatever is put in them, by libraries too, whatever the umask. */
+/**
+ * Creates the folders for a node's data, secrets and logs so that only their owner can enter them. That protects every
+ * file in them, even one that a library creates, whatever the umask.
+ */
 public final class PrivateFolders {
     private PrivateFolders() {}
 

@@ -12,7 +12,10 @@ import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 
-/** How each party proves who it is. There is no plain-text mode. */
+/**
+ * Builds the gRPC credentials of servers, peers and clients. Nodes authenticate each other by mutual TLS; a client
+ * checks the node's certificate, and sends its bearer tokens in headers. There is no plain-text mode.
+ */
 public final class TlsContexts {
     public static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
@@ -31,7 +34,9 @@ public final class TlsContexts {
                 .build();
     }
 
-    /** One context for all channels. gRPC would make one for each, and derive a key from a password twice every time. */
+    /**
+     * One context for all channels. gRPC would make one for each, and derive a key from a password twice every time.
+     */
     public static ChannelCredentials forPeer(NodeCredentials node) throws IOException {
         return NettySslContextChannelCredentials.create(GrpcSslContexts.forClient()
                 .keyManager(node.certificate().toFile(), node.key().toFile())
