@@ -87,7 +87,7 @@ class LostProcessesTest {
             nodes.signal("a2", "CONT");
             assertThat(catalog.confirm(job("new"), OptionalLong.empty(), PATIENCE)
                             .getId())
-                    .isEqualTo("new");
+                    .isEqualTo(Samples.jobId("new").toString());
         }
     }
 
