@@ -18,7 +18,7 @@ class DatasetSpanTest {
 
     private final CatalogView catalog = Reflection.newProxy(CatalogView.class, (_, method, arguments) -> {
         TimeRange times = (TimeRange) arguments[1];
-        return method.getName().equals("outlines")
+        return method.getName().equals("bucketStatistics")
                 ? LongStream.range(times.start() / BUCKET, times.end() / BUCKET)
                         .filter(bucket -> bucket % 3 != 0)
                         .limit((int) arguments[3])
