@@ -27,7 +27,7 @@ public final class JobSpec {
         return new JobSpec(text, root);
     }
 
-    public String text() {
+    String text() {
         return text;
     }
 

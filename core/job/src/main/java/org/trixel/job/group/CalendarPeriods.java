@@ -17,7 +17,7 @@ public final class CalendarPeriods implements TimeGroups {
     private final long firstNumber;
     private final int count;
 
-    public CalendarPeriods(CalendarStep step, Calendar calendar, TimeRange range) {
+    CalendarPeriods(CalendarStep step, Calendar calendar, TimeRange range) {
         this.step = step;
         this.calendar = calendar;
         this.range = range;

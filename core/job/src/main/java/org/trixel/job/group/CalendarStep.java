@@ -8,7 +8,7 @@ import org.trixel.model.time.TimeRange;
  * A unit of calendar time by which a job may group. The periods of each unit are numbered consecutively through all
  * time, so that a time's group is its period's number less that of the job's first.
  */
-public enum CalendarStep {
+enum CalendarStep {
     HOUR,
     DAY,
     MONTH,

@@ -53,7 +53,7 @@ public record Chunk(Grouping grouping, int firstPeriod, int endPeriod, long firs
         return grouping.isSparse();
     }
 
-    public int periodCount() {
+    int periodCount() {
         return endPeriod - firstPeriod;
     }
 
