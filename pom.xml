@@ -15,7 +15,7 @@
     </license>
   </licenses>
 
-  <!-- Each module may depend only on those above it; ModuleDirectionTest, in cli, says on which. -->
+  <!-- Each module may depend only on those above it; ModuleDirectionTest, in testing/architecture, says on which. -->
   <modules>
     <module>testing/support</module>
     <module>core/mesh</module>
@@ -37,6 +37,7 @@
     <module>tools/cli</module>
     <module>testing/simulation</module>
     <module>testing/bench</module>
+    <module>testing/architecture</module>
   </modules>
 
   <properties>
@@ -123,6 +124,11 @@
       <dependency>
         <groupId>org.trixel</groupId>
         <artifactId>trixel-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.trixel</groupId>
+        <artifactId>trixel-bench</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,92 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.trixel</groupId>
+    <artifactId>trixel</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>trixel-architecture</artifactId>
+  <description>Tests only: the rules of the architecture, over every module. It also adds up their coverage.</description>
+
+  <properties>
+    <jar.skipIfEmpty>true</jar.skipIfEmpty>
+  </properties>
+
+  <dependencies>
+    <!-- Each is named, and in the compile scope, since the coverage report takes in only such modules. -->
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-mesh</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-job</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-piece</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-compute</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-ingest</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-catalog</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-disk</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-node</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-formats</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-synthetic</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-cli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
+      <artifactId>trixel-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
