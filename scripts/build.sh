@@ -14,9 +14,19 @@ digest_sources() {
     (cd "$1" && list_sources | xargs -0 cksum | digest)
 }
 
+# Sets `mvn_found` to an installed Maven of 3.8 or later, which knows the machine's mirrors, or else to the wrapper,
+# which downloads Maven from Maven Central, or from MVNW_REPOURL.
+find_maven() {
+    [[ -n ${mvn_found:-} ]] && return
+    mvn_found=$root/mvnw
+    if has mvn && [[ $(mvn --version 2>/dev/null) =~ Apache\ Maven\ ([0-9]+)\.([0-9]+) ]]; then
+        if ((BASH_REMATCH[1] > 3 || (BASH_REMATCH[1] == 3 && BASH_REMATCH[2] >= 8))); then mvn_found=mvn; fi
+    fi
+}
+
 maven() {
-    has mvn || fail "Found no Maven. Install version 3.8 or later (https://maven.apache.org) and put mvn on the PATH."
-    mvn ${maven_offline:+--offline} --batch-mode --no-transfer-progress -Dstyle.color=never "$@"
+    find_maven
+    "$mvn_found" ${maven_offline:+--offline} --batch-mode --no-transfer-progress -Dstyle.color=never "$@"
 }
 
 # Sets `build` to the folder of jars, `jvm_options` to a file of options for every JVM that runs them,
@@ -51,7 +61,6 @@ compile() {
     work=$(mktemp -d "$root/.build/work.XXXXXX")
     (cd "$root" && list_sources | tar -c --null -T - -f -) | tar -x -f - -C "$work"
     build=$root/.build/$(digest_sources "$work")
-    has mvn || maven
     if ! (cd "$work" && MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" maven -Dlauncher -DskipTests package) \
         >"$log" 2>&1; then
         { grep -m 12 ERROR "$log" || tail -n 12 "$log"; } | sed "s|$work|$root|g" >&2
