@@ -1,4 +1,6 @@
-# `./trixel test [java [MAVEN ARGUMENTS] | python [PYTEST ARGUMENTS]]`. Every step runs, even after one has failed.
+# `./trixel test`, which testing/e2e/README.md describes. Every step runs, even after one has failed.
+
+TEST_USAGE='Usage: ./trixel test [fast | coverage [MAVEN ARGUMENTS] | java [MAVEN ARGUMENTS] | python [PYTEST ARGUMENTS]]'
 
 failed_steps=''
 step_times=''
@@ -43,7 +45,7 @@ test_java() {
         # The second is the simulation's. The last two are the catalog's, whose tests mostly wait.
         options+=(-Dtest.forks=3 -Djvms=8 -Djunit.jupiter.execution.parallel.config.fixed.{parallelism,max-pool-size}=8)
     fi
-    step "Java format (mvn spotless:apply mends it)" maven --quiet spotless:check
+    step "Java format (./mvnw spotless:apply mends it)" maven --quiet spotless:check
     step "Java static checks and tests" maven "${options[@]}" verify "$@"
 }
 
@@ -56,15 +58,45 @@ prepare_python_tests() {
     ensure_build
 }
 
+check_python() {
+    step "Python format (ruff format mends it)" "$venv/bin/python" -m ruff format --check
+    step "Python static checks" "$venv/bin/python" -m ruff check
+}
+
 test_python() {
     local began=$SECONDS
     wait
     ensure_python
     ensure_build
     note_time "waiting for the Python environment and the launcher's build" "$began"
-    step "Python format (ruff format mends it)" "$venv/bin/python" -m ruff format --check
-    step "Python static checks" "$venv/bin/python" -m ruff check
+    check_python
     step "Python tests" "$venv/bin/python" -m pytest --numprocesses "$(test_workers)" --durations 15 "$@"
+}
+
+# The checks for every edit. None starts a federation or needs the launcher's build, so Python runs beside Java.
+test_fast() {
+    local log=$root/.build/fast-python.log python_tests
+    ensure_python
+    check_python
+    mkdir -p "$root/.build"
+    "$venv/bin/python" -m pytest --quiet --numprocesses "$(test_workers)" \
+        testing/reference/tests testing/e2e/faults/test_checker*.py >"$log" 2>&1 &
+    python_tests=$!
+    step "Java format (./mvnw spotless:apply mends it), static checks, architecture and quick tests" \
+        maven --threads 1C --fail-at-end -Dmaven.test.redirectTestOutputToFile \
+        -Dsurefire.excludesFile="$root/testing/slow-tests.txt" test spotless:check
+    step "Python tests of the reference and the checker (begun with Java's)" wait "$python_tests"
+    cat "$log"
+}
+
+# Leaves out the simulation, which runs rewritten copies of the classes, in JVMs of their own. The probes slow down the
+# tests, so one that fails here does not stop the report.
+test_coverage() {
+    rm -rf "$root"/target/coverage "$root"/*/*/target/jacoco.exec
+    step "Java tests with coverage" maven --threads "$(test_workers)" -Dmaven.test.redirectTestOutputToFile \
+        --activate-profiles coverage --projects '!testing/simulation' -Dmaven.test.failure.ignore verify "$@"
+    [[ -f $root/target/coverage/index.html ]] || fail "There is no coverage report."
+    say "the report is $root/target/coverage/index.html, after $SECONDS s"
 }
 
 run_tests() {
@@ -75,10 +107,15 @@ run_tests() {
             test_java
             test_python
             ;;
+        fast) test_fast ;;
+        coverage)
+            test_coverage "${@:2}"
+            return
+            ;;
         java) test_java "${@:2}" ;;
         python) test_python "${@:2}" ;;
         *)
-            echo "Usage: ./trixel test [java [MAVEN ARGUMENTS] | python [PYTEST ARGUMENTS]]"
+            echo "$TEST_USAGE"
             [[ $1 == --help || $1 == -h ]] && return
             exit 2
             ;;

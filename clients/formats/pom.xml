@@ -173,7 +173,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- A client's heap. -->
-          <argLine>-Xmx1g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>@{coverage.agent} -Xmx1g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
         </configuration>
       </plugin>
     </plugins>
